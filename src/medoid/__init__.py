@@ -1,0 +1,1 @@
+"""Pick the k points that best represent a collection of embeddings."""

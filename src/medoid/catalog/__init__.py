@@ -1,0 +1,1 @@
+"""Records in etcd, and the only code that talks to it."""

@@ -1,0 +1,1 @@
+"""The medoid command and the launcher."""

@@ -1,0 +1,1 @@
+"""The coordinator process: public API, intake, job driver and steward."""

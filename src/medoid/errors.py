@@ -1,0 +1,97 @@
+"""The one error tree. An error keeps its class when it crosses HTTP.
+
+Error
+├── BadRequest          exit 2: asking again will not help
+│   ├── NotFound
+│   ├── Conflict
+│   ├── TooLarge
+│   ├── Unauthorized
+│   └── Forbidden
+└── Unavailable         exit 3: cannot be done now
+    ├── Busy
+    └── Cancelled
+"""
+
+
+class Error(Exception):
+    """Base of every error that medoid raises on purpose. Raised itself only for an internal fault."""
+
+    status = 500
+    exit_code = 1
+
+
+class BadRequest(Error):
+    """The request or its input is wrong."""
+
+    status = 400
+    exit_code = 2
+
+
+class NotFound(BadRequest):
+    """No such collection, snapshot, job or file."""
+
+    status = 404
+
+
+class Conflict(BadRequest):
+    """The request contradicts what is already there."""
+
+    status = 409
+
+
+class TooLarge(BadRequest):
+    """The request is past a stated limit."""
+
+    status = 413
+
+
+class Unauthorized(BadRequest):
+    """The token is missing, unknown or revoked."""
+
+    status = 401
+
+
+class Forbidden(BadRequest):
+    """The token does not allow this."""
+
+    status = 403
+
+
+class Unavailable(Error):
+    """Data is out of reach, or time ran out."""
+
+    status = 503
+    exit_code = 3
+
+
+class Busy(Unavailable):
+    """The cluster is pushing back: wait, then ask again."""
+
+    status = 429
+
+
+class Cancelled(Unavailable):
+    """The job was cancelled."""
+
+    status = 410
+
+
+_BY_STATUS = {
+    kind.status: kind
+    for kind in (
+        BadRequest,
+        NotFound,
+        Conflict,
+        TooLarge,
+        Unauthorized,
+        Forbidden,
+        Unavailable,
+        Busy,
+        Cancelled,
+    )
+}
+
+
+def from_status(status: int, message: str) -> Error:
+    """The error that an HTTP status stands for."""
+    return _BY_STATUS.get(status, Error)(message)

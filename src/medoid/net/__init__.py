@@ -1,0 +1,1 @@
+"""The one transport between the cluster's processes."""

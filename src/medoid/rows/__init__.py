@@ -1,0 +1,1 @@
+"""Rows as Arrow tables: their columns, checks, placement and filters."""

@@ -1,0 +1,15 @@
+"""Tables as bytes: the Arrow IPC stream format."""
+
+import pyarrow as pa
+
+
+def encode_table(table: pa.Table) -> pa.Buffer:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    return sink.getvalue()
+
+
+def decode_table(data: bytes | memoryview | pa.Buffer) -> pa.Table:
+    """The table in `data`, without a copy. It is not validated, so this is for the cluster's own bytes."""
+    return pa.ipc.open_stream(pa.py_buffer(data)).read_all()

@@ -1,0 +1,63 @@
+"""The columns of a table of rows.
+
+A *share* is one partition's live rows at one snapshot: the columns ID, HASH and VECTOR, then every attribute
+of the snapshot, in one chunk, sorted by (HASH, ID). Its order is thus the same however the rows arrived.
+"""
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+# No attribute's name starts with "$", so these never clash with a user's column.
+ID = "$id"
+HASH = "$hash"
+VECTOR = "$vector"
+
+IdType = Literal["int64", "string"]
+VectorType = Literal["float16", "float32"]
+AttributeType = Literal["bool", "int64", "float64", "string", "date", "timestamp"]
+
+ARROW_TYPES: dict[str, pa.DataType] = {
+    "bool": pa.bool_(),
+    "int64": pa.int64(),
+    "float16": pa.float16(),
+    "float32": pa.float32(),
+    "float64": pa.float64(),
+    "string": pa.large_string(),
+    "date": pa.date32(),
+    "timestamp": pa.timestamp("us"),
+}
+
+
+class Schema(msgspec.Struct, frozen=True, kw_only=True):
+    """What the rows of a collection or snapshot look like."""
+
+    dim: int
+    id_type: IdType = "int64"
+    vector_type: VectorType = "float32"
+    attributes: dict[str, AttributeType] = {}
+
+    def arrow(self) -> pa.Schema:
+        """The schema of a share."""
+        fields = [
+            (ID, ARROW_TYPES[self.id_type]),
+            (HASH, pa.uint64()),
+            (VECTOR, pa.list_(ARROW_TYPES[self.vector_type], self.dim)),
+        ]
+        return pa.schema(
+            fields + [(name, ARROW_TYPES[kind]) for name, kind in sorted(self.attributes.items())]
+        )
+
+
+def to_matrix(column: pa.Array | pa.ChunkedArray) -> np.ndarray:
+    """A fixed-size list column as a 2-D array, without a copy if it is one chunk."""
+    if isinstance(column, pa.ChunkedArray):
+        column = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    return column.flatten().to_numpy(zero_copy_only=False).reshape(len(column), column.type.list_size)
+
+
+def from_matrix(matrix: np.ndarray) -> pa.FixedSizeListArray:
+    """A 2-D array as a fixed-size list column, without a copy if it is contiguous."""
+    return pa.FixedSizeListArray.from_arrays(pa.array(matrix.reshape(-1)), matrix.shape[1])

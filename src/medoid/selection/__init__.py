@@ -1,0 +1,1 @@
+"""The algorithm: arrays in and out, no I/O."""
