@@ -1,0 +1,151 @@
+"""What a user hands over, as a *batch*: an Arrow table with the columns ID, VECTOR and any attributes.
+
+A batch keeps the user's types and is not checked yet; `checks` does that.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import BadRequest, TooLarge
+from medoid.rows.attributes import MAX_ATTRIBUTES
+from medoid.rows.ids import id_array
+from medoid.rows.schema import ID, VECTOR, from_matrix
+from medoid.rows.vectors import check_dim, is_vector_type
+
+_ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
+_CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
+
+
+def from_table(table: Any, id_column: str | None = None, vector_column: str | None = None) -> pa.Table:
+    """An Arrow table or a pandas or polars frame. A column that is not named is found if it is clear."""
+    try:
+        table = table if isinstance(table, pa.Table) else pa.table(table)
+    except _CONVERSION_ERRORS as error:
+        raise BadRequest(f"the rows cannot be read as an Arrow table: {error}") from None
+    check_distinct(table.column_names)
+    vector_column = find_vector_column(table.schema, vector_column)
+    id_column = find_id_column(table.column_names, id_column)
+    if id_column is None:
+        raise BadRequest(f"no column is named 'id'; name the ID column, one of {listed(table.column_names)}")
+    if id_column == vector_column:
+        raise BadRequest(f"column {id_column!r} cannot be both the ID and the vector")
+    return table.rename_columns({id_column: ID, vector_column: VECTOR})
+
+
+def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = None) -> pa.Table:
+    """Parallel arrays. Without `ids` the rows are numbered from 0."""
+    vectors = vector_array(vectors)
+    columns = {ID: id_array(np.arange(len(vectors)) if ids is None else ids), VECTOR: vectors}
+    for name, values in (attributes or {}).items():
+        if name in columns:
+            raise BadRequest(f"{name!r} cannot name an attribute")
+        try:
+            columns[name] = pa.repeat(values, len(vectors)) if np.isscalar(values) else _column(values)
+        except _CONVERSION_ERRORS as error:
+            raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
+    for name, column in columns.items():
+        if len(column) != len(vectors):
+            what = "IDs" if name == ID else f"values of {name!r}"
+            raise BadRequest(f"there are {len(vectors):,} vectors but {len(column):,} {what}")
+    return pa.table(columns)
+
+
+def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
+    """Objects such as {"id": 7, "vector": [0.5, 1], "source": "web"}. A key that is left out is null."""
+    names = dict.fromkeys(name for row in rows for name in row if name not in ("id", "vector"))
+    if len(names) > MAX_ATTRIBUTES:
+        raise TooLarge(f"{len(names):,} attributes is more than the limit of {MAX_ATTRIBUTES}")
+    attributes = {name: [row.get(name) for row in rows] for name in names}
+    return from_arrays([row.get("id") for row in rows], [row.get("vector") for row in rows], attributes)
+
+
+def from_ipc(data: bytes | memoryview | pa.Buffer) -> pa.Table:
+    """The table in Arrow IPC stream bytes that come from outside, validated in full."""
+    try:
+        table = pa.ipc.open_stream(pa.py_buffer(data)).read_all()
+        # Null and run-length columns take no room, so a few bytes can claim any number of rows.
+        if table.num_rows > len(data):
+            raise TooLarge(f"{len(data):,} bytes of Arrow data claim to hold {table.num_rows:,} rows")
+        table.validate(full=True)
+        check_distinct(table.column_names)
+    except (pa.ArrowException, OSError, ValueError) as error:
+        raise BadRequest(f"the body is not a valid Arrow IPC stream: {error}") from None
+    return table
+
+
+def vector_array(vectors: Any) -> pa.Array | pa.ChunkedArray:
+    """A 2-D array, a list of lists or a column of lists, as an Arrow column."""
+    try:
+        if isinstance(vectors, pa.Array | pa.ChunkedArray):
+            return vectors
+        if isinstance(vectors, list | tuple):
+            half = bool(vectors) and all(getattr(row, "dtype", None) == np.float16 for row in vectors)
+            return pa.array(vectors, pa.large_list(pa.float16() if half else pa.float64()))
+        matrix = np.asarray(vectors)
+        if matrix.dtype == object and matrix.ndim == 1:
+            return vector_array(list(matrix))
+        if matrix.ndim != 2 or matrix.dtype.kind not in "fiu":
+            raise BadRequest(
+                f"vectors must be a 2-D array of numbers, not {matrix.dtype} of shape {matrix.shape}"
+            )
+        check_dim(matrix.shape[1])
+        return from_matrix(np.ascontiguousarray(matrix, matrix.dtype.newbyteorder("=")))
+    except _CONVERSION_ERRORS as error:
+        raise BadRequest(f"vectors must be lists of numbers: {error}") from None
+
+
+def find_id_column(names: Sequence[str], named: str | None) -> str | None:
+    """The named column, else the only one with a usual name for IDs. None if there is no such column."""
+    if named is not None:
+        return _existing(named, names)
+    for usual in ({ID}, {"id"}, _ID_NAMES):
+        choices = [name for name in names if name.lower() in usual]
+        if len(choices) > 1:
+            raise BadRequest(f"the IDs could be in {listed(choices)}; name the ID column (--id-column)")
+        if choices:
+            return choices[0]
+    return None
+
+
+def find_vector_column(columns: pa.Schema, named: str | None) -> str:
+    """The named column, else the only list of floats, else the only list of integers."""
+    if named is not None:
+        return _existing(named, columns.names)
+    if VECTOR in columns.names:
+        return VECTOR
+    lists = [field for field in columns if is_vector_type(field.type)]
+    floats = [f for f in lists if pa.types.is_floating(getattr(f.type, "storage_type", f.type).value_type)]
+    choices = [field.name for field in floats or lists]
+    if not choices:
+        raise BadRequest(f"no column holds lists of numbers; the columns are {listed(columns.names)}")
+    if len(choices) > 1:
+        raise BadRequest(f"the vectors could be in {listed(choices)}; name their column (--vector-column)")
+    return choices[0]
+
+
+def check_distinct(names: Sequence[str]) -> None:
+    repeated = [name for name, count in Counter(names).items() if count > 1]
+    if repeated:
+        raise BadRequest(f"more than one column is named {listed(repeated)}")
+
+
+def listed(names: Sequence[str], most: int = 20) -> str:
+    """Names for a message."""
+    shown = ", ".join(repr(name[:200]) for name in names[:most]) or "none"
+    return shown if len(names) <= most else f"{shown} and {len(names) - most:,} more"
+
+
+def _existing(name: str, names: Sequence[str]) -> str:
+    if name not in names:
+        raise BadRequest(f"there is no column {name!r}; the columns are {listed(names)}")
+    return name
+
+
+def _column(values: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        return values
+    return pa.chunked_array(values) if hasattr(values, "__arrow_c_stream__") else pa.array(values)

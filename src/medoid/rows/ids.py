@@ -1,0 +1,94 @@
+"""Users' IDs as a collection's ID type. A conversion never changes what an ID says."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.errors import BadRequest
+from medoid.rows.attributes import Column, decoded, is_text
+from medoid.rows.schema import ARROW_TYPES, IdType
+
+MAX_ID_BYTES = 4096
+
+
+def id_type_of(arrow_type: pa.DataType) -> IdType:
+    if pa.types.is_dictionary(arrow_type):
+        arrow_type = arrow_type.value_type
+    if is_text(arrow_type):
+        return "string"
+    if pa.types.is_integer(arrow_type) or arrow_type in (pa.float64(), pa.null()):
+        return "int64"
+    raise BadRequest(f"IDs must be integers or strings, not {arrow_type}")
+
+
+def id_array(ids: Any) -> Column:
+    """A list, a NumPy or Arrow array, or a data frame's column, as Arrow."""
+    if isinstance(ids, Column):
+        return ids
+    if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
+        raise BadRequest(f"IDs must be a list or an array, not one {type(ids).__name__}")
+    try:
+        return pa.chunked_array(ids) if hasattr(ids, "__arrow_c_stream__") else pa.array(ids)
+    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+        raise BadRequest(f"IDs must be all 64-bit integers or all strings: {error}") from None
+
+
+def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
+    """A list of IDs in the given type. One that cannot be an ID of that type is refused."""
+    original = id_array(ids)
+    cast = usable_ids(original, id_type)
+    if cast.null_count:
+        row = pc.index(cast.is_null(), True).as_py()
+        value = original[row].as_py()
+        raise BadRequest(f"entry {row} of the IDs, {show_id(value)}: {id_fault(value, id_type)}")
+    return cast.combine_chunks() if isinstance(cast, pa.ChunkedArray) else cast
+
+
+def usable_ids(ids: Column, id_type: IdType) -> Column:
+    """The IDs in the given type, with a null for each one that is unusable."""
+    ids = decoded(ids)
+    if id_type_of(ids.type) == "int64":
+        return _whole_numbers(ids).cast(ARROW_TYPES[id_type])
+    if id_type == "int64":
+        return integers_in_text(ids)
+    size = pc.binary_length(ids)
+    return _only(ids, pc.and_(pc.greater(size, 0), pc.less_equal(size, MAX_ID_BYTES)))
+
+
+def integers_in_text(texts: Column) -> Column:
+    """Each text that is exactly how an int64 prints, as that integer; else null. So "020" is not 20."""
+    plain = _only(texts, pc.match_substring_regex(texts, r"^(0|-?[1-9][0-9]{0,18})$"))
+    try:
+        return plain.cast(pa.int64())
+    except pa.ArrowInvalid:  # some have 19 digits and still overflow
+        numbers = [None if text is None else int(text) for text in plain.to_pylist()]
+        return pa.array([n if n is not None and -(2**63) <= n < 2**63 else None for n in numbers], pa.int64())
+
+
+def id_fault(value: object, id_type: IdType) -> str:
+    """Why `usable_ids` gave a null for this value."""
+    if value is None or value == "":
+        return "the ID is missing"
+    if id_type == "string" and isinstance(value, str):
+        return f"the ID is longer than {MAX_ID_BYTES:,} bytes"
+    return "the ID is not a plain 64-bit integer" + (", as the others are" if isinstance(value, str) else "")
+
+
+def show_id(value: object) -> str:
+    text = repr(value)
+    return text if len(text) <= 100 else text[:97] + "..."
+
+
+def _whole_numbers(ids: Column) -> Column:
+    if ids.type == pa.uint64():
+        ids = _only(ids, pc.less(ids, pa.scalar(np.uint64(2**63))))
+    elif ids.type == pa.float64():  # pandas makes floats of integers once one is missing
+        ids = _only(ids, pc.and_(pc.equal(ids, pc.floor(ids)), pc.less(pc.abs(ids), 2.0**53)))
+    return ids.cast(pa.int64())
+
+
+def _only(values: Column, keep: Column) -> Column:
+    return values if pc.all(keep).as_py() else pc.if_else(keep, values, pa.scalar(None, values.type))

@@ -1,0 +1,130 @@
+"""Where a row lives: a keyed hash of its ID, cut into equal ranges.
+
+Stored data depends on these functions, so they never change. The tests hold their golden values.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import xxhash
+
+from medoid.errors import BadRequest
+from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
+
+DEFAULT_PLACEMENT_KEY = 0x6D65646F6964  # "medoid"
+ROWS_PER_PARTITION = 200_000
+MAX_PARTITIONS = 16_384
+
+_WORD = (1 << 64) - 1
+_GOLDEN = 0x9E3779B97F4A7C15
+_BLOCK = 1 << 15  # words hashed at a time, so that every pass stays in the cache
+
+
+def default_partitions(expected_rows: int) -> int:
+    return min(max(-(-expected_rows // ROWS_PER_PARTITION), 1), MAX_PARTITIONS)
+
+
+def check_partitions(partitions: int) -> int:
+    if not 1 <= partitions <= MAX_PARTITIONS:
+        raise BadRequest(f"partitions must be between 1 and {MAX_PARTITIONS:,}, not {partitions:,}")
+    return partitions
+
+
+def mix(words: np.ndarray, key: int) -> np.ndarray:
+    """Two keyed SplitMix64 rounds over 64-bit words. For each key this is a bijection."""
+    round_keys = np.array([(key + _GOLDEN) & _WORD, (key + 2 * _GOLDEN) & _WORD], np.uint64)
+    _scramble(round_keys)
+    mixed = words.astype(np.uint64)
+    for start in range(0, len(mixed), _BLOCK):
+        block = mixed[start : start + _BLOCK]
+        for round_key in round_keys:
+            block ^= round_key
+            _scramble(block)
+    return mixed
+
+
+def _scramble(words: np.ndarray) -> None:
+    """SplitMix64's output function, in place."""
+    words ^= words >> np.uint64(30)
+    words *= np.uint64(0xBF58476D1CE4E5B9)
+    words ^= words >> np.uint64(27)
+    words *= np.uint64(0x94D049BB133111EB)
+    words ^= words >> np.uint64(31)
+
+
+def hash_ids(ids: pa.Array | pa.ChunkedArray, key: int = DEFAULT_PLACEMENT_KEY) -> np.ndarray:
+    """The uint64 hash of each ID. The IDs are int64 or strings, with no nulls."""
+    if pa.types.is_integer(ids.type):
+        return mix(ids.to_numpy(), key)
+    texts = ids.cast(pa.large_binary()).to_numpy(zero_copy_only=False)
+    return mix(np.fromiter(map(xxhash.xxh3_64_intdigest, texts), np.uint64, len(texts)), key)
+
+
+def partition_of(hashes: np.ndarray, partitions: int) -> np.ndarray:
+    """The partition of each hash. It rises with the hash, so sorting by hash sorts by partition."""
+    return (((hashes >> np.uint64(32)) * np.uint64(partitions)) >> np.uint64(32)).astype(np.int64)
+
+
+def partition_offsets(sorted_hashes: np.ndarray, partitions: int) -> np.ndarray:
+    """Partition p is rows offsets[p] to offsets[p + 1]."""
+    firsts = -(-(np.arange(partitions, dtype=np.int64) << 32) // partitions)
+    return np.append(np.searchsorted(sorted_hashes, firsts.astype(np.uint64) << 32), len(sorted_hashes))
+
+
+def arrange(
+    table: pa.Table, partitions: int, key: int = DEFAULT_PLACEMENT_KEY
+) -> tuple[pa.Table, np.ndarray]:
+    """Checked rows as shares laid end to end, and their partition offsets.
+
+    The result has HASH after ID, is one chunk, and holds only the last row of each ID.
+    """
+    hashes = hash_ids(table[ID], key)
+    table = last_writes(table.add_column(table.column_names.index(ID) + 1, HASH, pa.array(hashes)))
+    return table, partition_offsets(table[HASH].to_numpy(), partitions)
+
+
+def last_writes(table: pa.Table) -> pa.Table:
+    """The last row of each ID, sorted by (HASH, ID), in one chunk."""
+    return gather(table, last_write_order(table[HASH].to_numpy(), table[ID]))
+
+
+def last_write_order(hashes: np.ndarray, ids: pa.Array | pa.ChunkedArray) -> np.ndarray:
+    """The position of the last row of each ID, in (hash, ID) order."""
+    order = np.argsort(hashes)
+    ordered = hashes[order]
+    same = ordered[1:] == ordered[:-1]
+    if not same.any():
+        return order
+    # Only rows that share a hash need their IDs compared: rewrites, and strings that collide.
+    tied = np.flatnonzero(np.append(same, False) | np.append(False, same))
+    ties = pa.table({"hash": ordered[tied], "id": ids.take(order[tied]), "row": order[tied]})
+    ties = ties.sort_by([(name, "ascending") for name in ties.column_names])
+    order[tied] = ties["row"].to_numpy()
+    overwritten = pc.equal(ties["id"][:-1], ties["id"][1:]).to_numpy()
+    return np.delete(order, tied[:-1][overwritten])
+
+
+def gather(table: pa.Table, rows: np.ndarray) -> pa.Table:
+    """The given distinct rows in one chunk. Each vector is copied once, however many chunks there are."""
+    columns = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if column.num_chunks == 1:
+            columns.append(column.chunk(0).take(rows))
+        elif name == VECTOR and len(column) and not column.null_count:
+            columns.append(_gather_vectors(column, rows))
+        else:
+            columns.append(column.combine_chunks().take(rows))
+    return pa.Table.from_arrays(columns, schema=table.schema)
+
+
+def _gather_vectors(column: pa.ChunkedArray, rows: np.ndarray) -> pa.Array:
+    # Arrow would join the chunks first. Rows that are not wanted all land on one spare row at the end.
+    places = np.full(len(column), len(rows))
+    places[rows] = np.arange(len(rows))
+    matrices = [to_matrix(chunk) for chunk in column.chunks]
+    gathered = np.empty((len(rows) + 1, column.type.list_size), matrices[0].dtype)
+    start = 0
+    for matrix in matrices:
+        gathered[places[start : start + len(matrix)]] = matrix
+        start += len(matrix)
+    return from_matrix(gathered[:-1])
