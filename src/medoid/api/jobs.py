@@ -1,0 +1,113 @@
+"""Messages about jobs.
+
+POST   /v1/jobs                    Submit -> JobInfo
+GET    /v1/jobs                    -> list[JobInfo], newest first
+GET    /v1/jobs/{job}?wait=&after= -> JobInfo; waits up to `wait` seconds for `step` to pass `after`
+DELETE /v1/jobs/{job}              -> JobInfo
+GET    /v1/jobs/{job}/result       -> Result; with "Accept: ARROW", the result table with the Result (less
+                                      its lists) as JSON in the schema's metadata, under RESULT_KEY
+GET    /v1/jobs/{job}/assignments  -> an Arrow stream, or JSON lines
+"""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from medoid.selection.request import Request
+from medoid.selection.summary import MapPoints
+
+ARROW = "application/vnd.apache.arrow.stream"
+RESULT_KEY = b"medoid.result"
+
+Ids = list[int | str]
+JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
+State = Literal["running", "done", "refused", "cancelled"]
+
+
+class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Select k points or, if `ids` is set, score those."""
+
+    collection: str
+    snapshot: str | None = None
+    """Without one the job takes a fresh snapshot."""
+    partial: bool = False
+    """Take that fresh snapshot even while an import is unfinished."""
+    job: JobId | None = None
+    """An ID of the client's choosing makes a retry start the job only once."""
+    ids: Ids | None = None
+    given: Ids | None = None
+    exclude: Ids | None = None
+    recompute: bool = False
+    timeout: Annotated[float, msgspec.Meta(gt=0, le=86_400)] = 600.0
+
+
+class StageTrace(msgspec.Struct, kw_only=True):
+    """One stage of a job. Round 0 is preparation."""
+
+    name: str
+    round: int
+    tasks: int
+    done: int = 0
+    cached: int = 0
+    retries: int = 0
+    seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    peak_memory: int = 0
+    """Bytes: the most that one node held while it ran a task of this stage."""
+    bytes_moved: int = 0
+    """Bytes that the stage's tasks pulled."""
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """The body of every error reply. `status` is the HTTP status of the error's class."""
+
+    error: str
+    status: int
+
+
+class JobInfo(msgspec.Struct, kw_only=True):
+    job: str
+    kind: str
+    team: str
+    collection: str
+    snapshot: str
+    request: Request
+    state: State
+    submitted: float
+    """Unix time."""
+    seconds: float
+    step: int = 0
+    """Grows whenever there is progress to show."""
+    trace: list[StageTrace] = []
+    waiting_for: str | None = None
+    failure: Failure | None = None
+
+
+class Result(msgspec.Struct, kw_only=True):
+    job: str
+    collection: str
+    snapshot: str
+    snapshot_digest: str
+    algorithm: int
+    partitions: int
+    request: Request
+    lists: dict[str, str] = {}
+    """The size and digest of the request's lists of IDs, such as `given`."""
+    seed: int
+    k: int
+    points: int
+    rounds: int
+    seconds: float
+    value: float
+    given_value: float
+    certified_share: float
+    """A proven lower bound on value / optimum."""
+    random_value_estimate: float
+    """An estimate, from a sample, of a random subset's value."""
+    finalist: str
+    trace: list[StageTrace] = []
+    map: MapPoints = MapPoints()
+    ids: Ids = []
+    gains: list[float] = []
+    represents: list[int | float] = []
+    columns: dict[str, list[Any]] = {}

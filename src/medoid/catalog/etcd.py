@@ -1,0 +1,171 @@
+"""A small client for etcd's JSON gateway.
+
+A request that gets no answer is sent again to the next member, and the first copy may still commit. So every
+write is a compare-and-swap, and one that reports failure may have lost to itself: read back to find out.
+"""
+
+import asyncio
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import aiohttp
+import msgspec
+
+from medoid.errors import Error, Unavailable
+
+Compare = dict[str, Any]
+Op = dict[str, Any]
+
+MAX_OPS = 127  # etcd allows 128 in each list of a transaction, and one is ours
+_ROOT = "/medoid/"
+_PAGE = 5000
+_PATIENCE = 10.0
+# The gRPC codes that asking again will not change: invalid argument, not found, already exists,
+# permission denied, failed precondition and out of range.
+_FINAL_CODES = {3, 5, 6, 7, 9, 11}
+
+
+class Refused(Error):
+    """etcd understood the request and said no."""
+
+
+class Entry(NamedTuple):
+    key: str
+    value: bytes
+    revision: int
+    """The revision of the last write."""
+    created: int
+    lease: int
+
+
+class Outcome(NamedTuple):
+    succeeded: bool
+    revision: int
+    reads: list[list[Entry]]
+    """One list for each `read` of the branch that ran."""
+
+
+def _key(key: str) -> str:
+    return b64encode((_ROOT + key).encode()).decode()
+
+
+def _span(key: str, prefix: bool) -> dict[str, str]:
+    if not prefix:
+        return {"key": _key(key)}
+    return {"key": _key(key), "range_end": b64encode((_ROOT + key).encode() + b"\xff").decode()}
+
+
+def at_revision(key: str, revision: int) -> Compare:
+    """The key was last written at `revision`; 0 means that it does not exist."""
+    return {"key": _key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+
+
+def exists(key: str) -> Compare:
+    return {"key": _key(key), "target": "MOD", "result": "GREATER", "mod_revision": 0}
+
+
+def none_written_after(prefix: str, revision: int) -> Compare:
+    """No key that exists under `prefix` was written after `revision`; with 0, there is no such key."""
+    return {**_span(prefix, True), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
+
+
+def put(key: str, value: bytes, lease: int = 0) -> Op:
+    return {"request_put": {"key": _key(key), "value": b64encode(value).decode(), "lease": str(lease)}}
+
+
+def delete(key: str, prefix: bool = False) -> Op:
+    return {"request_delete_range": _span(key, prefix)}
+
+
+def read(key: str, prefix: bool = False, limit: int = 0) -> Op:
+    return {"request_range": {**_span(key, prefix), "limit": limit}}
+
+
+def _entries(reply: dict[str, Any]) -> list[Entry]:
+    return [
+        Entry(
+            b64decode(pair["key"]).decode().removeprefix(_ROOT),
+            b64decode(pair.get("value", "")),
+            int(pair["mod_revision"]),
+            int(pair["create_revision"]),
+            int(pair.get("lease", 0)),
+        )
+        for pair in reply.get("kvs", ())
+    ]
+
+
+class Etcd:
+    def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
+        self.urls = list(urls)
+        self.revision = 0
+        """The highest revision seen."""
+        self._session = session
+        self._current = 0
+
+    async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
+        """One atomic step. It always goes through the Raft log, so its reads are never stale."""
+        # etcd answers a transaction without a write from one member, which can be stale after a pause.
+        through_log = delete("never-written")
+        floor = self.revision
+        reply = await self.call(
+            "kv/txn", {"compare": when, "success": [*then, through_log], "failure": otherwise}
+        )
+        revision = int(reply["header"]["revision"])
+        if revision < floor:
+            raise Unavailable(f"etcd went back from revision {floor} to {revision}: it has lost writes")
+        self.revision = max(self.revision, revision)
+        reads = [
+            _entries(part["response_range"])
+            for part in reply.get("responses", ())
+            if "response_range" in part
+        ]
+        return Outcome(reply.get("succeeded", False), revision, reads)
+
+    async def get(self, key: str) -> Entry | None:
+        """The key as it is now."""
+        return next(iter((await self.txn((), [read(key)])).reads[0]), None)
+
+    async def scan(self, prefix: str) -> list[Entry]:
+        """Every key under `prefix`, in order, as they all were at one moment during the call."""
+        outcome = await self.txn((), [read(prefix, prefix=True, limit=_PAGE)])
+        entries = page = outcome.reads[0]
+        while len(page) == _PAGE:
+            rest = {**_span(prefix, True), "key": _key(page[-1].key + "\0")}
+            page = _entries(
+                await self.call("kv/range", {**rest, "limit": _PAGE, "revision": outcome.revision})
+            )
+            entries += page
+        return entries
+
+    async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
+        """Send a request to one member after another, until one answers or `patience` seconds pass."""
+        start = time.monotonic()
+        while True:
+            member = self._current
+            try:
+                # Leave a silent member quickly, but let a slow cluster finish in the end.
+                return await self.call_member(
+                    self.urls[member], path, body, max(1, (time.monotonic() - start) / 3)
+                )
+            except Unavailable as error:
+                if self._current == member:
+                    self._current = (member + 1) % len(self.urls)
+                if time.monotonic() - start > patience:
+                    raise Unavailable(f"the catalog (etcd) cannot be reached: {error}") from None
+                await asyncio.sleep(0.05)
+
+    async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
+        try:
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(body)) as response,
+            ):
+                reply = msgspec.json.decode(await response.read())
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
+        if "code" in reply or "error" in reply:
+            kind = Refused if reply.get("code") in _FINAL_CODES else Unavailable
+            raise kind(f"{url}: {reply.get('message') or reply['error']}")
+        return reply

@@ -1,0 +1,34 @@
+"""What every part of a coordinator shares."""
+
+from dataclasses import dataclass
+
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.lease import Lease
+from medoid.coordinator.members import Members
+from medoid.net.peers import Peers
+from medoid.net.security import Security
+
+
+@dataclass(frozen=True, kw_only=True)
+class CoordinatorConfig:
+    name: str
+    machine: str
+    url: str
+    """Where the other processes reach this coordinator."""
+    etcd: tuple[str, ...]
+    security: Security
+    snapshot_ttl: float = 7 * 86_400
+    """Seconds for which an automatic snapshot is kept."""
+    job_ttl: float = 30 * 86_400
+    """Seconds for which a finished job and its result are kept."""
+    request_ttl: float = 3_600
+    """Seconds within which a write may be retried under its request ID."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Context:
+    config: CoordinatorConfig
+    etcd: Etcd
+    lease: Lease
+    peers: Peers
+    members: Members

@@ -1,0 +1,66 @@
+"""The cluster's nodes, as this coordinator last read them."""
+
+import msgspec
+
+from medoid.catalog import etcd, records
+from medoid.catalog.etcd import Etcd
+from medoid.errors import Conflict, NotFound
+from medoid.net.peers import Peers
+from medoid.node.config import NodeInfo
+
+_NODES = "nodes/"
+_CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
+
+
+class Members:
+    def __init__(self, store: Etcd, peers: Peers) -> None:
+        self._etcd = store
+        self._peers = peers
+        self._revision = 0
+        self.nodes: dict[str, NodeInfo] = {}
+
+    def is_up(self, name: str) -> bool:
+        return name in self.nodes and self._peers.is_up(self.nodes[name].url)
+
+    async def refresh(self) -> None:
+        changed = await self._etcd.get(_CHANGED)
+        if changed and changed.revision > self._revision:
+            nodes = [records.decode(entry.value, NodeInfo) for entry in await self._etcd.scan(_NODES)]
+            if changed.revision > self._revision:
+                self.nodes, self._revision = {node.name: node for node in nodes}, changed.revision
+
+    async def join(self, node: NodeInfo, _: memoryview) -> None:
+        """Record a node that has started. It stays draining if it was."""
+        while True:
+            known, revision = await self._read(node.name)
+            if known and known.machine != node.machine:
+                raise Conflict(
+                    f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
+                )
+            node = msgspec.structs.replace(node, draining=bool(known and known.draining))
+            if node == known or await self._write(node.name, node, revision):
+                return
+
+    async def set_draining(self, name: str, draining: bool) -> None:
+        while True:
+            known, revision = await self._read(name)
+            if known is None:
+                raise NotFound(f"there is no node {name!r}")
+            if await self._write(name, msgspec.structs.replace(known, draining=draining), revision):
+                return await self.refresh()
+
+    async def remove(self, name: str) -> None:
+        while (revision := (await self._read(name))[1]) and not await self._write(name, None, revision):
+            pass
+        await self.refresh()
+
+    async def _read(self, name: str) -> tuple[NodeInfo | None, int]:
+        entry = await self._etcd.get(_NODES + name)
+        return (records.decode(entry.value, NodeInfo), entry.revision) if entry else (None, 0)
+
+    async def _write(self, name: str, node: NodeInfo | None, revision: int) -> bool:
+        key = _NODES + name
+        change = etcd.put(key, records.encode(node)) if node else etcd.delete(key)
+        return (
+            await self._etcd.txn([etcd.at_revision(key, revision)], [change, etcd.put(_CHANGED, b"")])
+        ).succeeded

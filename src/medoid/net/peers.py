@@ -1,0 +1,170 @@
+"""The calling side of the transport, which tells a paused peer from a busy one.
+
+A call may rightly take minutes, so its deadline cannot find a dead peer. Instead a peer that has been
+silent during a call is pinged, and its calls fail as soon as a ping goes unanswered.
+"""
+
+import asyncio
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from medoid.errors import Unavailable, from_status
+from medoid.net.security import Security
+from medoid.net.server import PING
+from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
+
+PING_AFTER = 0.5
+PATIENCE = 1.5
+_TICK = 0.1
+
+
+class Unreachable(Unavailable):
+    """A peer did not answer. The call may still take effect."""
+
+
+@dataclass
+class _Peer:
+    up: bool = True
+    quiet_since: float = 0.0
+    answers: int = 0
+    calls: set[asyncio.Timeout] = field(default_factory=set)
+    probe: asyncio.Task[bool] | None = None
+
+
+def open_session(security: Security) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(
+        limit=0, ssl=security.client_tls or True, keepalive_timeout=30, socket_factory=_kept_alive
+    )
+    return aiohttp.ClientSession(
+        connector=connector,
+        timeout=aiohttp.ClientTimeout(),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        read_bufsize=4 * SLICE,
+        skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+    )
+
+
+def _kept_alive(address: aiohttp.AddrInfoType) -> socket.socket:
+    # A peer that lost power closes nothing, and answers pings once it is back. Only TCP's own probes
+    # show that a call made before the cut will never end.
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if hasattr(socket, "TCP_KEEPIDLE"):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 4)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+    return connection
+
+
+class Peers:
+    """Calls to other processes, by URL. Use it as an async context manager."""
+
+    def __init__(self, security: Security) -> None:
+        self._security = security
+        self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
+        self._awaited: set[str] = set()
+        self._wake = asyncio.Event()
+
+    async def __aenter__(self) -> Self:
+        self._session = open_session(self._security)
+        self._watchdog = asyncio.create_task(self._watch())
+        return self
+
+    async def __aexit__(self, *_: Any) -> None:
+        self._watchdog.cancel()
+        await self._session.close()
+
+    async def call(
+        self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
+    ) -> R:
+        return (await self.fetch(url, rpc, message, bulk, timeout))[0]
+
+    async def fetch(
+        self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
+    ) -> tuple[R, memoryview]:
+        """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
+        peer = self._peers[url]
+        if not peer.calls:
+            peer.quiet_since = time.monotonic()
+        self._awaited.add(url)
+        self._wake.set()
+        try:
+            async with asyncio.timeout(timeout) as deadline:
+                peer.calls.add(deadline)
+                try:
+                    return await self._exchange(url, rpc, Body(message, bulk))
+                finally:
+                    peer.calls.discard(deadline)
+        except (aiohttp.ClientError, OSError) as error:
+            peer.up = False
+            raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
+
+    def is_up(self, url: str) -> bool:
+        """False if the last attempt to reach the peer failed; it is then tried again in the background."""
+        peer = self._peers[url]
+        if not peer.up and time.monotonic() - peer.quiet_since > PING_AFTER:
+            self._start_probe(url)
+        return peer.up
+
+    async def probe(self, url: str) -> bool:
+        """Whether the peer answers now."""
+        return await asyncio.shield(self._start_probe(url))
+
+    async def _exchange(self, url: str, rpc: Rpc[M, R], body: Body) -> tuple[R, memoryview]:
+        headers = {"Authorization": self._security.header, "Content-Length": str(body.size)}
+
+        async def post() -> aiohttp.ClientResponse:
+            data = body.joined() if body.size <= SLICE else body.slices()
+            return await self._session.post(url + rpc.path, data=data, headers=headers)
+
+        try:
+            response = await post()
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
+            response = await post()  # a pooled connection may have outlived the peer's last process
+        async with response:
+            peer = self._peers[url]
+            peer.up, peer.quiet_since, peer.answers = True, time.monotonic(), peer.answers + 1
+            if response.status != 200:
+                raise from_status(response.status, msgspec.json.decode(await response.read())["error"])
+            return await read_body(response.content, response.content_length, rpc.reply)
+
+    async def _watch(self) -> None:
+        while True:
+            if not self._awaited:
+                self._wake.clear()
+                await self._wake.wait()
+            await asyncio.sleep(_TICK)
+            self._awaited = {url for url in self._awaited if self._peers[url].calls}
+            now = time.monotonic()
+            for url in self._awaited:
+                if now - self._peers[url].quiet_since > PING_AFTER:
+                    self._start_probe(url)
+
+    def _start_probe(self, url: str) -> asyncio.Task[bool]:
+        peer = self._peers[url]
+        if peer.probe is None or peer.probe.done():
+            peer.probe = asyncio.create_task(self._probe(url, peer))
+        return peer.probe
+
+    async def _probe(self, url: str, peer: _Peer) -> bool:
+        answers = peer.answers
+        ping = asyncio.create_task(self._exchange(url, PING, Body(None, ())))
+        ping.add_done_callback(lambda task: task.cancelled() or task.exception())
+        # Count ticks, not seconds: time in which this process was paused is not the peer's silence.
+        for _ in range(round(PATIENCE / _TICK)):
+            if (await asyncio.wait([ping], timeout=_TICK))[0]:
+                break
+        ping.cancel()
+        peer.quiet_since = time.monotonic()
+        peer.up = peer.answers > answers
+        if not peer.up:
+            for deadline in peer.calls:
+                if not deadline.expired():
+                    deadline.reschedule(0)
+        return peer.up

@@ -1,0 +1,86 @@
+"""The serving side of the transport."""
+
+import asyncio
+import logging
+import signal
+import socket
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from medoid.errors import Error, Unauthorized
+from medoid.net.security import Security
+from medoid.net.wire import SLICE, Body, M, R, Rpc, WithBulk, read_body
+
+log = logging.getLogger(__name__)
+
+PING = Rpc("ping", type(None), type(None))
+_SECURITY = web.AppKey("security", Security)
+
+
+def make_app(security: Security) -> web.Application:
+    app = web.Application(middlewares=[_errors_as_json])
+    app[_SECURITY] = security
+
+    async def ping(_: None, __: memoryview) -> None:
+        return None
+
+    serve(app, PING, ping)
+    return app
+
+
+def serve(
+    app: web.Application, rpc: Rpc[M, R], handler: Callable[[M, memoryview], Awaitable[R | WithBulk[R]]]
+) -> None:
+    """Answer `rpc` with `handler(message, bulk)`, which is cancelled if the caller hangs up."""
+
+    async def handle(request: web.Request) -> web.StreamResponse:
+        if not app[_SECURITY].admits(request.headers.get("Authorization", "")):
+            raise Unauthorized("this call needs the cluster's secret")
+        answer = await handler(*await read_body(request.content, request.content_length, rpc.message))
+        body = Body(answer.reply, answer.bulk) if isinstance(answer, WithBulk) else Body(answer, ())
+        if body.size <= SLICE:
+            return web.Response(body=body.joined())
+        response = web.StreamResponse(headers={"Content-Length": str(body.size)})
+        await response.prepare(request)
+        async for piece in body.slices():
+            await response.write(piece)
+        return response
+
+    app.router.add_post(rpc.path, handle)
+
+
+@web.middleware
+async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Exception as error:
+        if request.writer.output_size:  # part of a reply has left: only a broken connection can say so
+            raise
+        if isinstance(error, Error):
+            status, message = error.status, str(error)
+        elif isinstance(error, web.HTTPError):
+            status, message = error.status, f"{error.reason}: {request.method} {request.path}"
+        else:
+            log.exception("%s %s failed", request.method, request.path)
+            status, message = Error.status, f"internal error: {error!r}"
+    body = msgspec.json.encode({"error": message, "status": status})
+    return web.Response(status=status, body=body, content_type="application/json")
+
+
+async def run_until_signalled(app: web.Application, listener: socket.socket) -> None:
+    """Serve on a bound socket until SIGTERM or SIGINT."""
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    runner = web.AppRunner(
+        app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=4 * SLICE
+    )
+    await runner.setup()
+    try:
+        await web.SockSite(runner, listener, ssl_context=app[_SECURITY].server_tls, backlog=4096).start()
+        await stop.wait()
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,75 @@
+"""Calls and their bodies: a length, a msgpack message, padding, then any bulk bytes."""
+
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from aiohttp import StreamReader
+
+M = TypeVar("M")
+R = TypeVar("R")
+Bytes = bytes | bytearray | memoryview | pa.Buffer
+
+SLICE = 1 << 20  # larger writes are copied whole into the transport's buffer
+_ALIGN = 8  # Arrow reads bulk bytes in place only if they are aligned
+
+
+@dataclass(frozen=True)
+class Rpc(Generic[M, R]):
+    """One call between processes. It may run twice, or long after its caller gave up."""
+
+    name: str
+    message: type[M]
+    reply: type[R]
+
+    @property
+    def path(self) -> str:
+        return f"/rpc/{self.name}"
+
+
+@dataclass(frozen=True)
+class WithBulk(Generic[R]):
+    """What a handler returns to send bytes after its reply. The caller receives them joined."""
+
+    reply: R
+    bulk: Sequence[Bytes]
+
+
+class Body:
+    """An outgoing body."""
+
+    def __init__(self, message: Any, bulk: Sequence[Bytes]) -> None:
+        head = msgspec.msgpack.encode(message)
+        self._parts = [memoryview(len(head).to_bytes(8, "little") + head + bytes(-len(head) % _ALIGN))]
+        self._parts += [memoryview(part).cast("B") for part in bulk if len(part)]
+        self.size = sum(map(len, self._parts))
+
+    def joined(self) -> bytes:
+        return b"".join(self._parts)
+
+    async def slices(self) -> AsyncIterator[memoryview]:
+        for part in self._parts:
+            for start in range(0, len(part), SLICE):
+                yield part[start : start + SLICE]
+
+
+async def read_exactly(stream: StreamReader, size: int) -> memoryview:
+    """Receive into one buffer, which is several times faster than joining the chunks afterwards."""
+    buffer = np.empty(size, np.uint8).data
+    filled = 0
+    while filled < size:
+        chunk, _ = await stream.readchunk()
+        if not chunk and stream.at_eof():
+            raise ConnectionResetError("the body ended early")
+        buffer[filled : filled + len(chunk)] = chunk
+        filled += len(chunk)
+    return buffer
+
+
+async def read_body(stream: StreamReader, size: int | None, kind: type[M]) -> tuple[M, memoryview]:
+    body = await read_exactly(stream, size or 0)
+    end = 8 + int.from_bytes(body[:8], "little")
+    return msgspec.msgpack.decode(body[8:end], type=kind), body[end + -end % _ALIGN :]

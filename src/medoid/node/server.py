@@ -1,0 +1,42 @@
+"""The node process: its parts, wired together."""
+
+import asyncio
+import itertools
+import logging
+import random
+import socket
+
+from medoid.errors import Error
+from medoid.net.loops import running
+from medoid.net.peers import Peers
+from medoid.net.server import make_app, run_until_signalled
+from medoid.node.config import JOIN, NodeConfig, NodeInfo
+
+log = logging.getLogger(__name__)
+
+
+async def run_node(config: NodeConfig, listener: socket.socket) -> None:
+    async with Peers(config.security) as peers:
+        app = make_app(config.security)
+        async with running(_join(config, peers)):
+            await run_until_signalled(app, listener)
+
+
+async def _join(config: NodeConfig, peers: Peers) -> None:
+    """Tell any one coordinator that this node is here."""
+    info = NodeInfo(
+        name=config.name,
+        machine=config.machine,
+        box=f"{socket.gethostname()}:{config.box_dir}",
+        cores=config.cores,
+        url=config.url,
+        algorithm=1,
+    )
+    for attempt, url in enumerate(
+        itertools.cycle(random.sample(config.coordinators, len(config.coordinators)))
+    ):
+        try:
+            return await peers.call(url, JOIN, info)
+        except Error as error:
+            log.info("cannot join yet: %s", error)
+            await asyncio.sleep(min(0.1 * attempt, 2))
