@@ -1,0 +1,1 @@
+"""Benchmarks, and the data and independent checks that they share with the tests."""

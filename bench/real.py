@@ -1,0 +1,135 @@
+"""Real embeddings, built once from public sources and cached as .npy files.
+
+    python -m bench.real [NAME ...]
+
+text384     670,000 dictionary phrases embedded by all-MiniLM-L6-v2 (float16, unit length, not centred)
+text64      the same on their 64 principal axes (float32, unit length)
+pixels784   the 70,000 Fashion-MNIST images as raw pixels in [0, 1] (float32)
+images512   the same images embedded by ResNet-18 (float16, non-negative, not normalised)
+
+Credits: WordNet 3.0 (Princeton University, WordNet licence) and the GNU Collaborative International
+Dictionary of English (GPL), from Debian's wordnet-base and dict-gcide; Fashion-MNIST (Xiao, Rasul and
+Vollgraf, Zalando Research, MIT), from Debian's dataset-fashion-mnist; all-MiniLM-L6-v2 (Sentence
+Transformers, Apache 2.0; ONNX export by Xenova); ResNet-18 a1_in1k (timm, Apache 2.0).
+Building needs apt-get, dpkg and the `bench` extra. The cache is $MEDOID_BENCH_CACHE, or ./.cache.
+"""
+
+import gzip
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+TEXT_MODEL = "Xenova/all-MiniLM-L6-v2"
+TOKENS = 16
+
+
+def cache_dir() -> Path:
+    path = Path(os.environ.get("MEDOID_BENCH_CACHE", ".cache"))
+    path.mkdir(parents=True, exist_ok=True)
+    return path
+
+
+def path_of(name: str) -> Path:
+    """The data set's file, built first if need be."""
+    path = cache_dir() / f"{name}.npy"
+    if not path.exists():
+        partial = path.with_name(f"{name}.{os.getpid()}.partial.npy")
+        np.save(partial, BUILDERS[name]())
+        partial.rename(path)
+    return path
+
+
+def load(name: str) -> np.ndarray:
+    return np.load(path_of(name))
+
+
+def debian_files(package: str) -> Path:
+    """Unpack a Debian package into the cache, without installing it."""
+    root = cache_dir() / "debian" / package
+    if not root.exists():
+        root.parent.mkdir(exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=root.parent) as work:
+            subprocess.run(["apt-get", "download", "-qq", package], cwd=work, check=True)
+            subprocess.run(["dpkg", "-x", *Path(work).glob("*.deb"), Path(work, "root")], check=True)
+            Path(work, "root").rename(root)
+    return root
+
+
+def phrases() -> list[str]:
+    pieces = []
+    for part in ("noun", "verb", "adj", "adv"):
+        entries = debian_files("wordnet-base") / f"usr/share/wordnet/data.{part}"
+        for line in entries.read_text(errors="replace").splitlines():
+            pieces += line.partition("|")[2].split(";")
+    gcide = gzip.decompress((debian_files("dict-gcide") / "usr/share/dictd/gcide.dict.dz").read_bytes())
+    for entry in gcide.decode(errors="replace").split("\n\n"):
+        # Brackets hold etymologies and backslashes hold pronunciations.
+        prose = re.sub(r"\s+", " ", re.sub(r"\[[^\]]*\]|\\[^\\]*\\", "", entry))
+        pieces += re.split(r"[.;]\s", prose)
+    return [piece.strip() for piece in pieces if len(piece.split()) >= 3]
+
+
+def in_batches(embed: Callable, items, size: int) -> np.ndarray:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        return np.concatenate(
+            list(pool.map(embed, (items[i : i + size] for i in range(0, len(items), size))))
+        )
+
+
+def text384() -> np.ndarray:
+    import onnxruntime
+    from huggingface_hub import hf_hub_download
+    from tokenizers import Padding, Tokenizer, Truncation
+
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    model = onnxruntime.InferenceSession(hf_hub_download(TEXT_MODEL, "onnx/model.onnx"), options)
+    tokenizer = Tokenizer.from_file(hf_hub_download(TEXT_MODEL, "tokenizer.json")).compile()
+
+    def embed(batch: list[str]) -> np.ndarray:
+        encoded = tokenizer.encode_batch(batch, padding=Padding(length=TOKENS), truncation=Truncation(TOKENS))
+        tokens = np.array([e.ids for e in encoded], np.int64)
+        mask = np.array([e.attention_mask for e in encoded], np.int64)
+        states = model.run(None, {"input_ids": tokens, "attention_mask": mask, "token_type_ids": 0 * mask})[0]
+        pooled = np.einsum("btd,bt->bd", states, mask.astype(np.float32))
+        return (pooled / np.linalg.norm(pooled, axis=1, keepdims=True)).astype(np.float16)
+
+    return in_batches(embed, phrases(), 128)
+
+
+def text64() -> np.ndarray:
+    vectors = load("text384").astype(np.float32)
+    vectors -= vectors.mean(0, dtype=np.float64).astype(np.float32)
+    axes = np.linalg.eigh(vectors.T @ vectors).eigenvectors[:, ::-1]
+    reduced = vectors @ axes[:, :64]
+    return reduced / np.linalg.norm(reduced, axis=1, keepdims=True)
+
+
+def pixels784() -> np.ndarray:
+    folder = debian_files("dataset-fashion-mnist") / "usr/share/datasets/fashion-mnist"
+    files = [gzip.decompress((folder / f"{s}-images-idx3-ubyte.gz").read_bytes()) for s in ("train", "t10k")]
+    pixels = np.concatenate([np.frombuffer(file, np.uint8, offset=16) for file in files])
+    return pixels.reshape(-1, 784) / np.float32(255)
+
+
+def images512() -> np.ndarray:
+    from threadpoolctl import threadpool_limits
+
+    from bench.resnet import ResNet18
+
+    with threadpool_limits(1):
+        return in_batches(ResNet18().embed, load("pixels784").reshape(-1, 28, 28), 64).astype(np.float16)
+
+
+BUILDERS = {build.__name__: build for build in (text384, text64, pixels784, images512)}
+
+if __name__ == "__main__":
+    for name in sys.argv[1:] or BUILDERS:
+        print(path_of(name), np.load(path_of(name), mmap_mode="r").shape, flush=True)
