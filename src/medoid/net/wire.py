@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeAlias, TypeVar
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from aiohttp import StreamReader
 
 M = TypeVar("M")
 R = TypeVar("R")
-Bytes = bytes | bytearray | memoryview | pa.Buffer
+Bytes: TypeAlias = bytes | bytearray | memoryview | pa.Buffer
 
 SLICE = 1 << 20  # larger writes are copied whole into the transport's buffer
 _ALIGN = 8  # Arrow reads bulk bytes in place only if they are aligned
