@@ -1,0 +1,87 @@
+"""A finished job as users see it, in process or on a cluster.
+
+A *result table* is the whole result in one Arrow table: the picks are its rows, and the rest of the Result is
+JSON in its schema's metadata.
+"""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.api.jobs import RESULT_KEY, Result, StageTrace
+from medoid.selection.graph import Job
+from medoid.selection.summary import RESULT_COLUMNS, Summary
+
+R = TypeVar("R", bound=Result)
+
+
+def result_table(
+    job: Job,
+    picks: pa.Table,
+    summary: Summary,
+    *,
+    job_id: str,
+    collection: str,
+    snapshot: str,
+    snapshot_digest: str,
+    algorithm: int,
+    lists: Mapping[str, str],
+    seconds: float,
+    trace: Sequence[StageTrace],
+) -> pa.Table:
+    """From the table and the report of a job's last task. `lists` holds each list's `list_digest`."""
+    result = Result(
+        job=job_id,
+        collection=collection,
+        snapshot=snapshot,
+        snapshot_digest=snapshot_digest,
+        algorithm=algorithm,
+        partitions=len(job.rows),
+        request=job.request,
+        lists=dict(lists),
+        seed=job.request.seed,
+        k=job.request.k or picks.num_rows,
+        seconds=seconds,
+        trace=list(trace),
+        **msgspec.structs.asdict(summary),
+    )
+    return with_public_names(picks).replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+
+
+def read_result(table: pa.Table, kind: type[R]) -> R:
+    """The Result in a result table, with its lists filled in."""
+    result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
+    own = len(RESULT_COLUMNS)
+    result.ids, result.gains, result.represents = (_as_list(column) for column in table.columns[:own])
+    result.columns = {name: table[name].to_pylist() for name in table.column_names[own:]}
+    return result
+
+
+def with_public_names(table: pa.Table) -> pa.Table:
+    """The table with "$id" named "id", and so on. An attribute in the way gets "_" after its name."""
+    own = {name[1:] for name in table.column_names if name.startswith("$")}
+    taken = own | set(table.column_names)
+    names = []
+    for name in table.column_names:
+        if name in own:
+            while name in taken:
+                name += "_"
+            taken.add(name)
+        names.append(name.removeprefix("$"))
+    return table.rename_columns(names)
+
+
+def list_digest(ids: pa.Array | pa.ChunkedArray) -> str:
+    """The size and digest of a set of IDs: enough to check, later, that a file holds the same set."""
+    distinct = pc.unique(ids).sort()
+    digest = hashlib.sha256(msgspec.json.encode(_as_list(distinct))).hexdigest()
+    return f"{len(distinct)} IDs, sha256 {digest[:32]}"
+
+
+def _as_list(column: pa.Array | pa.ChunkedArray) -> list:
+    # Through NumPy is ten times as fast as to_pylist.
+    return column.to_numpy(zero_copy_only=False).tolist()

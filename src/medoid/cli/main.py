@@ -1,0 +1,107 @@
+"""The `medoid` command: its list of commands, and how it ends."""
+
+import contextlib
+import importlib
+import os
+import sys
+
+import click
+
+from medoid.errors import BadRequest, Error, Unavailable
+
+# name: (where it is in medoid.cli, summary). Only the module of the command that runs is imported.
+USER_COMMANDS = {
+    "import": ("importing:import_", "Load files of embeddings into a collection."),
+    "imports": ("importing:imports", "List or abandon unfinished imports."),
+    "snapshot": ("collections:snapshot", "Create, list or delete snapshots."),
+    "select": ("selecting:select", "Pick the k most representative points."),
+    "score": ("selecting:score", "Compute the exact value of any subset."),
+    "report": ("jobs:report", "Write a job's result as one HTML page."),
+    "jobs": ("jobs:jobs", "List, show or cancel jobs, or fetch a result."),
+    "describe": ("collections:describe", "Show a collection's rows and attributes."),
+    "delete": ("collections:delete", "Delete points by ID."),
+    "collection": ("collections:collection", "List, copy or drop collections."),
+}
+OPERATOR_COMMANDS: dict[str, tuple[str, str]] = {}
+
+_INTERRUPTED = 130
+_PIPE_CLOSED = 141
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return [*USER_COMMANDS, *OPERATOR_COMMANDS]
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        entry = (USER_COMMANDS | OPERATOR_COMMANDS).get(cmd_name)
+        if entry is None:
+            return None
+        module, name = entry[0].split(":")
+        return getattr(importlib.import_module(f"medoid.cli.{module}"), name)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, commands in (("Commands", USER_COMMANDS), ("Running a cluster", OPERATOR_COMMANDS)):
+            with formatter.section(title):
+                formatter.write_dl([(name, summary) for name, (_, summary) in commands.items()])
+
+
+@click.group(
+    cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110}
+)
+@click.version_option(package_name="medoid")
+def medoid() -> None:
+    """Pick the k points that best represent a collection of embeddings.
+
+    Commands find a local cluster in MEDOID_DIR (default ./.medoid), and any other through MEDOID_URL and
+    MEDOID_TOKEN. Exit 2 is a bad request or bad input; exit 3 is "cannot be done now".
+    """
+
+
+def main() -> None:
+    sys.exit(run(sys.argv[1:]))
+
+
+def run(arguments: list[str]) -> int:
+    """Run one command and return its exit code. Whatever goes wrong becomes one plain message."""
+    try:
+        with medoid.make_context("medoid", arguments) as context:
+            medoid.invoke(context)
+        sys.stdout.flush()
+    except click.exceptions.Exit as stop:
+        return stop.exit_code
+    except click.exceptions.NoArgsIsHelpError as error:
+        error.show()
+        return error.exit_code
+    except click.ClickException as error:
+        return _fail(error.format_message(), error.exit_code)
+    except (KeyboardInterrupt, click.Abort) as error:
+        return _fail("; ".join(["interrupted", *getattr(error, "__notes__", ())]), _INTERRUPTED)
+    except BrokenPipeError:
+        _discard_output()
+        return _PIPE_CLOSED
+    except Error as error:
+        return _fail("; ".join([str(error), *getattr(error, "__notes__", ())]), error.exit_code)
+    except OSError as error:
+        _discard_output()
+        return _fail(str(error), BadRequest.exit_code)
+    except MemoryError:
+        return _fail("this machine ran out of memory", Unavailable.exit_code)
+    except Exception as error:
+        if os.environ.get("MEDOID_TRACEBACK"):
+            raise
+        return _fail(f"internal error: {error!r} (MEDOID_TRACEBACK=1 shows where)", Error.exit_code)
+    return 0
+
+
+def _fail(message: str, code: int) -> int:
+    with contextlib.suppress(OSError):
+        click.echo(f"medoid: {message}", err=True)
+    return code
+
+
+def _discard_output() -> None:
+    """If stdout cannot be written, Python would fail on it once more as it exits."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())

@@ -1,0 +1,230 @@
+"""Requests to whichever coordinator answers.
+
+Every request of the API may safely run twice. So one that fails is sent again, and one whose coordinator has
+gone silent is also sent to the next: the first answer wins.
+"""
+
+import math
+import queue
+import random
+import ssl
+import threading
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import msgspec
+import urllib3
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError
+
+from medoid.errors import BadRequest, Busy, Cancelled, Error, Unavailable, from_status
+
+PATIENCE = 60.0  # seconds for which a request is tried again
+_FIRST_CONTACT = 2.0  # the same, if no coordinator has ever accepted a connection
+_CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked whether it is alive
+_PING_TIMEOUT = 1.0
+_SHUN = 10.0  # seconds for which a coordinator that failed is tried last
+_TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
+
+
+def path_of(*parts: str) -> str:
+    """The API path with these segments, whatever characters they hold."""
+    for part in parts:
+        if part in ("", ".", ".."):
+            raise BadRequest(f"{part!r} is not a valid name")
+    return "/v1/" + "/".join(quote(part, safe="", errors="replace") for part in parts)
+
+
+@dataclass(frozen=True)
+class _Request:
+    method: str
+    target: str
+    body: bytes | memoryview | None
+    headers: Mapping[str, str]
+    stream: bool
+
+
+class Transport:
+    """Safe to share between threads."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        tls: ssl.SSLContext | None = None,
+        patience: float = PATIENCE,
+    ) -> None:
+        self.urls = list(dict.fromkeys(_checked(url) for url in urls))
+        if not self.urls:
+            raise BadRequest("no coordinator's URL is given")
+        if token and not (token.isascii() and token.isprintable()):
+            raise BadRequest("the token holds characters that no token has")
+        self.patience = patience
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._pool = urllib3.PoolManager(len(self.urls), maxsize=64, retries=False, ssl_context=tls)
+        self._turn = random.randrange(len(self.urls))
+        self._shunned_until = dict.fromkeys(self.urls, 0.0)
+        self._contacted = False
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def call(self, method: str, path: str, reply: Any = Any, message: Any = None, **options: Any) -> Any:
+        """Send `message` as JSON, and return the answer as the type `reply`. For options see `request`."""
+        if message is not None:
+            options |= {"body": _encode(message), "headers": {"Content-Type": "application/json"}}
+        data = self.request(method, path, **options).data
+        try:
+            return msgspec.json.decode(data or b"null", type=reply)
+        except msgspec.DecodeError as error:
+            raise Error(f"the answer to {method} {path} is not what this client expects: {error}") from None
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        query: Mapping[str, Any] | None = None,
+        body: bytes | memoryview | None = None,
+        headers: Mapping[str, str] | None = None,
+        stream: bool = False,
+        patience: float | None = None,
+        limit: float = math.inf,
+        expect: float = math.inf,
+    ) -> BaseHTTPResponse:
+        """The first successful answer. A refusal is raised as its own kind of error.
+
+        Failures are retried for `patience` seconds. A live coordinator may work for up to `limit` seconds,
+        but after `expect` seconds another one is asked as well.
+        """
+        fields = {name: _text(value) for name, value in (query or {}).items() if value is not None}
+        target = f"{path}?{urlencode(fields, errors='replace')}" if fields else path
+        request = _Request(method, target, body, {**self._headers, **(headers or {})}, stream)
+        return self._race(request, self.patience if patience is None else patience, limit, expect)
+
+    def _race(self, request: _Request, patience: float, limit: float, expect: float) -> BaseHTTPResponse:
+        outcomes: queue.SimpleQueue[tuple[str, BaseHTTPResponse | Exception]] = queue.SimpleQueue()
+        running: dict[str, float] = {}  # when each unanswered attempt began
+        began = hopeful_at = time.monotonic()
+        problem: Error | None = None
+        failures = 0
+        ask_another = True
+        while True:
+            if ask_another and (url := self._next_url(busy=running)):
+                running[url] = time.monotonic()
+                threading.Thread(target=self._attempt, args=(url, request, outcomes), daemon=True).start()
+            try:
+                url, outcome = outcomes.get(timeout=_CHECK_EVERY)
+            except queue.Empty:
+                self._contacted = True
+                url = max(running, key=running.__getitem__)
+                alive = self._is_alive(url)
+                ask_another = not alive or time.monotonic() - running[url] > expect
+                if ask_another:
+                    self._shun(url)
+                if alive and not failures:
+                    hopeful_at = time.monotonic()
+                if not outcomes.empty():
+                    ask_another = False
+                    continue
+                if alive and time.monotonic() - began < limit and (not failures or not ask_another):
+                    continue
+            else:
+                del running[url]
+                if isinstance(outcome, BaseHTTPResponse):
+                    self._shunned_until[url] = 0.0
+                    return outcome
+                if isinstance(outcome, Cancelled) or not isinstance(outcome, Unavailable | HTTPError):
+                    raise outcome
+                if isinstance(outcome, Unavailable):
+                    problem = outcome
+                failures += 1
+                ask_another = True
+                self._rest(url, outcome, failures)
+            now = time.monotonic()
+            allowed = patience if self._contacted else min(patience, _FIRST_CONTACT)
+            if now - hopeful_at >= allowed or now - began >= limit:
+                raise problem or Unavailable(
+                    f"no coordinator answered in {now - began:.0f} s; tried {', '.join(self.urls)}"
+                )
+
+    def _next_url(self, busy: Mapping[str, float]) -> str | None:
+        """Coordinators take turns. Those that failed lately come last, the longest ago first."""
+        self._turn = turn = (self._turn + 1) % len(self.urls)
+        now = time.monotonic()
+        free = [url for url in self.urls[turn:] + self.urls[:turn] if url not in busy]
+        return min(free, key=lambda url: max(self._shunned_until[url], now), default=None)
+
+    def _shun(self, url: str) -> None:
+        self._shunned_until[url] = time.monotonic() + _SHUN
+
+    def _rest(self, url: str, failure: Exception, failures: int) -> None:
+        """After a failure try each other coordinator at once, then slow down. Busy speaks for them all."""
+        pushed_back = isinstance(failure, Busy)
+        if not pushed_back:
+            self._shun(url)
+        if pushed_back or failures >= len(self.urls):
+            time.sleep(min(0.05 * failures, 1.0) * random.uniform(0.5, 1.0))
+
+    def _attempt(self, url: str, request: _Request, outcomes: queue.SimpleQueue) -> None:
+        outcome: BaseHTTPResponse | Exception
+        try:
+            outcome = self._pool.urlopen(
+                request.method,
+                url + request.target,
+                body=request.body,
+                headers=request.headers,
+                timeout=_TIMEOUT,
+                redirect=False,
+                preload_content=not request.stream,
+            )
+            if outcome.status >= 300:
+                outcome = _refusal(url, outcome)
+        except Exception as error:
+            outcome = error
+            if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
+                outcome = BadRequest(f"the certificate of {url} is not trusted: {error}")
+        if not isinstance(outcome, NewConnectionError):
+            self._contacted = True
+        outcomes.put((url, outcome))
+
+    def _is_alive(self, url: str) -> bool:
+        """Any answer will do, even "not found": it shows that the process runs and can be reached."""
+        try:
+            self._pool.urlopen("GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT))
+        except HTTPError:
+            return False
+        return True
+
+
+def _checked(url: str) -> str:
+    try:
+        parts = urllib3.util.parse_url(url.strip())
+    except LocationValueError:
+        parts = urllib3.util.Url()
+    if parts.scheme not in ("http", "https") or not parts.host:
+        raise BadRequest(f"{url!r} is not a coordinator's URL, such as https://host:7700")
+    return parts.url.rstrip("/")
+
+
+def _encode(message: Any) -> bytes:
+    try:
+        return msgspec.json.encode(message)
+    except (TypeError, ValueError) as error:
+        raise BadRequest(f"the request cannot be sent: {error}") from None
+
+
+def _text(value: Any) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)
+
+
+def _refusal(url: str, response: BaseHTTPResponse) -> Error:
+    try:
+        return from_status(response.status, msgspec.json.decode(response.data)["error"])
+    except (msgspec.DecodeError, KeyError, TypeError):
+        # Not our own error body, so a proxy's: one in front of a dead coordinator says 502 or 504.
+        status = Unavailable.status if response.status > 500 else response.status
+        return from_status(status, f"{url} answered {response.status} {response.reason}")
