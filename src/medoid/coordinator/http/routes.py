@@ -2,15 +2,15 @@
 
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from aiohttp import web
 
+from medoid.api.operations import Role
 from medoid.errors import BadRequest, TooLarge
 from medoid.net.wire import read_exactly
 
-Role = Literal["read", "write", "admin"]
 MAX_BODY = 256 << 20
 
 

@@ -1,0 +1,71 @@
+"""The operator's messages: status, tokens and nodes."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+Role = Literal["read", "write", "admin"]
+Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)]
+
+
+class Process(msgspec.Struct, kw_only=True, omit_defaults=True):
+    name: str
+    role: Literal["node", "coordinator", "etcd"]
+    machine: str
+    url: str
+    up: bool
+    draining: bool = False
+    pid: int | None = None
+    """Known, like `data_dir`, only to the command line of a local cluster."""
+    data_dir: str | None = None
+
+
+class Gauge(msgspec.Struct, frozen=True):
+    """A figure about the whole cluster. Prometheus sees it as medoid_<name>."""
+
+    name: str
+    value: float
+    labels: dict[str, str] = {}
+
+
+class Health(msgspec.Struct, kw_only=True):
+    """What one part of the system has to say. Each line is a sentence, and there are few of them."""
+
+    problems: list[str] = []
+    """Any of these makes the cluster unhealthy."""
+    notes: list[str] = []
+    gauges: list[Gauge] = []
+
+
+class Status(msgspec.Struct, kw_only=True):
+    healthy: bool
+    problems: list[str]
+    notes: list[str]
+    gauges: list[Gauge]
+    processes: list[Process]
+
+
+class CreateToken(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    team: Team
+    role: Role
+    request_id: Annotated[str, msgspec.Meta(min_length=1, max_length=128)] | None = None
+    """Makes a retry return the same token."""
+
+
+class TokenInfo(msgspec.Struct, kw_only=True):
+    id: str
+    team: str
+    role: Role
+    created: float
+    revoked: bool = False
+
+
+class NewToken(msgspec.Struct, kw_only=True):
+    id: str
+    token: str
+    """Shown this once: the cluster keeps only its hash."""
+
+
+class NodeNames(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    names: Annotated[list[str], msgspec.Meta(min_length=1, max_length=10_000)]
+    """Nodes, or machines for all their nodes."""

@@ -1,0 +1,30 @@
+"""The coordinators that have ever started, so that status can name one that is down."""
+
+import msgspec
+
+from medoid.catalog import etcd, records
+from medoid.catalog.etcd import Etcd
+
+_COORDINATORS = "known-coordinators/"
+
+
+class CoordinatorInfo(msgspec.Struct, frozen=True):
+    name: str
+    machine: str
+    url: str
+
+
+async def announce(store: Etcd, info: CoordinatorInfo) -> None:
+    key, value = _COORDINATORS + info.name, records.encode(info)
+    known = await store.get(key)
+    if known is None or known.value != value:
+        await store.txn([etcd.at_revision(key, known.revision if known else 0)], [etcd.put(key, value)])
+
+
+async def list_all(store: Etcd) -> list[CoordinatorInfo]:
+    return [records.decode(entry.value, CoordinatorInfo) for entry in await store.scan(_COORDINATORS)]
+
+
+async def forget(store: Etcd, name: str) -> None:
+    """A coordinator that is still running announces itself again."""
+    await store.txn([], [etcd.delete(_COORDINATORS + name)])

@@ -1,0 +1,54 @@
+"""Teams' tokens. Only a token's SHA-256 is stored; its 256 random bits make a slow hash needless."""
+
+import hashlib
+
+import msgspec
+
+from medoid.api.operations import TokenInfo
+from medoid.catalog import etcd, records
+from medoid.catalog.etcd import Etcd
+from medoid.errors import NotFound
+
+_TOKENS = "tokens/"
+_CHANGED = "tokens-changed"  # written with every change, so that a refresh is one small read
+
+
+def digest(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+class Tokens:
+    def __init__(self, store: Etcd) -> None:
+        self._etcd = store
+        self._revision = 0
+        self.by_digest: dict[str, TokenInfo] = {}
+        """As they were at the last `refresh`."""
+
+    async def refresh(self) -> None:
+        changed = await self._etcd.get(_CHANGED)
+        if changed and changed.revision > self._revision:
+            entries = await self._etcd.scan(_TOKENS)
+            if changed.revision > self._revision:
+                self._revision = changed.revision
+                self.by_digest = {
+                    entry.key.removeprefix(_TOKENS): records.decode(entry.value, TokenInfo)
+                    for entry in entries
+                }
+
+    async def add(self, token: str, info: TokenInfo) -> None:
+        """Store a token unless it is there. A revoked one stays, so that a late retry cannot revive it."""
+        key = _TOKENS + digest(token)
+        await self._etcd.txn([etcd.at_revision(key, 0)], self._write(key, info))
+
+    async def revoke(self, token_id: str) -> TokenInfo:
+        await self.refresh()
+        for hashed, info in self.by_digest.items():
+            if info.id == token_id:
+                revoked = msgspec.structs.replace(info, revoked=True)
+                await self._etcd.txn([etcd.exists(_TOKENS + hashed)], self._write(_TOKENS + hashed, revoked))
+                return revoked
+        raise NotFound("there is no token with that ID: `medoid token list` shows them")
+
+    @staticmethod
+    def _write(key: str, info: TokenInfo) -> list[etcd.Op]:
+        return [etcd.put(key, records.encode(info)), etcd.put(_CHANGED, b"")]

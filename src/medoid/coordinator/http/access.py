@@ -1,0 +1,89 @@
+"""Who is calling, and whether they may. The cluster's secret acts as an admin's token."""
+
+import asyncio
+import hmac
+import secrets
+import time
+from typing import get_args
+
+import msgspec
+from aiohttp import web
+
+from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
+from medoid.catalog.tokens import Tokens, digest
+from medoid.coordinator.context import Context
+from medoid.coordinator.http.routes import Call, Caller, Route
+from medoid.errors import Forbidden, Unauthorized
+
+OPERATOR = Caller("admin", "admin")
+_RANKS = get_args(Role)
+_TRUSTED_FOR = 1.0  # seconds for which a coordinator goes by its copy of the tokens
+
+
+class Access:
+    def __init__(self, context: Context) -> None:
+        self._security = context.config.security
+        self._tokens = Tokens(context.etcd)
+        self._read_at = float("-inf")
+        self._reading = asyncio.Lock()
+        self.routes = [
+            Route(
+                method="POST",
+                path="/v1/tokens",
+                handler=self._create,
+                role="admin",
+                body=CreateToken,
+                reply=NewToken,
+            ),
+            Route(method="GET", path="/v1/tokens", handler=self._list, role="admin", reply=list[TokenInfo]),
+            Route(
+                method="DELETE", path="/v1/tokens/{id}", handler=self._revoke, role="admin", reply=TokenInfo
+            ),
+        ]
+
+    async def authorize(self, request: web.Request, role: Role) -> Caller:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not (token := token.strip()):
+            raise Unauthorized("this needs a token: set MEDOID_TOKEN, or send 'Authorization: Bearer TOKEN'")
+        if self._security.admits(f"Bearer {token}"):
+            return OPERATOR
+        hashed, now = digest(token), time.monotonic()
+        await self._read_since(now - _TRUSTED_FOR if hashed in self._tokens.by_digest else now)
+        info = self._tokens.by_digest.get(hashed)
+        if info is None or info.revoked:
+            raise Unauthorized(
+                "the token has been revoked" if info else "the cluster does not know this token"
+            )
+        if _RANKS.index(info.role) < _RANKS.index(role):
+            raise Forbidden(f"this needs a token with the {role} role; this one has the {info.role} role")
+        return Caller(info.team, info.role)
+
+    async def _read_since(self, moment: float) -> None:
+        """Have a copy read at `moment` or later. A flood of unknown tokens shares one read at a time."""
+        if self._read_at >= moment:
+            return
+        async with self._reading:
+            if self._read_at < moment:
+                began = time.monotonic()
+                await self._tokens.refresh()
+                self._read_at = began
+
+    async def _create(self, call: Call) -> NewToken:
+        """Create a token for a team."""
+        asked: CreateToken = call.body
+        seed = msgspec.json.encode([asked.team, asked.role, asked.request_id or secrets.token_hex()])
+        token = "medoid_" + hmac.digest(self._security.secret.encode(), seed, "sha256").hex()
+        info = TokenInfo(id=digest(token)[:12], team=asked.team, role=asked.role, created=time.time())
+        await self._tokens.add(token, info)
+        return NewToken(id=info.id, token=token)
+
+    async def _list(self, _: Call) -> list[TokenInfo]:
+        """List the tokens, without their secrets."""
+        await self._read_since(time.monotonic())
+        return sorted(self._tokens.by_digest.values(), key=lambda info: (info.team, info.created))
+
+    async def _revoke(self, call: Call) -> TokenInfo:
+        """Revoke a token. Once this returns, no coordinator accepts it."""
+        info = await self._tokens.revoke(call.path["id"])
+        await asyncio.sleep(_TRUSTED_FOR)
+        return info
