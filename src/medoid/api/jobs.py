@@ -38,7 +38,8 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     given: Ids | None = None
     exclude: Ids | None = None
     recompute: bool = False
-    timeout: Annotated[float, msgspec.Meta(gt=0, le=86_400)] = 600.0
+    timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
+    """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""
 
 
 class StageTrace(msgspec.Struct, kw_only=True):

@@ -79,8 +79,9 @@ def delete(key: str, prefix: bool = False) -> Op:
     return {"request_delete_range": _span(key, prefix)}
 
 
-def read(key: str, prefix: bool = False, limit: int = 0) -> Op:
-    return {"request_range": {**_span(key, prefix), "limit": limit}}
+def read(key: str, prefix: bool = False, limit: int = 0, start: str = "") -> Op:
+    """One key or, with `prefix`, the keys under it, from `key + start` on."""
+    return {"request_range": {**_span(key, prefix), "key": _key(key + start), "limit": limit}}
 
 
 def _entries(reply: dict[str, Any]) -> list[Entry]:
