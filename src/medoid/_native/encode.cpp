@@ -1,0 +1,159 @@
+// Stored vectors to codes (normalise, centre, rotate, round), and sums of vectors by group.
+#include "simd.h"
+
+MEDOID_BEGIN
+
+constexpr int64_t kChunk = 1024;   // rows in a task
+constexpr float kLargest = 1e17f;  // keeps every squared distance finite in float32
+
+MEDOID_INLINE float widen(float value) { return value; }
+
+// A finite float16, given as its bits.
+MEDOID_INLINE float widen(uint16_t half) {
+  const int32_t size = half & 0x7fff, normal_bits = (size << 13) + (112 << 23);
+  float normal;
+  std::memcpy(&normal, &normal_bits, 4);
+  const float value = size < 0x400 ? float(size) * 0x1p-24f : normal;
+  return half & 0x8000 ? -value : value;
+}
+
+// Sixteen running sums, folded in halves: the same order whatever the SIMD width. Reads whole sixteens.
+MEDOID_INLINE double squared_length(const float* row, int64_t size) {
+  double sums[16] = {};
+  for (int64_t i = 0; i < size; i += 16)
+    MEDOID_PRAGMA(GCC unroll 1) for (int j = 0; j < 16; j++) sums[j] += double(row[i + j]) * row[i + j];
+  MEDOID_UNROLL for (int half = 8; half; half /= 2)
+    for (int j = 0; j < half; j++) sums[j] += sums[j + half];
+  return sums[0];
+}
+
+// Reads rows as the objective sees them.
+template <class Stored>
+struct Reader {
+  const Stored* vectors;
+  const int64_t dim;
+  const bool unit;
+  std::vector<float> buffer;  // zeros pad it to a multiple of 16
+
+  Reader(const In<Stored, 2>& vectors, bool unit)
+      : vectors(vectors.data()), dim(vectors.shape(1)), unit(unit), buffer(divide_up(dim, 16) * 16) {}
+
+  MEDOID_INLINE float* read(int64_t index) {
+    const Stored* __restrict from = vectors + index * dim;
+    float* __restrict row = buffer.data();
+    const int64_t size = dim;
+    for (int64_t i = 0; i < size; i++) row[i] = widen(from[i]);
+    if (!unit) {
+      for (int64_t i = 0; i < size; i++) row[i] = row[i] > kLargest ? kLargest : row[i] < -kLargest ? -kLargest : row[i];
+      return row;
+    }
+    const double square = squared_length(row, size), factor = square > 0 ? 1 / std::sqrt(square) : 0;
+    for (int64_t i = 0; i < size; i++) row[i] = float(row[i] * factor);
+    return row;
+  }
+};
+
+// Flips signs, then applies the orthonormal Walsh-Hadamard transform of a power-of-two size.
+MEDOID_INLINE void rotate(float* row, const float* signs, int64_t size, float* spare) {
+  const float factor = 1 / std::sqrt(float(size));
+  for (int64_t i = 0; i < size; i++) row[i] *= signs[i] * factor;
+  float *from = row, *to = spare;
+  for (int64_t level = 1; level < size; level *= 2, std::swap(from, to)) {
+    const float* __restrict in = from;
+    float *__restrict sums = to, *__restrict differences = to + size / 2;
+    for (int64_t i = 0; i < size / 2; i++) {
+      sums[i] = in[2 * i] + in[2 * i + 1];
+      differences[i] = in[2 * i] - in[2 * i + 1];
+    }
+  }
+  if (from != row) std::copy_n(from, size, row);
+}
+
+template <class Stored>
+void embed(In<Stored, 2> vectors, bool unit, Out<float, 2> out, int threads) {
+  const int64_t rows = vectors.shape(0), dim = vectors.shape(1);
+  require(out.size() == vectors.size(), "wrong output shape");
+  parallel(divide_up(rows, kChunk), threads, [&](Tasks& tasks) {
+    Reader<Stored> reader(vectors, unit);
+    for (int64_t task; tasks.next(task);)
+      for (int64_t index = task * kChunk; index < std::min(rows, (task + 1) * kChunk); index++)
+        std::copy_n(reader.read(index), dim, out.data() + index * dim);
+  });
+}
+
+// `signs` has one row to rotate the first coordinates and, unless those are all, a second for the last.
+template <class Stored>
+void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> signs, Out<int8_t, 2> values,
+            Out<float> scale, Out<float> norm, int threads) {
+  const int64_t rows = vectors.shape(0), dim = vectors.shape(1), width = values.shape(1), size = signs.shape(1);
+  require(int64_t(centre.size()) == dim && width >= dim && size <= width && signs.shape(0) <= 2, "wrong space");
+  require(int64_t(values.shape(0)) == rows && int64_t(scale.size()) == rows && norm.size() == scale.size(), "wrong output shape");
+  parallel(divide_up(rows, kChunk), threads, [&](Tasks& tasks) {
+    Reader<Stored> reader(vectors, unit);
+    std::vector<float> buffer(2 * width);
+    const float* __restrict middle = centre.data();
+    const int64_t given = dim, length = width;
+    for (int64_t task; tasks.next(task);)
+      for (int64_t index = task * kChunk; index < std::min(rows, (task + 1) * kChunk); index++) {
+        const float* __restrict from = reader.read(index);
+        float* row = buffer.data();
+        for (int64_t i = 0; i < given; i++) row[i] = from[i] - middle[i];
+        for (int64_t i = given; i < length; i++) row[i] = 0;
+        for (size_t pass = 0; pass < signs.shape(0); pass++)
+          rotate(row + pass * (length - size), signs.data() + pass * size, size, row + length);
+
+        // Without their signs, floats order as their bits do, and an integer maximum vectorises.
+        int32_t peak_bits = 0, square = 0;
+        for (int64_t i = 0; i < length; i++) {
+          const int32_t bits = reinterpret_cast<const int32_t*>(row)[i] & 0x7fffffff;
+          peak_bits = bits > peak_bits ? bits : peak_bits;
+        }
+        float peak;
+        std::memcpy(&peak, &peak_bits, 4);
+        const float factor = peak > 1e-30f ? 127 / peak : 0, step = peak / 127;
+        int8_t* __restrict to = values.data() + index * length;
+        for (int64_t i = 0; i < length; i++) {
+          const int32_t code = int32_t((row[i] * factor + 0x1.8p23f) - 0x1.8p23f);  // rounds half to even
+          to[i] = code;
+          square += code * code;
+        }
+        scale(index) = step;
+        norm(index) = float(square) * (step * step);
+      }
+  });
+}
+
+// Adds each row's weight * vector, and weight * squared length, to its group; a negative group is none.
+// Each thread takes whole groups, so every sum is in order of row.
+template <class Stored>
+void group_sums(In<Stored, 2> vectors, bool unit, In<int32_t> group, In<double> weight, Out<double, 2> sums,
+                Out<double> squares, int threads) {
+  const int64_t rows = vectors.shape(0), dim = vectors.shape(1), groups = sums.shape(0);
+  require(int64_t(group.size()) == rows && weight.size() == group.size(), "one group and weight for each row");
+  require(int64_t(sums.shape(1)) == dim && int64_t(squares.size()) == groups, "wrong output shape");
+  const int64_t shares = std::clamp<int64_t>(rows * dim >> 20, 1, std::max(threads, 1));
+  parallel(shares, threads, [&](Tasks& tasks) {
+    Reader<Stored> reader(vectors, unit);
+    for (int64_t task; tasks.next(task);) {
+      const int64_t low = groups * task / shares, high = groups * (task + 1) / shares, size = dim;
+      for (int64_t index = 0; index < rows; index++) {
+        const int64_t to = group(index);
+        require(to < groups, "no such group");
+        if (to < low || to >= high) continue;
+        const float* __restrict row = reader.read(index);
+        double* __restrict sum = sums.data() + to * size;
+        const double times = weight(index);
+        for (int64_t i = 0; i < size; i++) sum[i] += times * row[i];
+        squares(to) += times * squared_length(row, size);
+      }
+    }
+  });
+}
+
+MEDOID_END
+
+MEDOID_BIND(module) {
+  module.def("embed", embed<float>, ReleaseGil()).def("embed", embed<uint16_t>, ReleaseGil());
+  module.def("encode", encode<float>, ReleaseGil()).def("encode", encode<uint16_t>, ReleaseGil());
+  module.def("group_sums", group_sums<float>, ReleaseGil()).def("group_sums", group_sums<uint16_t>, ReleaseGil());
+}

@@ -1,0 +1,80 @@
+// What every source file shares: array types, threads, and the hook that binds its functions.
+#pragma once
+#include <nanobind/nanobind.h>
+#include <nanobind/ndarray.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <cstdint>
+#include <cstring>
+#include <exception>
+#include <limits>
+#include <mutex>
+#include <stdexcept>
+#include <system_error>
+#include <thread>
+#include <type_traits>
+#include <vector>
+
+namespace nb = nanobind;
+
+namespace medoid {
+
+template <class T, int Axes = 1>
+using In = nb::ndarray<const T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
+template <class T, int Axes = 1>
+using Out = nb::ndarray<T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
+using ReleaseGil = nb::call_guard<nb::gil_scoped_release>;
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+inline void require(bool condition, const char* message) {
+  if (!condition) throw std::invalid_argument(message);
+}
+
+constexpr int64_t divide_up(int64_t a, int64_t b) { return (a + b - 1) / b; }
+
+// Hands each of the numbers below `count` to exactly one thread.
+class Tasks {
+ public:
+  explicit Tasks(int64_t count) : count_(count) {}
+  bool next(int64_t& task) { return (task = next_++) < count_; }
+  void cancel() { next_ = count_; }
+
+ private:
+  const int64_t count_;
+  std::atomic<int64_t> next_{0};
+};
+
+// Runs worker(Tasks&) on up to `threads` threads. They live for one call only, so a fork is always safe.
+template <class Worker>
+void parallel(int64_t count, int threads, Worker worker) {
+  Tasks tasks(count);
+  std::exception_ptr failure;
+  std::once_flag first_failure;
+  auto run = [&] {
+    try {
+      worker(tasks);
+    } catch (...) {
+      std::call_once(first_failure, [&] { failure = std::current_exception(); });
+      tasks.cancel();
+    }
+  };
+  std::vector<std::thread> helpers;
+  try {
+    for (int64_t i = 1; i < std::min<int64_t>(threads, count); i++) helpers.emplace_back(run);
+  } catch (const std::system_error&) {
+    // Fewer threads give the same bytes.
+  }
+  run();
+  for (auto& helper : helpers) helper.join();
+  if (failure) std::rethrow_exception(failure);
+}
+
+// Declaring one of these adds functions to the submodule of an instruction set: see MEDOID_BIND.
+struct Binding {
+  Binding(const char* instruction_set, void (*bind)(nb::module_&));
+};
+
+}  // namespace medoid

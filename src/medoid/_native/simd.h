@@ -1,0 +1,121 @@
+// The few operations that differ between instruction sets. A source file looks like this:
+//
+//     #include "simd.h"                   after any standard headers, which must keep the baseline CPU
+//     MEDOID_BEGIN  ...loops...  MEDOID_END
+//     MEDOID_BIND(module) { module.def("name", name, ReleaseGil()); }
+#pragma once
+#include "module.h"
+
+#if defined(MEDOID_VNNI)
+#include <immintrin.h>
+#define MEDOID_SET vnni
+#define MEDOID_TARGET "avx2,bmi,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"
+#elif defined(MEDOID_AVX2)
+#include <immintrin.h>
+#define MEDOID_SET avx2
+#define MEDOID_TARGET "avx2,popcnt"
+#else
+#define MEDOID_SET portable
+#endif
+
+#define MEDOID_QUOTE(...) #__VA_ARGS__
+#define MEDOID_TEXT(...) MEDOID_QUOTE(__VA_ARGS__)
+#define MEDOID_PRAGMA(...) _Pragma(MEDOID_TEXT(__VA_ARGS__))
+#if !defined(MEDOID_TARGET)
+#define MEDOID_PUSH
+#define MEDOID_POP
+#elif defined(__clang__)
+#define MEDOID_PUSH \
+  MEDOID_PRAGMA(clang attribute push(__attribute__((target(MEDOID_TARGET))), apply_to = function))
+#define MEDOID_POP MEDOID_PRAGMA(clang attribute pop)
+#else
+#define MEDOID_PUSH MEDOID_PRAGMA(GCC push_options) MEDOID_PRAGMA(GCC target(MEDOID_TARGET))
+#define MEDOID_POP MEDOID_PRAGMA(GCC pop_options)
+#endif
+
+#define MEDOID_BEGIN MEDOID_PUSH namespace medoid::MEDOID_SET { namespace {
+#define MEDOID_END }} MEDOID_POP
+#define MEDOID_BIND(module)                                      \
+  using namespace medoid;                                        \
+  using namespace medoid::MEDOID_SET;                            \
+  static void bind_loops(nb::module_&);                          \
+  static Binding binding(MEDOID_TEXT(MEDOID_SET), bind_loops);   \
+  static void bind_loops(nb::module_& module)
+#define MEDOID_INLINE inline __attribute__((always_inline))
+#define MEDOID_UNROLL MEDOID_PRAGMA(GCC unroll 16)
+
+MEDOID_BEGIN
+
+// A 32-bit word holds 4, 2 or 1 int8 codes, each widened to a Part.
+#if defined(MEDOID_VNNI)
+constexpr int kLanes = 16;
+using Part = int8_t;
+#elif defined(MEDOID_AVX2)
+constexpr int kLanes = 8;
+using Part = int16_t;  // vpmaddubsw on bytes would saturate
+#else
+constexpr int kLanes = 4;
+using Part = int32_t;
+#endif
+
+typedef float Floats __attribute__((vector_size(4 * kLanes), aligned(4)));
+typedef int32_t Ints __attribute__((vector_size(4 * kLanes), aligned(4)));
+
+MEDOID_INLINE Floats load(const float* from) { return *reinterpret_cast<const Floats*>(from); }
+MEDOID_INLINE Ints load(const int32_t* from) { return *reinterpret_cast<const Ints*>(from); }
+MEDOID_INLINE void store(float* to, Floats value) { *reinterpret_cast<Floats*>(to) = value; }
+MEDOID_INLINE void store(int32_t* to, Ints value) { *reinterpret_cast<Ints*>(to) = value; }
+MEDOID_INLINE Floats splat(float value) { return value - Floats{}; }
+MEDOID_INLINE Ints splat(int32_t value) { return value - Ints{}; }
+
+// multiply_add: each lane adds the dot product of the codes in its two words. Those of `panel` are stored
+//   with kPanelShift added, because VNNI wants one side unsigned.
+// below: a bit for each lane in which a < b.
+// compress: writes the lanes whose bits are set, and may write kLanes values in all.
+#if defined(MEDOID_VNNI)
+
+constexpr int kPanelShift = 128;
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
+  // With the intrinsic, GCC 12 copies every sum to another register at each step.
+  __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(panel), "v"(strip));
+  return sum;
+}
+MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm512_min_ps(a, b); }
+MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm512_max_ps(a, b); }
+MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm512_cmp_ps_mask(a, b, _CMP_LT_OQ); }
+MEDOID_INLINE void compress(void* to, Ints value, unsigned bits) {
+  _mm512_storeu_si512(to, _mm512_maskz_compress_epi32(bits, (__m512i)value));
+}
+
+#else
+
+constexpr int kPanelShift = 0;
+#if defined(MEDOID_AVX2)
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
+  return sum + (Ints)_mm256_madd_epi16((__m256i)panel, (__m256i)strip);
+}
+MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm256_min_ps(a, b); }
+MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm256_max_ps(a, b); }
+MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LT_OQ)); }
+#else
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) { return sum + panel * strip; }
+MEDOID_INLINE Floats lesser(Floats a, Floats b) { return a < b ? a : b; }
+MEDOID_INLINE Floats greater(Floats a, Floats b) { return a > b ? a : b; }
+MEDOID_INLINE unsigned below(Floats a, Floats b) {
+  const Ints bits = (a < b) & Ints{1, 2, 4, 8};
+  return bits[0] | bits[1] | bits[2] | bits[3];
+}
+#endif
+MEDOID_INLINE void compress(void* to, Ints value, unsigned bits) {
+  for (auto* next = static_cast<int32_t*>(to); bits; bits &= bits - 1) *next++ = value[__builtin_ctz(bits)];
+}
+
+#endif
+
+MEDOID_INLINE Ints lane_numbers() {
+  Ints numbers{};
+  for (int lane = 0; lane < kLanes; lane++) numbers[lane] = lane;
+  return numbers;
+}
+
+MEDOID_END

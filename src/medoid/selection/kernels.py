@@ -1,0 +1,95 @@
+"""Searches over squared distances between codes. The results are the same on any CPU and thread count."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from medoid._native import loops
+from medoid.selection import reference
+from medoid.selection.codes import Codes
+
+
+def nearest(points: Codes, sites: Codes, threads: int = 1) -> tuple[np.ndarray, np.ndarray]:
+    """Each point's nearest site, the first if several tie, and its squared distance."""
+    index, distance = top(points, sites, 1, threads)
+    return index[:, 0], distance[:, 0]
+
+
+def top(points: Codes, sites: Codes, count: int, threads: int = 1) -> tuple[np.ndarray, np.ndarray]:
+    """Each point's `count` nearest sites in order, and their squared distances. Spare places hold -1, inf."""
+    index, distance = np.empty((len(points), count), np.int32), np.empty((len(points), count), np.float32)
+    loops(reference).top(*_arrays(points, sites), index, distance, threads)
+    return index, distance
+
+
+def distances(rows: Codes, columns: Codes, threads: int = 1) -> np.ndarray:
+    """The whole matrix of squared distances."""
+    matrix = np.empty((len(rows), len(columns)), np.float32)
+    loops(reference).distances(*_arrays(rows, columns), matrix, threads)
+    return matrix
+
+
+@dataclass(frozen=True)
+class Probes:
+    """Narrows a search: each point meets only the sites of some cells."""
+
+    cell: np.ndarray
+    """The cell of each site."""
+    visits: np.ndarray
+    """A row of distinct cells for each point."""
+    cells: int
+
+
+@dataclass(frozen=True)
+class Pairs:
+    """Site s has the places from begin[s] up to end[s], in order of point.
+
+    Where each site's run lies depends on the threads. `triples` does not.
+    """
+
+    begin: np.ndarray
+    end: np.ndarray
+    point: np.ndarray
+    distance: np.ndarray
+
+    def triples(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Site, point and squared distance of every pair, by site and then by point."""
+        counts = self.end - self.begin
+        site = np.repeat(np.arange(len(counts)), counts)
+        places = np.arange(len(site)) + (self.end - counts.cumsum())[site]
+        return site, self.point[places], self.distance[places]
+
+
+def pairs(
+    points: Codes, sites: Codes, limit: np.ndarray, room: int, probes: Probes | None = None, threads: int = 1
+) -> Pairs | None:
+    """The pairs whose squared distance is below the point's limit, or None if there are more than `room`."""
+    order: np.ndarray | slice = slice(None)
+    cell_start, visits = np.array([0, len(sites)]), np.zeros((len(points), 1), np.int32)
+    if probes is not None:
+        order = sort_by_cell(probes.cell, probes.cells)
+        cell_start = np.append(0, np.bincount(probes.cell, minlength=probes.cells).cumsum())
+        visits = np.ascontiguousarray(probes.visits, np.int32)
+    room = min(room, len(points) * len(sites))
+    runs = np.empty((2, len(sites)), np.int64)
+    point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
+    limit = np.ascontiguousarray(limit, np.float32)
+    count = loops(reference).pairs(
+        *_arrays(points, sites[order]), limit, cell_start, visits, *runs, point, distance, threads
+    )
+    if count < 0:
+        return None
+    begin, end = np.empty_like(runs)
+    begin[order], end[order] = runs
+    return Pairs(begin, end, point[:count], distance[:count])
+
+
+def sort_by_cell(cell: np.ndarray, cells: int) -> np.ndarray:
+    """A stable order. NumPy sorts 16-bit keys by radix."""
+    return np.argsort(cell.astype(np.min_scalar_type(cells)), kind="stable")
+
+
+def _arrays(first: Codes, second: Codes) -> tuple[np.ndarray, ...]:
+    if first.values.dtype != second.values.dtype:
+        raise ValueError("codes of different spaces cannot be compared")
+    return *first.arrays, *second.arrays

@@ -1,0 +1,177 @@
+"""The native loops in plain NumPy, bit for bit: their specification, and the oracle of their tests.
+
+Every function fills the arrays that it is given. Codes arrive as three arrays: values, scale and norm.
+"""
+
+import heapq
+from collections.abc import Iterator
+
+import numpy as np
+from numpy import ndarray
+
+_LARGEST = np.float32(1e17)
+_BLOCK_PAIRS = 1 << 22
+
+
+def _squared_lengths(rows: ndarray) -> ndarray:
+    padded = np.pad(rows.astype(np.float64), ((0, 0), (0, -rows.shape[1] % 16)))
+    sums = np.zeros((len(rows), 16))
+    for start in range(0, padded.shape[1], 16):
+        sums += padded[:, start : start + 16] ** 2
+    for half in (8, 4, 2, 1):
+        sums = sums[:, :half] + sums[:, half:]
+    return sums[:, 0]
+
+
+def _read(vectors: ndarray, unit: bool) -> ndarray:
+    rows = (vectors.view(np.float16) if vectors.dtype == np.uint16 else vectors).astype(np.float32)
+    if not unit:
+        return rows.clip(-_LARGEST, _LARGEST)
+    lengths = np.sqrt(_squared_lengths(rows))
+    factors = np.divide(1, lengths, out=np.zeros_like(lengths), where=lengths > 0)
+    return (rows * factors[:, None]).astype(np.float32)
+
+
+def _rotated(rows: ndarray, signs: ndarray) -> ndarray:
+    rows = rows * (signs * (1 / np.sqrt(np.float32(len(signs)))))
+    for _ in range(len(signs).bit_length() - 1):
+        even, odd = rows[:, ::2], rows[:, 1::2]
+        rows = np.hstack([even + odd, even - odd])
+    return rows
+
+
+def embed(vectors: ndarray, unit: bool, out: ndarray, threads: int) -> None:
+    out[:] = _read(vectors, unit)
+
+
+def encode(
+    vectors: ndarray,
+    unit: bool,
+    centre: ndarray,
+    signs: ndarray,
+    values: ndarray,
+    scale: ndarray,
+    norm: ndarray,
+    threads: int,
+) -> None:
+    rows = np.pad(_read(vectors, unit) - centre, ((0, 0), (0, values.shape[1] - len(centre))))
+    size = signs.shape[1]
+    for part, flips in zip((slice(size), slice(-size, None)), signs, strict=False):
+        rows[:, part] = _rotated(rows[:, part], flips)
+    peak = np.abs(rows).max(axis=1)
+    factor = np.divide(127, peak, out=np.zeros_like(peak), where=peak > 1e-30)
+    values[:] = np.rint(rows * factor[:, None])
+    scale[:] = peak / 127
+    norm[:] = (values.astype(np.int32) ** 2).sum(axis=1).astype(np.float32) * (scale * scale)
+
+
+def group_sums(
+    vectors: ndarray,
+    unit: bool,
+    group: ndarray,
+    weight: ndarray,
+    sums: ndarray,
+    squares: ndarray,
+    threads: int,
+) -> None:
+    kept = group >= 0
+    rows = _read(vectors[kept], unit)
+    np.add.at(sums, group[kept], weight[kept, None] * rows)
+    np.add.at(squares, group[kept], weight[kept] * _squared_lengths(rows))
+
+
+def _blocks(*codes: ndarray) -> Iterator[tuple[slice, ndarray]]:
+    """Squared distances from the first codes to the second, some rows at a time."""
+    values, scale, norm, site_values, site_scale, site_norm = codes
+    step = max(1, _BLOCK_PAIRS // max(1, len(site_values)))
+    quantised = values.dtype == np.int8
+    columns = np.ascontiguousarray(site_values.T, np.float64 if quantised else np.float32)
+    for start in range(0, len(values), step):
+        rows = slice(start, start + step)
+        if quantised:
+            # Every partial sum is a small integer, so BLAS is exact in any order.
+            dots = (values[rows].astype(np.float64) @ columns).astype(np.float32)
+            block = (norm[rows, None] + site_norm) - dots * (scale[rows, None] * (2 * site_scale))
+        else:
+            block = np.zeros((len(values[rows]), len(site_values)), np.float32)
+            for axis, column in enumerate(columns):
+                block += np.square(values[rows, axis, None] - column)
+        yield rows, np.maximum(block, 0)
+
+
+def distances(*arguments: ndarray) -> None:
+    """(row codes, column codes, matrix, threads)"""
+    *codes, matrix, _ = arguments
+    for rows, block in _blocks(*codes):
+        matrix[rows] = block
+
+
+def top(*arguments: ndarray) -> None:
+    """(point codes, site codes, index, distance, threads)"""
+    *codes, index, distance, _ = arguments
+    index[:], distance[:] = -1, np.inf
+    wanted = min(index.shape[1], len(codes[3]))
+    for rows, block in _blocks(*codes):
+        order = block.argmin(1)[:, None] if wanted == 1 else block.argsort(1, kind="stable")[:, :wanted]
+        index[rows, :wanted] = order
+        distance[rows, :wanted] = np.take_along_axis(block, order, 1)
+
+
+def pairs(*arguments: ndarray) -> int:
+    """(point codes, site codes, limit, cell_start, probes, begin, end, point, distance, threads)"""
+    *codes, limit, cell_start, probes, begin, end, point, distance, _ = arguments
+    used = 0
+    for cell in range(len(cell_start) - 1):
+        sites = slice(cell_start[cell], cell_start[cell + 1])
+        visitors = np.flatnonzero((probes == cell).any(axis=1))
+        for rows, block in _blocks(*(a[sites] for a in codes[3:]), *(a[visitors] for a in codes[:3])):
+            near = block < limit[visitors]
+            counts = near.sum(axis=1)
+            found = slice(used, used + int(counts.sum()))
+            if found.stop > len(point):
+                return -1
+            end[sites][rows] = used + counts.cumsum()
+            begin[sites][rows] = end[sites][rows] - counts
+            point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
+            used = found.stop
+    return used
+
+
+def lazy_greedy(
+    begin: ndarray,
+    end: ndarray,
+    edge_row: ndarray,
+    edge_loss: ndarray,
+    weight: ndarray,
+    bonus: ndarray,
+    rank: ndarray,
+    step: float,
+    loss: ndarray,
+    owner: ndarray,
+    picks: ndarray,
+    gains: ndarray,
+    threads: int,
+) -> int:
+    def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
+        rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
+        live = offers < loss[rows]
+        return rows[live], offers[live]
+
+    def entry(candidate: int) -> tuple[float, int, int]:
+        rows, offers = live_edges(candidate)
+        terms = (loss[rows] - offers).astype(np.float64) * weight[rows]
+        # cumsum adds in order, which sum does not.
+        return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
+
+    heap = sorted(map(entry, range(len(begin))))
+    done = 0
+    while done < len(picks) and heap and heap[0][0] < 0:
+        candidate = heap[0][2]
+        heapq.heapreplace(heap, entry(candidate))
+        if heap[0][2] == candidate and heap[0][0] < 0:
+            rows, offers = live_edges(candidate)
+            loss[rows] = np.minimum(loss[rows], offers + (1 - np.float32(step)) * (loss[rows] - offers))
+            owner[rows] = done
+            picks[done], gains[done] = candidate, -heapq.heappop(heap)[0]
+            done += 1
+    return done
