@@ -5,6 +5,7 @@ import socket
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.lease import RENEW_EVERY, Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
+from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.members import Members
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
@@ -20,5 +21,8 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         )
         app = make_app(config.security)
         serve(app, JOIN, context.members.join)
-        async with running(every(RENEW_EVERY, context.lease.renew), every(0.5, context.members.refresh)):
+        api = PublicApi(app, context, routes=[], checks=[])
+        async with running(
+            every(RENEW_EVERY, context.lease.renew), every(0.5, context.members.refresh), api.run()
+        ):
             await run_until_signalled(app, listener)
