@@ -1,0 +1,157 @@
+"""Messages about collections. C stands for /v1/collections/{collection}; a `?` marks a query string.
+
+POST   /v1/collections                CreateCollection -> CollectionInfo
+GET    /v1/collections                -> list[CollectionInfo]
+GET    C                              -> CollectionInfo
+DELETE C                              ?Drop -> null
+POST   C/rows                         ?Write, an Arrow stream or Rows -> Written
+POST   C/deletes                      ?Write, Delete -> Deleted
+POST   C/snapshots                    CreateSnapshot -> SnapshotInfo
+GET    C/snapshots                    -> list[SnapshotInfo], oldest first
+DELETE C/snapshots/{snapshot}         -> null
+GET    C/snapshots/{snapshot}/rows    ?Export -> an Arrow stream with the columns "$id", "$vector", attributes
+POST   C/imports                      BeginImport -> ImportInfo
+GET    C/imports                      -> list[ImportInfo], the unfinished ones
+POST   C/imports/{import_id}/finish   -> ImportInfo
+DELETE C/imports/{import_id}          -> null; the rows already written stay
+
+Every call may be sent again, to any coordinator, if it keeps its request ID.
+"""
+
+from typing import Annotated, Any
+
+import msgspec
+
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
+from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
+
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"
+AUTOMATIC = "auto-"
+"""How the names of automatic snapshots start, and no others."""
+MAX_DELETE = 1_000_000
+
+Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)]
+RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]
+
+
+class CreateCollection(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: Name
+    dim: int
+    id_type: IdType = "int64"
+    vector_type: VectorType = "float32"
+    attributes: dict[str, AttributeType] = {}
+    """Inserts may add more."""
+    partitions: int | None = None
+    expected_rows: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """Sets the partition count if `partitions` does not."""
+    placement_key: Annotated[int, msgspec.Meta(ge=0)] = DEFAULT_PLACEMENT_KEY
+    request_id: RequestId | None = None
+
+
+class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    uid: str
+    """Never reused, even if the name is."""
+    owner: str
+    schema: Schema
+    partitions: int
+    placement_key: int
+    created: float
+    """Unix time."""
+    rows: int
+    """Live rows when the collection was last sealed, a few seconds ago at most."""
+    ticket: int
+    """The cluster's own clock, for `Write.ticket`."""
+    request_window: float
+    """Seconds for which a ticket is good."""
+
+
+class Drop(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    uid: str | None = None
+    """Drop only this collection and never a later one of its name; succeed if it is gone already."""
+
+
+class Write(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What makes a write take effect once, however often it is sent."""
+
+    request_id: RequestId | None = None
+    ticket: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """The ticket of a recent reply, and the same one in every retry. Once it is older than the request
+    window, the write is refused. Without a ticket, a retry that late counts as a new write."""
+    import_id: RequestId | None = None
+    part: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)] | None = None
+    """With `import_id`, in place of a request ID and ticket. Each part lands once. Where parts share an ID
+    the highest part wins, in whatever order they arrive."""
+    id_column: str | None = None
+    vector_column: str | None = None
+    """For an Arrow body whose columns leave a doubt."""
+
+
+class Rows(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    rows: list[dict[str, Any]]
+    """Such as {"id": 7, "vector": [0.5, 1], "source": "web"}."""
+
+
+class Written(msgspec.Struct, frozen=True, kw_only=True):
+    rows: int
+    ticket: int
+
+
+class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    ids: Annotated[list[int | str], msgspec.Meta(max_length=MAX_DELETE)]
+    find_snapshots: bool = True
+
+
+class Deleted(Written, frozen=True, kw_only=True):
+    snapshots: dict[str, int] = {}
+    """The snapshots that still hold some of the IDs, and how many."""
+    unchecked: list[str] = []
+    """Snapshots that could not be searched just now, and may hold some too."""
+
+
+class CreateSnapshot(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: Name | None = None
+    """Without one the snapshot is automatic, and expires."""
+    partial: bool = False
+    """Take it even while an import is unfinished."""
+    request_id: RequestId | None = None
+
+
+class SnapshotInfo(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    collection: str
+    epoch: int
+    rows: int
+    digest: str
+    schema: Schema
+    partitions: int
+    automatic: bool
+    created: float
+    """Unix time."""
+
+
+class Export(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    partition: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """Only this partition's rows."""
+
+
+class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    fingerprint: Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+    """Identifies the input. An unfinished import with the same fingerprint is resumed."""
+    source: Annotated[str, msgspec.Meta(max_length=1024)] = ""
+    """A description for people."""
+
+
+class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
+    import_id: str
+    collection: str
+    fingerprint: str
+    source: str
+    started: float
+    """Unix time."""
+    rows: int
+    """Rows written so far, by this run and earlier ones."""
+    parts: list[int] = []
+    """The parts that are committed and need not be sent again."""
+    replaced: int | None = None
+    """Once finished: how many of its rows had an ID that was there already."""
