@@ -11,16 +11,15 @@ last stage has a task for each partition, and their tables, in order, are the re
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Literal
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
 from medoid.rows.schema import Schema
+from medoid.selection.request import Kind as Kind
 from medoid.selection.request import Request
 
-Kind = Literal["frame", "select", "score", "assign", "lookup", "describe"]
 Reports = Mapping[str, Sequence[bytes]]
 
 

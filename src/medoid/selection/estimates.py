@@ -1,0 +1,90 @@
+"""What a value is worth: a proven share of the optimum, and an estimate of a random subset's value."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.rows.schema import HASH, VECTOR, to_matrix
+from medoid.selection.cover import cover
+from medoid.selection.parts import Parts
+from medoid.selection.request import Request
+
+PROBES = 4096
+"""Points on which a random subset is tried."""
+
+_SHUFFLE = np.uint64(0x9E3779B97F4A7C15)
+
+
+def sample_size(picks: int) -> int:
+    return picks + PROBES
+
+
+def survey(
+    points: pa.Table, weights: np.ndarray | None, given: np.ndarray, picks: int, candidates: int
+) -> Parts:
+    """One share's totals, and its part of a uniform sample of the candidates."""
+    weights = np.ones(len(points)) if weights is None else weights
+    rows = np.flatnonzero(~given)
+    # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
+    sampled = rows[: -(-len(rows) * sample_size(picks) // max(candidates, 1))]
+    totals = {
+        "points": [len(points)],
+        "candidates": [len(rows)],
+        "given_weight": [_total(weights[given])],
+        "open_weight": [_total(weights[rows])],
+    }
+    sample = points.select([HASH, VECTOR]).take(sampled).append_column("weight", pa.array(weights[sampled]))
+    return {"totals": pa.table(totals), "sample": sample}
+
+
+@dataclass(frozen=True)
+class Survey:
+    """Every share's `survey`, put together."""
+
+    points: int
+    candidates: int
+    given_weight: float
+    """The weight of the eligible rows that are given."""
+    open_weight: float
+    """The weight of the candidates."""
+    sample: np.ndarray
+    """In random order."""
+    sample_weights: np.ndarray
+
+    @classmethod
+    def of(cls, parts: Parts) -> "Survey":
+        totals, sample = parts["totals"], parts["sample"]
+        order = np.argsort(sample[HASH].to_numpy() * _SHUFFLE, kind="stable")
+        return cls(
+            points=sum(totals["points"].to_pylist()),
+            candidates=sum(totals["candidates"].to_pylist()),
+            given_weight=_total(totals["given_weight"].to_numpy()),
+            open_weight=_total(totals["open_weight"].to_numpy()),
+            sample=to_matrix(sample[VECTOR])[order],
+            sample_weights=sample["weight"].to_numpy()[order],
+        )
+
+
+def random_value(request: Request, survey: Survey, given: np.ndarray, picks: int, threads: int) -> float:
+    """Draws one random subset, and scales up its score on some of the other points."""
+    probes, weights = survey.sample[picks:][:PROBES], survey.sample_weights[picks:][:PROBES]
+    drawn_weight, probe_weight = _total(survey.sample_weights[:picks]), _total(weights)
+    value = survey.given_weight + drawn_weight  # these points cover themselves
+    if probe_weight > 0:
+        result = cover(request, probes, np.concatenate([given, survey.sample[:picks]]), weights, threads)
+        value += max(survey.open_weight - drawn_weight, 0) * (_total(result.gains) / probe_weight)
+    return value
+
+
+def certified_share(
+    request: Request, survey: Survey, value: float, given: np.ndarray, picks: np.ndarray, threads: int
+) -> float:
+    """The value over an upper bound on the optimum."""
+    bound = survey.given_weight + survey.open_weight  # no point scores more than 1
+    return 1.0 if value >= bound else value / bound
+
+
+def _total(values: np.ndarray) -> float:
+    return math.fsum(values.tolist())
