@@ -93,3 +93,11 @@ def value(
     # A worker generates its own rows of a stream, and is sent only its own rows of a matrix.
     tasks = ((data[rows], slice(None)) if isinstance(data, np.ndarray) else (data, rows) for rows in parts)
     return math.fsum(Parallel(workers)(delayed(_sum)(*task, picks, objective) for task in tasks))
+
+
+def require(result, k: int, checked_value: float) -> None:
+    """Stop unless the result has k distinct picks and the checked value, to 1e-9."""
+    if not len(result.ids) == len(set(result.ids)) == k:
+        raise SystemExit(f"WRONG: {len(result.ids)} picks, {len(set(result.ids))} distinct, for k = {k}")
+    if not math.isclose(result.value, checked_value, rel_tol=1e-9):
+        raise SystemExit(f"WRONG: the result's value is {result.value!r}, the checked one {checked_value!r}")

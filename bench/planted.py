@@ -8,10 +8,10 @@ tight-H    k clusters of H points among noise; any member covers its cluster
 zipf-H     tight clusters of H * sqrt(k / rank) points, so some 100 k smaller ones follow the best k
 hub-H      k stars of H points among noise; only the hub covers its star
 hollow-H   hub-H, and 4 k decoy stars without a hub
-topics-A   every source has A points in each of k shared topics, and 2 A in each of k topics of its own
+topics-A   each source has A points in each of k shared topics, and 2 A in each of k topics of its own
 axes-A     topics-A on the signed axes with no noise, for the cosine objective; k * (sources + 1) <= 128
 
-The groups lie far apart, so single-machine greedy finds the optimum. `optimum` counts the planted points only:
+The groups lie far apart, so single-machine greedy finds the optimum. `optimum` counts planted points only:
 a hub also covers a stray point with a chance of about 4e-11, so a few hundred in all at 200M x 50,000.
 """
 

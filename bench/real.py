@@ -47,7 +47,7 @@ def path_of(name: str) -> Path:
 
 
 def load(name: str) -> np.ndarray:
-    return np.load(path_of(name))
+    return np.asarray(np.load(path_of(name), mmap_mode="r"))
 
 
 def debian_files(package: str) -> Path:
@@ -132,4 +132,4 @@ BUILDERS = {build.__name__: build for build in (text384, text64, pixels784, imag
 
 if __name__ == "__main__":
     for name in sys.argv[1:] or BUILDERS:
-        print(path_of(name), np.load(path_of(name), mmap_mode="r").shape, flush=True)
+        print(path_of(name), load(name).shape, flush=True)

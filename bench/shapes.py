@@ -1,0 +1,71 @@
+"""Generated data of unlike shapes, each hard for selection in its own way."""
+
+import numpy as np
+
+from bench.corpus import Corpus
+from bench.stream import Stream, skewed, unit
+
+
+class Blobs(Stream):
+    """A Gaussian mixture of 2,000 clusters, skewed in size and nested in 45 topics."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        cluster = skewed(self.uniform("cluster", ids, 1)[0], 2000)
+        centres = unit(self.direction("topic", cluster % 45) + self.direction("centre", cluster))
+        return unit(centres + 0.7 * self.direction("noise", ids))
+
+
+class Rare(Stream):
+    """Heavy tails: one cluster holds a quarter of the points, and thousands hold a handful each."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        size, spread = self.uniform("row", ids, 2)
+        cluster = skewed(size * size, 20_000)
+        noise = 0.25 / np.sqrt(spread)  # a Pareto radius, so each cluster has far outliers
+        return unit(self.direction("centre", cluster) + noise[:, None] * self.direction("noise", ids))
+
+
+class Duplicates(Corpus):
+    """Nine rows in ten copy one of the first tenth, a few of them very often; half the copies are exact."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        which, altered = self.uniform("copy", ids, 2)
+        originals = self.points // 10
+        copied = np.where(ids < originals, ids, skewed(which, originals))
+        vectors = super().make(copied * 10)
+        return vectors + 0.02 * self.direction("edit", ids) * (altered < 0.5)[:, None]
+
+
+class Uncentred(Corpus):
+    """As a language model's raw states: a narrow cone, and a few axes far larger than the rest."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        vectors = super().make(ids) + 2 * self.direction("cone", np.arange(1))
+        vectors[:, 100::200] = 1.5 + 12 * vectors[:, 100::200]
+        return vectors
+
+
+class Uniform(Stream):
+    """No clusters at all."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        return self.direction("row", ids)
+
+
+class Unnormalised(Corpus):
+    """Lengths from about 2 to several hundred, as in a recommender's item vectors."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        return super().make(ids) * (2 / np.sqrt(self.uniform("length", ids, 1).T))
+
+
+class Sheets(Stream):
+    """Sixteen curved five-dimensional sheets, of skewed size and uneven density."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        which, *place = self.uniform("row", ids, 6)
+        place = [2 * u * u - 1 for u in place]
+        terms = [np.ones_like(which), *place, *(place[i] * place[i - 1] for i in range(5))]
+        sheet, axes = skewed(which, 16), self.direction("axis", np.arange(16 * len(terms)))
+        vectors = sum(term[:, None] * axes[16 * i + sheet] for i, term in enumerate(terms))
+        return unit(vectors + 0.1 * self.direction("noise", ids))

@@ -1,0 +1,101 @@
+"""The data sets and jobs on which quality is measured."""
+
+import argparse
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from bench import real, shapes
+from bench.corpus import Corpus
+
+OBJECTIVES = ("cosine", "rbf", "coverage")
+MOST_PARTITIONS, POINTS_PER_PICK = 1000, 4
+
+
+@dataclass(frozen=True)
+class DataSet:
+    name: str
+    source: Callable
+    ks: tuple[int, ...]
+    # Chosen by the data's scale alone, so that a random subset scores neither near 0 nor near 1.
+    gamma: float
+    threshold: float
+    held_out: bool = False  # never used for tuning
+    objectives: tuple[str, ...] = OBJECTIVES
+
+    @property
+    def large(self) -> bool:
+        return len(self.source()) > 1_000_000
+
+    def load(self) -> np.ndarray:
+        """Rounded to float16, so that the GPU's greedy and medoid see the very same numbers."""
+        return self.source()[:].astype(np.float16)
+
+
+DATA_SETS = (
+    DataSet("text64", lambda: real.load("text64"), (10, 167, 2600, 20_000), 1.3, 0.63),
+    DataSet("pixels784", lambda: real.load("pixels784"), (17, 270, 2000), 0.054, 0.955),
+    DataSet("corpus4m", lambda: Corpus(4_000_000), (1000, 5000, 20_000), 1.1, 0.56),
+    DataSet("corpus9m", lambda: Corpus(9_000_000, seed=8), (2250, 50_000), 0, 0, objectives=("cosine",)),
+    DataSet("blobs", lambda: shapes.Blobs(400_000, 64, 1), (10, 100, 1500), 1.6, 0.72),
+    DataSet("rare", lambda: shapes.Rare(400_000, 64, 2), (10, 100, 1500), 2.5, 0.89),
+    DataSet("duplicates", lambda: shapes.Duplicates(400_000, 96, 3), (10, 100, 1500), 1.5, 0.7),
+    DataSet("uncentred768", lambda: shapes.Uncentred(120_000, 768, 4), (30, 450), 0.59, 0.935),
+    DataSet("uniform", lambda: shapes.Uniform(400_000, 16, 5), (100, 1500), 1.8, 0.74),
+    DataSet("text384", lambda: real.load("text384")[::4], (10, 41, 650, 5000), 0.89, 0.46, held_out=True),
+    DataSet("images512", lambda: real.load("images512"), (17, 270, 2000), 0.036, 0.87, held_out=True),
+    DataSet(
+        "unnormalised",
+        lambda: shapes.Unnormalised(400_000, 48, 6),
+        (10, 100, 1500),
+        0.15,
+        0.56,
+        held_out=True,
+    ),
+    DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (500, 8000), 25, 0.984, held_out=True),
+)
+
+
+@dataclass(frozen=True)
+class Case:
+    data: DataSet
+    objective_name: str
+    k: int
+
+    @property
+    def objective(self) -> dict:
+        parameters = {"rbf": {"gamma": self.data.gamma}, "coverage": {"threshold": self.data.threshold}}
+        return {"objective": self.objective_name, **parameters.get(self.objective_name, {})}
+
+    @property
+    def label(self) -> str:
+        return " ".join(map(str, self.objective.values())) + f" k={self.k}"
+
+    def partitions(self, points: int) -> int:
+        """As at full size: 4 points for each pick in a partition, unless that takes over 1,000 of them."""
+        return min(MOST_PARTITIONS, points // (POINTS_PER_PICK * self.k))
+
+    def root_input(self, points: int) -> int:
+        """The picks that a merger and the root each get in a tree of the full size's proportions."""
+        return math.ceil(math.sqrt(self.partitions(points))) * self.k
+
+
+def add_filters(parser: argparse.ArgumentParser) -> None:
+    names = [data.name for data in DATA_SETS]
+    parser.add_argument("--data", nargs="+", choices=[*names, "tuning", "held-out"], default=names)
+    parser.add_argument("--objective", nargs="+", choices=OBJECTIVES, default=OBJECTIVES)
+    parser.add_argument("--min-k", type=int, default=1)
+    parser.add_argument("--max-k", type=int, default=math.inf)
+
+
+def chosen(options: argparse.Namespace) -> dict[DataSet, list[Case]]:
+    cases: dict[DataSet, list[Case]] = {}
+    for data in DATA_SETS:
+        if {data.name, "held-out" if data.held_out else "tuning"} & set(options.data):
+            for name, k in itertools.product(data.objectives, data.ks):
+                if name in options.objective and options.min_k <= k <= options.max_k:
+                    cases.setdefault(data, []).append(Case(data, name, k))
+    return cases
