@@ -28,6 +28,7 @@ def everything(points, sites, unit, quantised, seed, threads):
     return [
         *a.arrays,
         matrix,
+        kernels.row_distances(a, a[::-1]),
         *kernels.nearest(a, b, threads),
         *kernels.top(a, b, 7, threads),
         *kernels.pairs(a, b, limit, 10**6, threads=threads).triples(),

@@ -28,11 +28,13 @@ struct Row {
 
 // Picks until `picks` is full or nothing gains, and returns the count. A pick takes each of its rows the share
 // `step` of the way down to its own loss. Ties go to the lowest rank. The graph is used up.
+// A candidate's edge to its `own_row` is ignored, and its `bonus` is added to its gain.
 int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, Out<float> edge_loss, In<float> weight,
-                    In<double> bonus, In<int32_t> rank, float step, Out<float> loss, Out<int32_t> owner,
+                    In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, Out<float> loss, Out<int32_t> owner,
                     Out<int32_t> picks, Out<double> gains, int threads) {
   const int64_t candidates = begin.size();
-  require(end.size() == begin.size() && bonus.size() == begin.size() && rank.size() == begin.size(), "wrong candidates");
+  require(end.size() == begin.size() && bonus.size() == begin.size() && rank.size() == begin.size() &&
+              own_row.size() == begin.size(), "wrong candidates");
   require(loss.size() == weight.size() && owner.size() == weight.size(), "wrong demand");
   require(edge_loss.size() == edge_row.size() && gains.size() == picks.size(), "wrong shape");
   std::vector<Row> state(loss.size());
@@ -61,7 +63,11 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
   std::vector<Entry> heap(candidates);
   parallel(divide_up(candidates, kChunk), threads, [&](Tasks& tasks) {
     for (int64_t task; tasks.next(task);)
-      for (int32_t i = task * kChunk; i < std::min(candidates, (task + 1) * kChunk); i++) heap[i] = {gain_of(i), rank(i), i};
+      for (int32_t i = task * kChunk; i < std::min(candidates, (task + 1) * kChunk); i++) {
+        const int32_t *stop = to + end(i), *own = own_row(i) < 0 ? stop : std::lower_bound<const int32_t*>(to + begin(i), stop, own_row(i));
+        if (own < stop && *own == own_row(i)) offer[own - to] = 1;
+        heap[i] = {gain_of(i), rank(i), i};
+      }
   });
   for (int64_t i = divide_up(candidates, 4) - 1; i >= 0; i--) sink(heap, i);
 

@@ -145,9 +145,27 @@ void distances(In<Code, 2> row_values, In<float> row_scale, In<float> row_norm, 
   scan<Every>(columns, rows, threads, columns.rows, matrix.data());
 }
 
+// The distance from each row to the same row of the others, as distance_tile would give it.
+template <class Code>
+void row_distances(In<Code, 2> values, In<float> scale, In<float> norm, In<Code, 2> other_values, In<float> other_scale,
+                   In<float> other_norm, Out<float> out) {
+  const Codes<Code> a(values, scale, norm), b(other_values, other_scale, other_norm);
+  require(a.rows == b.rows && a.width == b.width && int64_t(out.size()) == a.rows, "wrong shape");
+  for (int64_t row = 0; row < a.rows; row++) {
+    const Code *x = a.row(row), *y = b.row(row);
+    std::conditional_t<kQuantised<Code>, int32_t, float> sum = 0;
+    for (int64_t i = 0; i < a.width; i++) sum += kQuantised<Code> ? x[i] * y[i] : (x[i] - y[i]) * (x[i] - y[i]);
+    if constexpr (kQuantised<Code>)
+      out(row) = std::max(0.0f, (a.norm[row] + b.norm[row]) - float(sum) * (a.scale[row] * (2 * b.scale[row])));
+    else
+      out(row) = sum;
+  }
+}
+
 MEDOID_END
 
 MEDOID_BIND(module) {
   module.def("top", top<int8_t>, ReleaseGil()).def("top", top<float>, ReleaseGil());
   module.def("distances", distances<int8_t>, ReleaseGil()).def("distances", distances<float>, ReleaseGil());
+  module.def("row_distances", row_distances<int8_t>, ReleaseGil()).def("row_distances", row_distances<float>, ReleaseGil());
 }

@@ -31,6 +31,17 @@ class Codes:
     def arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         return self.values, self.scale, self.norm
 
+    def means(self, group: np.ndarray, groups: int, threads: int = 1) -> "Codes":
+        """The mean of each group that has rows, in the same space."""
+        quantised = self.values.dtype == np.int8
+        sums, _ = group_sums(self.values, False, group, groups, self.scale if quantised else None, threads)
+        counts = np.bincount(group, minlength=groups)
+        means = sums[counts > 0] / counts[counts > 0, None]
+        if not quantised:
+            return Space(False, None).encode(means)
+        width = means.shape[1]
+        return _quantise(means, False, np.zeros(width, np.float32), _signs(width)[:0], threads)
+
     @staticmethod
     def concatenate(parts: Sequence["Codes"]) -> "Codes":
         return Codes(
@@ -66,14 +77,9 @@ class Space:
         return self._encode(means, False, threads)
 
     def _encode(self, vectors: np.ndarray, unit: bool, threads: int) -> Codes:
-        rows, dim = vectors.shape
-        scale, norm = np.zeros(rows, np.float32), np.zeros(rows, np.float32)
         if self.centre is None:
-            return Codes(embed(vectors, unit, threads), scale, norm)
-        values = np.empty((rows, dim + -dim % 4), np.int8)
-        signs = _signs(values.shape[1])
-        loops(reference).encode(_stored(vectors), unit, self.centre, signs, values, scale, norm, threads)
-        return Codes(values, scale, norm)
+            return Codes(embed(vectors, unit, threads), *np.zeros((2, len(vectors)), np.float32))
+        return _quantise(vectors, unit, self.centre, _signs(_width(vectors.shape[1])), threads)
 
 
 def embed(vectors: np.ndarray, unit: bool, threads: int = 1) -> np.ndarray:
@@ -116,6 +122,17 @@ def _stored(vectors: np.ndarray) -> np.ndarray:
     if vectors.dtype == np.float16:
         return np.ascontiguousarray(vectors).view(np.uint16)
     return np.ascontiguousarray(vectors, np.float32)
+
+
+def _width(dim: int) -> int:
+    return dim + -dim % 4
+
+
+def _quantise(vectors: np.ndarray, unit: bool, centre: np.ndarray, signs: np.ndarray, threads: int) -> Codes:
+    rows, dim = vectors.shape
+    codes = Codes(np.empty((rows, _width(dim)), np.int8), *np.empty((2, rows), np.float32))
+    loops(reference).encode(_stored(vectors), unit, centre, signs, *codes.arrays, threads)
+    return codes
 
 
 def _signs(width: int) -> np.ndarray:

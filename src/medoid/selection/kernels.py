@@ -29,6 +29,13 @@ def distances(rows: Codes, columns: Codes, threads: int = 1) -> np.ndarray:
     return matrix
 
 
+def row_distances(first: Codes, second: Codes) -> np.ndarray:
+    """The squared distance from each row of the first to the same row of the second."""
+    out = np.empty(len(first), np.float32)
+    loops(reference).row_distances(*_arrays(first, second), out)
+    return out
+
+
 @dataclass(frozen=True)
 class Probes:
     """Narrows a search: each point meets only the sites of some cells."""

@@ -85,7 +85,7 @@ def _blocks(*codes: ndarray) -> Iterator[tuple[slice, ndarray]]:
     values, scale, norm, site_values, site_scale, site_norm = codes
     step = max(1, _BLOCK_PAIRS // max(1, len(site_values)))
     quantised = values.dtype == np.int8
-    columns = np.ascontiguousarray(site_values.T, np.float64 if quantised else np.float32)
+    columns: ndarray = np.ascontiguousarray(site_values.T, np.float64 if quantised else np.float32)
     for start in range(0, len(values), step):
         rows = slice(start, start + step)
         if quantised:
@@ -104,6 +104,16 @@ def distances(*arguments: ndarray) -> None:
     *codes, matrix, _ = arguments
     for rows, block in _blocks(*codes):
         matrix[rows] = block
+
+
+def row_distances(*arguments: ndarray) -> None:
+    """(codes, other codes, out)"""
+    values, scale, norm, other_values, other_scale, other_norm, out = arguments
+    if values.dtype == np.int8:
+        dots = (values.astype(np.int32) * other_values).sum(axis=1).astype(np.float32)
+        out[:] = np.maximum((norm + other_norm) - dots * (scale * (2 * other_scale)), 0)
+    else:
+        out[:] = np.square(values - other_values).cumsum(axis=1)[:, -1]
 
 
 def top(*arguments: ndarray) -> None:
@@ -143,6 +153,7 @@ def lazy_greedy(
     edge_row: ndarray,
     edge_loss: ndarray,
     weight: ndarray,
+    own_row: ndarray,
     bonus: ndarray,
     rank: ndarray,
     step: float,
@@ -154,7 +165,7 @@ def lazy_greedy(
 ) -> int:
     def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
         rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
-        live = offers < loss[rows]
+        live = (offers < loss[rows]) & (rows != own_row[candidate])
         return rows[live], offers[live]
 
     def entry(candidate: int) -> tuple[float, int, int]:
