@@ -57,7 +57,7 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
     result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
     own = len(RESULT_COLUMNS)
     result.ids, result.gains, result.represents = (_as_list(column) for column in table.columns[:own])
-    result.columns = {name: table[name].to_pylist() for name in table.column_names[own:]}
+    result.columns = {name: _as_list(table[name]) for name in table.column_names[own:]}
     return result
 
 
@@ -82,6 +82,17 @@ def list_digest(ids: pa.Array | pa.ChunkedArray) -> str:
     return f"{len(distinct)} IDs, sha256 {digest[:32]}"
 
 
+def json_lines(rows: pa.Table | pa.RecordBatch) -> bytes:
+    """One JSON object for each row."""
+    fields = {f"f{index}": name for index, name in enumerate(rows.column_names)}
+    if all(name.isidentifier() for name in fields.values()):  # structs are faster, but take only plain names
+        row = msgspec.defstruct("Row", list(fields), rename=fields, gc=False)
+        return msgspec.json.Encoder().encode_lines(map(row, *map(_as_list, rows.columns)))
+    return msgspec.json.Encoder().encode_lines(rows.to_pylist())
+
+
 def _as_list(column: pa.Array | pa.ChunkedArray) -> list:
-    # Through NumPy is ten times as fast as to_pylist.
+    if column.null_count:
+        return column.to_pylist()
+    # Through NumPy is ten times as fast.
     return column.to_numpy(zero_copy_only=False).tolist()

@@ -1,0 +1,195 @@
+"""Jobs on rows in this process's memory. They give the same subsets as a cluster with the same partitions."""
+
+import secrets
+import time
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from typing import Any, Unpack
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import xxhash
+
+from medoid.api.jobs import StageTrace
+from medoid.api.results import list_digest, result_table, with_public_names
+from medoid.client.options import IdList, Options, split_options
+from medoid.client.result import Result
+from medoid.errors import BadRequest, Unavailable
+from medoid.rows.batches import from_arrays, from_table
+from medoid.rows.checks import check_rows, infer_schema, with_attributes
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, to_matrix
+from medoid.selection import local
+from medoid.selection.graph import Job, Output, Stage
+from medoid.selection.plan import ALGORITHM_VERSION
+from medoid.selection.request import Kind, resolve
+from medoid.selection.summary import Summary
+
+Progress = Callable[[Sequence[StageTrace]], None]
+
+
+class Points:
+    """Rows that are checked and partitioned once, for any number of jobs.
+
+    `vectors` is a 2-D array, with optional `ids` (else row numbers) and `attributes`. Or it is an Arrow table
+    or a pandas or polars frame that holds all three.
+    """
+
+    def __init__(
+        self,
+        vectors: Any,
+        ids: Any = None,
+        attributes: Mapping[str, Any] | None = None,
+        *,
+        id_column: str | None = None,
+        vector_column: str | None = None,
+        partitions: int | None = None,
+        placement_key: int = DEFAULT_PLACEMENT_KEY,
+        threads: int | None = None,
+        name: str = "memory",
+    ) -> None:
+        if not is_table(vectors):
+            batch = from_arrays(ids, vectors, attributes)
+        elif ids is None and attributes is None:
+            batch = from_table(vectors, id_column, vector_column)
+        else:
+            raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
+        if threads is not None and threads < 1:
+            raise BadRequest(f"threads must be at least 1, not {threads}")
+        self.name = name
+        self.threads = threads
+        self.schema: Schema = infer_schema(batch)
+        self.partitions = check_partitions(default_partitions(len(batch)) if partitions is None else partitions)
+        rows = with_attributes(check_rows(batch, self.schema), self.schema)
+        self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
+
+    def __len__(self) -> int:
+        return self._rows.num_rows
+
+    def select(
+        self,
+        k: int,
+        *,
+        timeout: float | None = None,
+        progress: Progress | None = None,
+        **options: Unpack[Options],
+    ) -> Result:
+        """The k points that best represent all."""
+        return self._result("select", {**options, "k": k}, _Trace(progress, timeout))
+
+    def score(
+        self,
+        ids: IdList,
+        *,
+        timeout: float | None = None,
+        progress: Progress | None = None,
+        **options: Unpack[Options],
+    ) -> Result:
+        """The exact value of any subset, and each point's gain in the given order."""
+        return self._result("score", {**options, "ids": ids}, _Trace(progress, timeout))
+
+    def assignments(self, ids: IdList, **options: Unpack[Options]) -> pa.Table:
+        """Each point's representative among `ids`, and their similarity."""
+        _, _, output = self._run("assign", {**options, "ids": ids}, _Trace(None, None))
+        return with_public_names(output.table).replace_schema_metadata(None)
+
+    def _result(self, kind: Kind, options: Mapping[str, Any], trace: "_Trace") -> Result:
+        job, lists, output = self._run(kind, options, trace)
+        trace.end_stage()
+        table = result_table(
+            job,
+            output.table,
+            msgspec.msgpack.decode(output.report, type=Summary),
+            job_id=f"local-{secrets.token_hex(6)}",
+            collection=self.name,
+            snapshot="local",
+            snapshot_digest=self._digest,
+            algorithm=ALGORITHM_VERSION,
+            lists={name: list_digest(ids) for name, ids in lists.items()},
+            seconds=time.monotonic() - trace.began,
+            trace=trace.stages,
+        )
+        return Result.from_arrow(table)
+
+    def _run(
+        self, kind: Kind, options: Mapping[str, Any], trace: "_Trace"
+    ) -> tuple[Job, dict[str, pa.Array], Output]:
+        request, lists = split_options(options, self.schema.id_type)
+        rows = tuple(np.diff(self._offsets).tolist())
+        job = Job(kind=kind, request=resolve(request, kind, self.schema), schema=self.schema, rows=rows)
+
+        def share(partition: int) -> pa.Table:
+            trace.check_time()
+            return self._rows.slice(self._offsets[partition], rows[partition])
+
+        attachments = {name: pa.table({ID: ids}) for name, ids in lists.items()}
+        return job, lists, local.run(job, share, attachments, self.threads, trace.begin_stage)
+
+    @cached_property
+    def _digest(self) -> str:
+        """Of the IDs' hashes and the vectors."""
+        digest = xxhash.xxh3_128(self._rows[HASH].to_numpy().tobytes())
+        digest.update(to_matrix(self._rows[VECTOR]).data)
+        return digest.hexdigest()
+
+
+class _Trace:
+    """Times the stages of one job, and ends it when its time is up."""
+
+    def __init__(self, progress: Progress | None, timeout: float | None) -> None:
+        self.stages: list[StageTrace] = []
+        self.began = self._stage_began = time.monotonic()
+        self._cpu = time.process_time()
+        self._progress = progress or (lambda stages: None)
+        self._timeout = timeout
+
+    def begin_stage(self, stage: Stage) -> None:
+        self.end_stage()
+        self.stages.append(StageTrace(name=stage.name, round=stage.round, tasks=len(stage.tasks)))
+        self._progress(self.stages)
+
+    def end_stage(self) -> None:
+        self.check_time()
+        now, cpu = time.monotonic(), time.process_time()
+        if self.stages:
+            last = self.stages[-1]
+            last.done, last.seconds, last.cpu_seconds = last.tasks, now - self._stage_began, cpu - self._cpu
+            self._progress(self.stages)
+        self._stage_began, self._cpu = now, cpu
+
+    def check_time(self) -> None:
+        if self._timeout is not None and time.monotonic() - self.began > self._timeout:
+            raise Unavailable(f"the job did not finish within its time-out of {self._timeout:g} s")
+
+
+def is_table(rows: Any) -> bool:
+    """Whether `rows` has named columns, as Arrow tables and data frames do."""
+    return isinstance(rows, Mapping | pa.Table | pa.RecordBatchReader) or hasattr(rows, "columns")
+
+
+def select(
+    vectors: Any,
+    k: int,
+    *,
+    ids: Any = None,
+    attributes: Mapping[str, Any] | None = None,
+    id_column: str | None = None,
+    vector_column: str | None = None,
+    partitions: int | None = None,
+    placement_key: int = DEFAULT_PLACEMENT_KEY,
+    threads: int | None = None,
+    **options: Unpack[Options],
+) -> Result:
+    """The k points that best represent `vectors`, picked in this process. See Points for the inputs."""
+    points = Points(
+        vectors,
+        ids,
+        attributes,
+        id_column=id_column,
+        vector_column=vector_column,
+        partitions=partitions,
+        placement_key=placement_key,
+        threads=threads,
+    )
+    return points.select(k, **options)

@@ -1,0 +1,125 @@
+"""Tables as files that users hand on. A file appears whole or not at all."""
+
+import contextlib
+import os
+import secrets
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
+from pathlib import Path
+from typing import BinaryIO
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.api.results import json_lines
+from medoid.client.readers.spreadsheet import escape_text
+from medoid.errors import BadRequest
+from medoid.rows.attributes import is_text
+
+PathLike = str | os.PathLike[str]
+
+
+def check_table_path(path: PathLike) -> None:
+    """Refuse now, before any work is spent, a path that `write_tables` would refuse."""
+    _writer_for(path)
+    check_writable(path)
+
+
+def check_writable(path: PathLike) -> None:
+    with _plain_errors(path):
+        draft = _draft_of(_target(path))
+        draft.touch()
+        draft.unlink()
+
+
+def write_tables(path: PathLike, tables: Iterable[pa.Table]) -> None:
+    """Write one or more tables with the same columns, in the format that the path's ending names."""
+    writer = _writer_for(path)
+    rest = iter(tables)
+    first = next(rest)
+    with whole_file(path) as file:
+        writer(file, first.schema, chain([first], rest))
+
+
+def write_text(path: PathLike, text: str) -> None:
+    with whole_file(path) as file:
+        file.write(text.encode())
+
+
+@contextlib.contextmanager
+def whole_file(path: PathLike) -> Iterator[BinaryIO]:
+    with _plain_errors(path):
+        target = _target(path)
+        draft = _draft_of(target)
+        try:
+            with draft.open("xb") as file:
+                if target.exists():
+                    draft.chmod(target.stat().st_mode)
+                yield file
+            draft.replace(target)
+        finally:
+            draft.unlink(missing_ok=True)
+
+
+def _target(path: PathLike) -> Path:
+    target = Path(os.path.realpath(os.path.expanduser(path)))
+    if target.exists() and not target.is_file():
+        raise BadRequest(f"cannot write {path}: it is not a regular file")
+    if target.exists() and not os.access(target, os.W_OK):
+        raise BadRequest(f"cannot write {path}: it is read-only")
+    return target
+
+
+def _draft_of(target: Path) -> Path:
+    return target.with_name(f".medoid-{secrets.token_hex(8)}.part")
+
+
+@contextlib.contextmanager
+def _plain_errors(path: PathLike) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise BadRequest(f"cannot write {path}: {error.strerror or error}") from None
+
+
+def _parquet(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+    import pyarrow.parquet as pq
+
+    with pq.ParquetWriter(file, schema) as writer:
+        for table in tables:
+            writer.write_table(table)
+
+
+def _csv(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+    """Text that a spreadsheet would run as a formula is escaped. Reading IDs back undoes that."""
+    import pyarrow.csv
+
+    names = escape_text(pa.array(schema.names, pa.large_string())).to_pylist()
+    for index, table in enumerate(tables):
+        columns = [escape_text(column) if is_text(column.type) else column for column in table.columns]
+        options = pyarrow.csv.WriteOptions(include_header=index == 0)
+        pyarrow.csv.write_csv(pa.table(columns, names), file, options)
+
+
+def _jsonl(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+    for table in tables:
+        for batch in table.to_batches(100_000):
+            file.write(json_lines(batch))
+
+
+def _txt(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+    for table in tables:
+        ids = table["id"].cast(pa.large_string())
+        if len(broken := ids.filter(pc.match_substring_regex(ids, r"[\r\n]"))):
+            raise BadRequest(f"the ID {broken[0].as_py()!r} holds a line break, so .txt cannot list it")
+        file.write("".join(f"{text}\n" for text in ids.to_numpy()).encode())
+
+
+_WRITERS = {".parquet": _parquet, ".csv": _csv, ".jsonl": _jsonl, ".txt": _txt}
+
+
+def _writer_for(path: PathLike) -> Callable[[BinaryIO, pa.Schema, Iterable[pa.Table]], None]:
+    writer = _WRITERS.get(Path(path).suffix.lower())
+    if writer is None:
+        raise BadRequest(f"cannot write {path}: the name must end in one of {', '.join(_WRITERS)}")
+    return writer
