@@ -1,0 +1,100 @@
+"""A job on a cluster."""
+
+import math
+import time
+from collections.abc import Callable, Iterator
+
+import pyarrow as pa
+from urllib3.exceptions import HTTPError
+
+from medoid.api.jobs import ARROW, JobInfo
+from medoid.client.result import Result
+from medoid.client.transport import Transport, path_of
+from medoid.client.writers import PathLike, write_tables
+from medoid.errors import Cancelled, Unavailable, from_status
+from medoid.rows.ipc import decode_table
+
+_POLL = 2.0  # seconds for which a coordinator holds a poll, if nothing happens
+_STREAM_TRIES = 5
+
+
+class Job:
+    """It runs whether or not anyone waits, and `Client.job(id)` finds it again."""
+
+    def __init__(self, transport: Transport, info: JobInfo) -> None:
+        self._transport = transport
+        self.id = info.job
+        self.info = info
+        """The state at the last look."""
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id}: {self.info.state}>"
+
+    def poll(self) -> JobInfo:
+        """The state now, without waiting."""
+        return self._look(0.0)
+
+    def done(self) -> bool:
+        """Whether the job has ended, with or without a result."""
+        return self.poll().state != "running"
+
+    def cancel(self) -> JobInfo:
+        """Stop the job. One that has ended stays as it is."""
+        self.info = self._transport.call("DELETE", path_of("jobs", self.id), JobInfo, expect=_POLL)
+        return self.info
+
+    def wait(self, timeout: float | None = None, progress: Callable[[JobInfo], None] | None = None) -> Result:
+        """The result, or the error that ended the job. After `timeout` seconds: Unavailable, and it runs on."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        while self.info.state == "running":
+            if progress:
+                progress(self.info)
+            self._look(min(_POLL, max(deadline - time.monotonic(), 0.0)))
+            if self.info.state == "running" and time.monotonic() >= deadline:
+                raise Unavailable(f"job {self.id} is still running")
+        if progress:
+            progress(self.info)
+        if self.info.failure is not None:
+            raise from_status(self.info.failure.status, self.info.failure.error)
+        if self.info.state == "cancelled":
+            raise Cancelled(f"job {self.id} was cancelled")
+        reply = self._transport.request("GET", path_of("jobs", self.id, "result"), headers={"Accept": ARROW})
+        return Result.from_arrow(decode_table(reply.data))
+
+    result = wait
+
+    def assignments(self) -> Iterator[pa.Table]:
+        """Each point's representative and their similarity, a piece at a time. The job must be done."""
+        delivered = 0
+        for _ in range(_STREAM_TRIES):
+            position = 0
+            try:
+                # The order is always the same, so after a break only the rows not yet seen are passed on.
+                for table in self._stream_assignments():
+                    if position + len(table) > delivered or delivered == 0:
+                        yield table.slice(delivered - position)
+                        delivered = position + len(table)
+                    position += len(table)
+                return
+            except (HTTPError, OSError, pa.ArrowInvalid) as error:
+                problem = error
+        raise Unavailable(f"the assignments of job {self.id} broke off: {problem}")
+
+    def write_assignments(self, path: PathLike) -> None:
+        """Save `assignments` as .parquet, .csv or .jsonl, in bounded memory."""
+        write_tables(path, self.assignments())
+
+    def _stream_assignments(self) -> Iterator[pa.Table]:
+        path = path_of("jobs", self.id, "assignments")
+        with self._transport.request("GET", path, headers={"Accept": ARROW}, stream=True) as reply:
+            reply.auto_close = False  # type: ignore[attr-defined]
+            reader = pa.ipc.open_stream(reply)
+            yield reader.schema.empty_table()
+            for batch in reader:
+                yield pa.table(batch)
+
+    def _look(self, wait: float) -> JobInfo:
+        query = {"wait": wait, "after": self.info.step} if wait else None
+        path = path_of("jobs", self.id)
+        self.info = self._transport.call("GET", path, JobInfo, query=query, expect=wait + _POLL)
+        return self.info
