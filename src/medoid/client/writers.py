@@ -3,7 +3,7 @@
 import contextlib
 import os
 import secrets
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
@@ -21,7 +21,7 @@ PathLike = str | os.PathLike[str]
 
 def check_table_path(path: PathLike) -> None:
     """Refuse now, before any work is spent, a path that `write_tables` would refuse."""
-    _writer_for(path)
+    _ending(path)
     check_writable(path)
 
 
@@ -34,11 +34,13 @@ def check_writable(path: PathLike) -> None:
 
 def write_tables(path: PathLike, tables: Iterable[pa.Table]) -> None:
     """Write one or more tables with the same columns, in the format that the path's ending names."""
-    writer = _writer_for(path)
-    rest = iter(tables)
-    first = next(rest)
+    ending = _ending(path)
     with whole_file(path) as file:
-        writer(file, first.schema, chain([first], rest))
+        write_to(file, ending, tables)
+
+
+def write_to(file: BinaryIO, ending: str, tables: Iterable[pa.Table]) -> None:
+    _WRITERS[ending](file, iter(tables))
 
 
 def write_text(path: PathLike, text: str) -> None:
@@ -82,32 +84,33 @@ def _plain_errors(path: PathLike) -> Iterator[None]:
         raise BadRequest(f"cannot write {path}: {error.strerror or error}") from None
 
 
-def _parquet(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+def _parquet(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     import pyarrow.parquet as pq
 
-    with pq.ParquetWriter(file, schema) as writer:
-        for table in tables:
+    first = next(tables)
+    with pq.ParquetWriter(file, first.schema) as writer:
+        for table in filter(len, chain([first], tables)):
             writer.write_table(table)
 
 
-def _csv(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+def _csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     """Text that a spreadsheet would run as a formula is escaped. Reading IDs back undoes that."""
     import pyarrow.csv
 
-    names = escape_text(pa.array(schema.names, pa.large_string())).to_pylist()
     for index, table in enumerate(tables):
+        names = escape_text(pa.array(table.column_names, pa.large_string())).to_pylist()
         columns = [escape_text(column) if is_text(column.type) else column for column in table.columns]
         options = pyarrow.csv.WriteOptions(include_header=index == 0)
         pyarrow.csv.write_csv(pa.table(columns, names), file, options)
 
 
-def _jsonl(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+def _jsonl(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     for table in tables:
         for batch in table.to_batches(100_000):
             file.write(json_lines(batch))
 
 
-def _txt(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+def _txt(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     for table in tables:
         ids = table["id"].cast(pa.large_string())
         if len(broken := ids.filter(pc.match_substring_regex(ids, r"[\r\n]"))):
@@ -118,8 +121,8 @@ def _txt(file: BinaryIO, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
 _WRITERS = {".parquet": _parquet, ".csv": _csv, ".jsonl": _jsonl, ".txt": _txt}
 
 
-def _writer_for(path: PathLike) -> Callable[[BinaryIO, pa.Schema, Iterable[pa.Table]], None]:
-    writer = _WRITERS.get(Path(path).suffix.lower())
-    if writer is None:
+def _ending(path: PathLike) -> str:
+    ending = Path(path).suffix.lower()
+    if ending not in _WRITERS:
         raise BadRequest(f"cannot write {path}: the name must end in one of {', '.join(_WRITERS)}")
-    return writer
+    return ending

@@ -1,0 +1,84 @@
+"""Text for people: tables on stdout, and progress on stderr."""
+
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import click
+import msgspec
+
+from medoid.api.jobs import JobInfo, StageTrace
+
+_CONTROLS = {code: f"\\x{code:02x}" for code in (*range(32), *range(127, 160))}
+
+
+def harmless(value: object) -> str:
+    """Other people's text, without the characters that would steer a terminal."""
+    return str(value).translate(_CONTROLS)
+
+
+def print_json(value: Any) -> None:
+    click.echo(msgspec.json.encode(value))
+
+
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    cells = [list(headings), *([_cell(value) for value in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        click.echo("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
+
+
+def _cell(value: object) -> str:
+    if value is None:
+        return "-"
+    return f"{value:,}" if type(value) is int else harmless(value)
+
+
+def note(message: str) -> None:
+    click.echo(message, err=True)
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def clock(unix_time: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+
+
+class RoundProgress:
+    """One line for each stage as it ends. A terminal also sees the stage that is running."""
+
+    def __init__(self) -> None:
+        self._printed: set[tuple[int, str]] = set()
+        self._waiting_for: str | None = None
+        self._terminal = sys.stderr.isatty()
+
+    def __enter__(self) -> "RoundProgress":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._draft("")
+
+    def show_job(self, info: JobInfo) -> None:
+        if info.waiting_for and info.waiting_for != self._waiting_for:
+            self._draft("")
+            note(f"waiting for {info.waiting_for}")
+        self._waiting_for = info.waiting_for
+        self.show_stages(info.trace)
+
+    def show_stages(self, stages: Sequence[StageTrace]) -> None:
+        for stage in stages:
+            step = f"round {stage.round}" if stage.round else "prepare"
+            line = f"{step}  {stage.name:<12}{stage.done:>6,} of {counted(stage.tasks, 'task'):<12}"
+            if stage.done < stage.tasks:
+                self._draft(line)
+            elif (stage.round, stage.name) not in self._printed:
+                self._printed.add((stage.round, stage.name))
+                self._draft("")
+                note(f"{line}{stage.seconds:7.2f} s")
+
+    def _draft(self, line: str) -> None:
+        if self._terminal:
+            click.echo(f"\r\x1b[K{line}", nl=False, err=True)

@@ -1,0 +1,113 @@
+"""`medoid jobs` and `medoid report`."""
+
+from typing import Any
+
+import click
+import msgspec
+
+from medoid.cli import options
+from medoid.cli.display import RoundProgress, clock, harmless, print_json, print_table
+from medoid.cli.results import Destinations
+from medoid.client import writers
+from medoid.client.client import Client
+from medoid.client.job import Job
+from medoid.client.result import Result
+
+_JOB = click.argument("job_id", metavar="JOB")
+
+
+@click.group()
+def jobs() -> None:
+    """List, show or cancel jobs, or fetch a result."""
+
+
+@jobs.command("list")
+@options.as_json
+def list_jobs(as_json: bool) -> None:
+    """List recent jobs, newest first."""
+    infos = Client().jobs()
+    if as_json:
+        return print_json(infos)
+    print_table(
+        ("job", "state", "kind", "snapshot", "k", "team", "submitted", "seconds"),
+        (
+            (
+                info.job,
+                info.state,
+                info.kind,
+                f"{info.collection}@{info.snapshot}",
+                info.request.k or None,
+                info.team,
+                clock(info.submitted),
+                f"{info.seconds:.1f}",
+            )
+            for info in infos
+        ),
+    )
+
+
+@jobs.command()
+@_JOB
+@options.as_json
+def show(job_id: str, as_json: bool) -> None:
+    """Show a job's request, state and stages."""
+    info = Client().job(job_id).info
+    if as_json:
+        return print_json(info)
+    facts = {
+        "job": info.job,
+        "state": info.state,
+        "reason": info.failure and info.failure.error,
+        "waiting for": info.waiting_for,
+        "team": info.team,
+        "snapshot": f"{info.collection}@{info.snapshot}",
+        "submitted": clock(info.submitted),
+        "seconds": f"{info.seconds:.2f}",
+        **msgspec.structs.asdict(info.request),
+        "columns": ", ".join(info.request.columns) or None,
+    }
+    for name, value in facts.items():
+        if value is not None:
+            click.echo(f"{name:<16}{harmless(value)}")
+    click.echo()
+    print_table(
+        ("round", "stage", "tasks", "done", "cached", "retries", "seconds", "bytes moved"),
+        (
+            (s.round, s.name, s.tasks, s.done, s.cached, s.retries, f"{s.seconds:.2f}", s.bytes_moved)
+            for s in info.trace
+        ),
+    )
+
+
+@jobs.command()
+@_JOB
+def cancel(job_id: str) -> None:
+    """Stop a job. One that has ended stays as it is."""
+    click.echo(f"job {job_id} is {Client().job(job_id).cancel().state}")
+
+
+@jobs.command()
+@_JOB
+@options.results
+def result(job_id: str, **values: Any) -> None:
+    """Wait for a job, then print or write its result as `select` does."""
+    destinations = Destinations.take_from(values)
+    job = Client().job(job_id)
+    destinations.deliver(_wait(job), job.assignments, list_picks=job.info.kind == "select")
+
+
+@click.command()
+@_JOB
+@click.option("--out", metavar="FILE", help="Default: JOB.html.")
+def report(job_id: str, out: str | None) -> None:
+    """Write a job's result as one self-contained HTML page, and print its path."""
+    job = Client().job(job_id)
+    out = out or f"{job.id}.html"
+    writers.check_writable(out)
+    _wait(job).write_report(out)
+    click.echo(out)
+
+
+def _wait(job: Job) -> Result:
+    with RoundProgress() as progress:
+        return job.wait(progress=progress.show_job if job.info.state == "running" else None)

@@ -1,0 +1,83 @@
+"""Options that several commands share."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import click
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+def _together(*options: Callable[[Any], Any]) -> Callable[[F], F]:
+    def decorate(command: F) -> F:
+        for option in reversed(options):
+            command = option(command)
+        return command
+
+    return decorate
+
+
+as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+reading = _together(
+    click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
+    click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
+    click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
+    click.option("--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."),
+    click.option(
+        "--on-bad-row",
+        type=click.Choice(["refuse", "skip"]),
+        help="Refuse the input (default), or skip and list its bad rows.",
+    ),
+)
+
+placing = _together(
+    click.option("--partitions", type=int, metavar="P", help="Default: one for each 200,000 expected rows."),
+    click.option("--expected-rows", type=click.IntRange(1), metavar="N", help="Default: the input's size."),
+    click.option(
+        "--placement-key", type=click.IntRange(0, 2**63 - 1), metavar="KEY", help="Keys the hash of the IDs."
+    ),
+)
+
+request = _together(
+    click.option("--objective", type=click.Choice(["cosine", "rbf", "coverage"]), help="Default: cosine."),
+    click.option("--gamma", type=float, metavar="G", help="For rbf: exp(-G * squared distance)."),
+    click.option("--threshold", type=float, metavar="T", help="For coverage: the least cosine that covers."),
+    click.option("--seed", type=int, metavar="S", help="Default: 0."),
+    click.option("--where", metavar="EXPR", help="Only these rows: \"source in ('a', 'b') and day >= 270\"."),
+    click.option("--weight", metavar="COLUMN", help="Count each point this many times."),
+    click.option("--given", metavar="FILE", help="Points already chosen: they cover, and are not returned."),
+    click.option("--exclude", metavar="FILE", help="Points that are neither picked nor counted."),
+    click.option("--columns", metavar="A,B", help="Attributes to return with the picks."),
+    click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
+    click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),
+    click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
+    click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),
+    click.option(
+        "--timeout",
+        type=click.FloatRange(0, min_open=True),
+        metavar="SECONDS",
+        help="Refuse a job that is not finished by then. Default on a cluster: 600.",
+    ),
+    click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
+)
+
+results = _together(
+    click.option("--out", metavar="FILE", help="Write the picks: .parquet, .csv, .jsonl or .txt (IDs only)."),
+    click.option("--assignments", metavar="FILE", help="Write each point's representative and similarity."),
+    click.option("--report", metavar="FILE", help="Write the result as one HTML page."),
+    as_json,
+)
+
+
+def split_target(target: str) -> tuple[str, str | None]:
+    """COLLECTION[@SNAPSHOT] as its parts."""
+    collection, at, snapshot = target.partition("@")
+    if not collection or (at and not snapshot):
+        raise click.UsageError(f"{target!r} is not COLLECTION or COLLECTION@SNAPSHOT")
+    return collection, snapshot or None
+
+
+def chosen(values: dict[str, Any]) -> dict[str, Any]:
+    """The options that the user gave, so that the others keep the library's defaults."""
+    return {name: value for name, value in values.items() if value is not None and value is not False}

@@ -1,0 +1,66 @@
+"""Where a finished job's result goes."""
+
+import os
+import sys
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, fields
+from typing import Any, Self
+
+import click
+import pyarrow as pa
+
+from medoid.cli.display import counted, harmless, note
+from medoid.client import writers
+from medoid.client.result import Result
+from medoid.errors import BadRequest
+
+
+@dataclass(frozen=True)
+class Destinations:
+    out: str | None
+    assignments: str | None
+    report: str | None
+    as_json: bool
+
+    @classmethod
+    def take_from(cls, values: dict[str, Any]) -> Self:
+        """From a command's options. A file that cannot be written is refused now, before the job runs."""
+        self = cls(**{field.name: values.pop(field.name) for field in fields(cls)})
+        if len({os.path.realpath(path) for path in self.files}) < len(self.files):
+            raise BadRequest("--out, --assignments and --report must name different files")
+        if self.assignments and self.assignments.lower().endswith(".txt"):
+            raise BadRequest("a .txt file holds only IDs; write the assignments as .parquet, .csv or .jsonl")
+        for path in self.files:
+            (writers.check_writable if path == self.report else writers.check_table_path)(path)
+        return self
+
+    @property
+    def files(self) -> list[str]:
+        return [path for path in (self.out, self.assignments, self.report) if path is not None]
+
+    def deliver(self, result: Result, assignments: Callable[[], Iterable[pa.Table]], list_picks: bool) -> None:
+        """Stdout gets JSON if asked for; else the picks, if they go to no file; else a summary."""
+        if self.out:
+            result.write(self.out)
+        if self.report:
+            result.write_report(self.report)
+        if self.assignments:
+            writers.write_tables(self.assignments, assignments())
+        if self.as_json:
+            click.echo(result.to_json().encode())
+        elif list_picks and not self.out:
+            writers.write_to(sys.stdout.buffer, ".csv" if result.columns else ".txt", [result.to_arrow()])
+            sys.stdout.flush()
+            note(_summary(result))
+        else:
+            click.echo(_summary(result))
+
+
+def _summary(result: Result) -> str:
+    given = f", of which {result.given_value:,.6f} from the given points" if result.given_value else ""
+    return (
+        f"{counted(len(result.ids), 'pick')} for {counted(result.points, 'point')} of "
+        f"{harmless(result.collection)}@{result.snapshot}\n"
+        f"value {result.value:,.6f}{given}; a random subset: about {result.random_value_estimate:,.1f}\n"
+        f"job {result.job}: {counted(result.rounds, 'round')}, {result.seconds:.2f} s"
+    )

@@ -1,0 +1,121 @@
+"""`medoid select` and `medoid score`."""
+
+import contextlib
+from typing import Any
+
+import click
+
+from medoid.cli import options
+from medoid.cli.display import RoundProgress, print_json
+from medoid.cli.results import Destinations
+from medoid.errors import Error
+
+_FILE_OPTIONS = (
+    "id_column",
+    "vector_column",
+    "metadata",
+    "id_from_path",
+    "on_bad_row",
+    "partitions",
+    "expected_rows",
+    "placement_key",
+)
+_TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
+_FROM = click.option(
+    "--from", "paths", multiple=True, metavar="PATH...", help="Read these files or folders; needs no cluster."
+)
+
+
+@click.command()
+@_TARGET
+@click.option("-k", type=int, required=True, help="How many points to pick.")
+@options.request
+@options.results
+@_FROM
+@options.reading
+@options.placing
+def select(**values: Any) -> None:
+    """Pick the k points that best represent a snapshot, or some files.
+
+    Without a snapshot's name a fresh one is taken. Prints the IDs, best first, unless they go to --out.
+    The options after --from apply only with it.
+    """
+    _run(values)
+
+
+@click.command()
+@_TARGET
+@click.option("--ids", metavar="FILE", required=True, help="The subset. Any --out file will do.")
+@options.request
+@options.results
+@_FROM
+@options.reading
+@options.placing
+def score(**values: Any) -> None:
+    """Compute the exact value of any subset, and each point's gain in the file's order.
+
+    The options after --from apply only with it.
+    """
+    _run(values)
+
+
+def _run(values: dict[str, Any]) -> None:
+    target, paths = values.pop("target"), values.pop("paths")
+    destinations = Destinations.take_from(values)
+    reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
+    request = options.chosen(values)
+    if "columns" in request:
+        request["columns"] = [name.strip() for name in request["columns"].split(",")]
+    if paths:
+        _run_here([*paths, *target], reading, request, destinations)
+    elif len(target) != 1:
+        raise click.UsageError("name one COLLECTION[@SNAPSHOT], or files with --from")
+    elif reading:
+        raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only with --from")
+    else:
+        _run_on_cluster(target[0], request, destinations)
+
+
+def _run_here(
+    paths: list[str], reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
+) -> None:
+    from medoid.cli.importing import list_skipped
+    from medoid.client.local import Points
+
+    if request.pop("detach", False):
+        raise click.UsageError("--detach needs a cluster, so it does not go with --from")
+    for without_effect in ("recompute", "partial"):  # nothing is cached here, and nothing is half imported
+        request.pop(without_effect, None)
+    points = Points.read(paths, **reading)
+    list_skipped(points.skipped)
+    with RoundProgress() as progress:
+        run = points.select if "k" in request else points.score
+        result = run(**request, progress=progress.show_stages)
+    same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout")}
+    destinations.deliver(result, lambda: [points.assignments(result, **same)], list_picks="k" in request)
+
+
+def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinations) -> None:
+    from medoid.client.client import Client
+
+    detach = request.pop("detach", False)
+    if detach and destinations.files:
+        raise click.UsageError("--detach writes no file; give such options to `medoid jobs result` later")
+    name, snapshot = options.split_target(target)
+    collection = Client().collection(name)
+    submit = collection.submit if "k" in request else collection.submit_score
+    job = submit(**request, snapshot=snapshot)
+    if detach:
+        return print_json(job.info) if destinations.as_json else click.echo(job.id)
+    try:
+        with RoundProgress() as progress:
+            result = job.wait(progress=progress.show_job)
+    except KeyboardInterrupt as interrupt:
+        with contextlib.suppress(Error):
+            interrupt.add_note(f"job {job.id} is {job.cancel().state}")
+        raise
+    try:
+        destinations.deliver(result, job.assignments, list_picks="k" in request)
+    except Error as error:
+        error.add_note(f"the result is kept: see `medoid jobs result {job.id}`")
+        raise
