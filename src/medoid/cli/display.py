@@ -3,12 +3,13 @@
 import sys
 import time
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any, Self
 
 import click
 import msgspec
 
-from medoid.api.jobs import JobInfo, StageTrace
+if TYPE_CHECKING:
+    from medoid.api.jobs import JobInfo, StageTrace
 
 _CONTROLS = {code: f"\\x{code:02x}" for code in (*range(32), *range(127, 160))}
 
@@ -39,6 +40,10 @@ def note(message: str) -> None:
     click.echo(message, err=True)
 
 
+def list_skipped(rows: Iterable[object]) -> None:
+    click.echo("".join(f"skipped {harmless(row)}\n" for row in rows), nl=False, err=True)
+
+
 def counted(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
@@ -55,20 +60,20 @@ class RoundProgress:
         self._waiting_for: str | None = None
         self._terminal = sys.stderr.isatty()
 
-    def __enter__(self) -> "RoundProgress":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._draft("")
 
-    def show_job(self, info: JobInfo) -> None:
+    def show_job(self, info: "JobInfo") -> None:
         if info.waiting_for and info.waiting_for != self._waiting_for:
             self._draft("")
             note(f"waiting for {info.waiting_for}")
         self._waiting_for = info.waiting_for
         self.show_stages(info.trace)
 
-    def show_stages(self, stages: Sequence[StageTrace]) -> None:
+    def show_stages(self, stages: Sequence["StageTrace"]) -> None:
         for stage in stages:
             step = f"round {stage.round}" if stage.round else "prepare"
             line = f"{step}  {stage.name:<12}{stage.done:>6,} of {counted(stage.tasks, 'task'):<12}"

@@ -57,7 +57,7 @@ request = _together(
         "--timeout",
         type=click.FloatRange(0, min_open=True),
         metavar="SECONDS",
-        help="Refuse a job that is not finished by then. Default on a cluster: 600.",
+        help="Refuse a job that is not finished by then.",
     ),
     click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
 )

@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from medoid.cli import options
-from medoid.cli.display import RoundProgress, print_json
+from medoid.cli.display import RoundProgress, list_skipped, print_json
 from medoid.cli.results import Destinations
 from medoid.errors import Error
 
@@ -79,7 +79,6 @@ def _run(values: dict[str, Any]) -> None:
 def _run_here(
     paths: list[str], reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
 ) -> None:
-    from medoid.cli.importing import list_skipped
     from medoid.client.local import Points
 
     if request.pop("detach", False):

@@ -5,17 +5,16 @@ import time
 from collections.abc import Callable, Iterator
 
 import pyarrow as pa
-from urllib3.exceptions import HTTPError
 
 from medoid.api.jobs import ARROW, JobInfo
 from medoid.client.result import Result
+from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import Cancelled, Unavailable, from_status
 from medoid.rows.ipc import decode_table
 
 _POLL = 2.0  # seconds for which a coordinator holds a poll, if nothing happens
-_STREAM_TRIES = 5
 
 
 class Job:
@@ -65,33 +64,11 @@ class Job:
 
     def assignments(self) -> Iterator[pa.Table]:
         """Each point's representative and their similarity, a piece at a time. The job must be done."""
-        delivered = 0
-        for _ in range(_STREAM_TRIES):
-            position = 0
-            try:
-                # The order is always the same, so after a break only the rows not yet seen are passed on.
-                for table in self._stream_assignments():
-                    if position + len(table) > delivered or delivered == 0:
-                        yield table.slice(delivered - position)
-                        delivered = position + len(table)
-                    position += len(table)
-                return
-            except (HTTPError, OSError, pa.ArrowInvalid) as error:
-                problem = error
-        raise Unavailable(f"the assignments of job {self.id} broke off: {problem}")
+        return download(self._transport, path_of("jobs", self.id, "assignments"))
 
     def write_assignments(self, path: PathLike) -> None:
         """Save `assignments` as .parquet, .csv or .jsonl, in bounded memory."""
         write_tables(path, self.assignments())
-
-    def _stream_assignments(self) -> Iterator[pa.Table]:
-        path = path_of("jobs", self.id, "assignments")
-        with self._transport.request("GET", path, headers={"Accept": ARROW}, stream=True) as reply:
-            reply.auto_close = False  # type: ignore[attr-defined]
-            reader = pa.ipc.open_stream(reply)
-            yield reader.schema.empty_table()
-            for batch in reader:
-                yield pa.table(batch)
 
     def _look(self, wait: float) -> JobInfo:
         query = {"wait": wait, "after": self.info.step} if wait else None

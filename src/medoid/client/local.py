@@ -4,7 +4,7 @@ import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
-from typing import Any, Unpack
+from typing import Any, Self, Unpack
 
 import msgspec
 import numpy as np
@@ -13,11 +13,11 @@ import xxhash
 
 from medoid.api.jobs import StageTrace
 from medoid.api.results import list_digest, result_table, with_public_names
-from medoid.client.options import IdList, Options, split_options
+from medoid.client.options import FileOptions, IdList, Options, Paths, is_table, open_files, split_options
 from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
 from medoid.rows.batches import from_arrays, from_table
-from medoid.rows.checks import check_rows, infer_schema, with_attributes
+from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, to_matrix
 from medoid.selection import local
@@ -47,7 +47,6 @@ class Points:
         partitions: int | None = None,
         placement_key: int = DEFAULT_PLACEMENT_KEY,
         threads: int | None = None,
-        name: str = "memory",
     ) -> None:
         if not is_table(vectors):
             batch = from_arrays(ids, vectors, attributes)
@@ -57,12 +56,28 @@ class Points:
             raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
         if threads is not None and threads < 1:
             raise BadRequest(f"threads must be at least 1, not {threads}")
-        self.name = name
+        self.name = "memory"
         self.threads = threads
+        self.skipped: list[BadRow] = []
         self.schema: Schema = infer_schema(batch)
         self.partitions = check_partitions(default_partitions(len(batch)) if partitions is None else partitions)
         rows = with_attributes(check_rows(batch, self.schema), self.schema)
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
+
+    @classmethod
+    def read(cls, paths: Paths, *, threads: int | None = None, **options: Unpack[FileOptions]) -> Self:
+        """The rows of files or folders, read as an import reads them. Without IDs, rows are numbered."""
+        source = open_files(paths, options, row_numbers=True)
+        rows, skipped = source.read_all()
+        if not len(rows):
+            raise BadRequest("the files hold no usable row" + (f"; {skipped[0]}" if skipped else ""))
+        partitions = options.get("partitions")
+        if partitions is None:
+            partitions = default_partitions(options.get("expected_rows") or source.expected_rows)
+        key = options.get("placement_key", DEFAULT_PLACEMENT_KEY)
+        points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
+        points.name, points.skipped = "files", list(skipped)
+        return points
 
     def __len__(self) -> int:
         return self._rows.num_rows
@@ -161,11 +176,6 @@ class _Trace:
     def check_time(self) -> None:
         if self._timeout is not None and time.monotonic() - self.began > self._timeout:
             raise Unavailable(f"the job did not finish within its time-out of {self._timeout:g} s")
-
-
-def is_table(rows: Any) -> bool:
-    """Whether `rows` has named columns, as Arrow tables and data frames do."""
-    return isinstance(rows, Mapping | pa.Table | pa.RecordBatchReader) or hasattr(rows, "columns")
 
 
 def select(

@@ -1,4 +1,4 @@
-"""The keyword options of `select` and `score`, in process and on a cluster."""
+"""What Python callers pass, in process and on a cluster, and its conversion."""
 
 import os
 from collections.abc import Iterable, Mapping, Sequence
@@ -6,14 +6,15 @@ from typing import Any, Literal, TypeAlias, TypedDict
 
 import pyarrow as pa
 
-from medoid.client.readers import read_ids
+from medoid.client.readers import ReadOptions, Source, open_source, read_ids
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.rows.ids import cast_ids
-from medoid.rows.schema import IdType
+from medoid.rows.schema import IdType, Schema
 from medoid.selection.request import Request
 
+Paths: TypeAlias = PathLike | Iterable[PathLike]
 IdList: TypeAlias = Result | PathLike | Iterable[Any]
 """An earlier result, a file of IDs, or any list, array or column of them."""
 
@@ -36,15 +37,50 @@ class JobOptions(Options, total=False):
     snapshot: str | None
     partial: bool
     recompute: bool
-    timeout: float
+    timeout: float | None
+
+
+class FileOptions(TypedDict, total=False):
+    id_column: str
+    vector_column: str
+    metadata: PathLike
+    id_from_path: str
+    on_bad_row: Literal["refuse", "skip"]
+    partitions: int
+    expected_rows: int
+    placement_key: int
+
+
+def open_files(
+    paths: Paths, options: FileOptions, into: Schema | None = None, row_numbers: bool = False
+) -> Source:
+    check_names(options, FileOptions.__annotations__)
+    if (on_bad_row := options.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
+        raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
+    metadata = options.get("metadata")
+    reading = ReadOptions(
+        id_column=options.get("id_column"),
+        vector_column=options.get("vector_column"),
+        metadata=None if metadata is None else os.fspath(metadata),
+        id_from_path=options.get("id_from_path"),
+        row_numbers=row_numbers,
+        skip_bad_rows=on_bad_row == "skip",
+    )
+    return open_source(path_list(paths), reading, into)
+
+
+def path_list(paths: Paths) -> list[str]:
+    return [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+
+
+def check_names(names: Iterable[str], known: Iterable[str]) -> None:
+    if unknown := set(names) - set(known):
+        raise BadRequest(f"there is no option {min(unknown)!r}; the options are {', '.join(known)}")
 
 
 def split_options(options: Mapping[str, Any], id_type: IdType) -> tuple[Request, dict[str, pa.Array]]:
     """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
-    unknown = options.keys() - Options.__annotations__.keys() - {"k", "ids"}
-    if unknown:
-        known = ", ".join(Options.__annotations__)
-        raise BadRequest(f"there is no option {min(unknown)!r}; the options are {known}")
+    check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
     columns = fields.get("columns") or ()
     fields["columns"] = (columns,) if isinstance(columns, str) else tuple(columns)
@@ -65,3 +101,10 @@ def as_ids(ids: IdList, id_type: IdType) -> pa.Array:
 def plain(value: Any) -> Any:
     """A NumPy scalar as the Python one."""
     return value.tolist() if hasattr(value, "tolist") else value
+
+
+def is_table(rows: Any) -> bool:
+    """Whether `rows` has named columns, as Arrow tables and data frames do."""
+    return isinstance(rows, Mapping | pa.Table | pa.RecordBatchReader) or hasattr(rows, "columns")
+
+

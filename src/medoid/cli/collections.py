@@ -1,0 +1,147 @@
+"""`medoid collection`, `snapshot`, `describe` and `delete`."""
+
+import click
+
+from medoid.cli import options
+from medoid.cli.display import clock, counted, print_json, print_table
+from medoid.client.client import Client
+from medoid.rows.describe import AttributeSummary
+
+_COLLECTION = click.argument("name", metavar="COLLECTION")
+_PARTIAL = click.option("--partial", is_flag=True, help="Go ahead although an import is unfinished.")
+_SHOWN_VALUES = 5
+_SHOWN_LENGTH = 30
+
+
+@click.group()
+def collection() -> None:
+    """List, copy or drop collections."""
+
+
+@collection.command("list")
+@options.as_json
+def list_collections(as_json: bool) -> None:
+    """List the collections. Their row counts may lag by a few seconds."""
+    infos = Client().collections()
+    if as_json:
+        return print_json(infos)
+    print_table(
+        ("collection", "owner", "rows", "dim", "vectors", "IDs", "partitions"),
+        (
+            (c.name, c.owner, c.rows, c.schema.dim, c.schema.vector_type, c.schema.id_type, c.partitions)
+            for c in infos
+        ),
+    )
+
+
+@collection.command()
+@_COLLECTION
+def drop(name: str) -> None:
+    """Delete a collection with all its snapshots."""
+    Client().collection(name).drop()
+    click.echo(f"dropped {name}")
+
+
+@collection.command()
+@click.argument("source", metavar="COLLECTION[@SNAPSHOT]")
+@click.argument("to", metavar="NEW_COLLECTION")
+@click.option("--partitions", type=int, metavar="P", help="Default: one for each 200,000 rows.")
+def copy(source: str, to: str, partitions: int | None) -> None:
+    """Copy the rows into a new collection, say one with more partitions. Run it again to resume."""
+    from medoid.cli.importing import row_progress
+
+    name, at = options.split_target(source)
+    with row_progress() as progress:
+        done = Client().copy_collection(name, to, snapshot=at, partitions=partitions, progress=progress)
+    click.echo(f"copied {counted(done.rows, 'row')} from {source} to {to}")
+
+
+@click.group()
+def snapshot() -> None:
+    """Create, list or delete snapshots."""
+
+
+@snapshot.command()
+@_COLLECTION
+@click.argument("snapshot_name", metavar="NAME")
+@_PARTIAL
+@options.as_json
+def create(name: str, snapshot_name: str, partial: bool, as_json: bool) -> None:
+    """Name the collection's rows as they are now. A name is never used twice."""
+    info = Client().collection(name).snapshot(snapshot_name, partial=partial)
+    if as_json:
+        return print_json(info)
+    click.echo(f"created {name}@{info.name}: {counted(info.rows, 'row')}, digest {info.digest}")
+
+
+@snapshot.command("list")
+@_COLLECTION
+@options.as_json
+def list_snapshots(name: str, as_json: bool) -> None:
+    """List a collection's snapshots, oldest first."""
+    infos = Client().collection(name).snapshots()
+    if as_json:
+        return print_json(infos)
+    print_table(
+        ("snapshot", "rows", "created", "digest"),
+        ((info.name, info.rows, clock(info.created), info.digest) for info in infos),
+    )
+
+
+@snapshot.command("delete")
+@_COLLECTION
+@click.argument("snapshot_name", metavar="NAME")
+def delete_snapshot(name: str, snapshot_name: str) -> None:
+    """Delete a snapshot."""
+    Client().collection(name).delete_snapshot(snapshot_name)
+    click.echo(f"deleted {name}@{snapshot_name}")
+
+
+@click.command()
+@click.argument("target", metavar="COLLECTION[@SNAPSHOT]")
+@_PARTIAL
+@options.as_json
+def describe(target: str, partial: bool, as_json: bool) -> None:
+    """Show the number of rows, and each attribute's type, nulls, range and common values."""
+    name, at = options.split_target(target)
+    found = Client().collection(name).describe(at, partial=partial)
+    if as_json:
+        return print_json(found)
+    click.echo(f"{target}: {counted(found.rows, 'row')} of {found.dim} x {found.vector_type}, {found.id_type} IDs")
+    if found.attributes:
+        print_table(
+            ("attribute", "type", "nulls", "distinct", "min", "max", "most common"),
+            (
+                (column, a.type, a.nulls, "many" if a.distinct is None else a.distinct, _short(a.min), _short(a.max), _common(a))
+                for column, a in found.attributes.items()
+            ),
+        )
+
+
+def _common(attribute: AttributeSummary) -> str:
+    bound = "+" if attribute.approximate else ""
+    entries = [entry for entry in attribute.common[:_SHOWN_VALUES] if entry.count > 1]
+    return ", ".join(f"{_short(entry.value)} ({entry.count:,}{bound})" for entry in entries)
+
+
+def _short(value: object) -> str | None:
+    if value is None:
+        return None
+    text = f"{value:.6g}" if isinstance(value, float) else str(value)
+    return text if len(text) <= _SHOWN_LENGTH else text[: _SHOWN_LENGTH - 3] + "..."
+
+
+@click.command()
+@_COLLECTION
+@click.option("--ids", metavar="FILE", required=True, help="The IDs. Any --out file will do.")
+@options.as_json
+def delete(name: str, ids: str, as_json: bool) -> None:
+    """Delete points by ID. Earlier snapshots keep them; those that do are named."""
+    deleted = Client().collection(name).delete(ids)
+    if as_json:
+        return print_json(deleted)
+    click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}")
+    for holder, count in deleted.snapshots.items():
+        click.echo(f"snapshot {holder} still holds {count:,} of them")
+    for holder in deleted.unchecked:
+        click.echo(f"snapshot {holder} could not be searched just now, and may hold some")

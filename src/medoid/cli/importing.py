@@ -1,0 +1,85 @@
+"""`medoid import` and `medoid imports`."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import click
+from tqdm import tqdm
+
+from medoid.cli import options
+from medoid.cli.display import clock, counted, list_skipped, print_json, print_table
+from medoid.client.client import Client
+from medoid.client.importer import Imported, Progress
+
+_LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a terminal
+
+
+@click.command("import")
+@click.argument("collection")
+@click.argument("paths", nargs=-1, required=True, metavar="PATH...")
+@options.reading
+@options.placing
+@options.as_json
+def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: Any) -> None:
+    """Load files or folders of embeddings into a collection, which is created if need be.
+
+    Reads Parquet, .npy and .npz shards with Parquet metadata, JSONL, CSV, fvecs and fbin. Other scalar columns
+    become attributes. Writing an ID again replaces its point. If an import stops, run it again to resume.
+    """
+    began = time.monotonic()
+    with row_progress() as progress:
+        done = Client().import_files(collection, paths, progress=progress, **options.chosen(values))
+    list_skipped(done.skipped)
+    if as_json:
+        return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
+    facts = [f"replaced {done.replaced:,}"]
+    facts += [f"skipped {len(done.skipped):,}"] if done.skipped else []
+    facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
+    seconds = time.monotonic() - began
+    click.echo(f"imported {counted(done.rows, 'row')} into {collection} in {seconds:.1f} s; {', '.join(facts)}")
+
+
+@click.group()
+def imports() -> None:
+    """List or abandon unfinished imports. While there is one, its collection takes no new snapshot."""
+
+
+@imports.command("list")
+@click.argument("collection", required=False)
+@options.as_json
+def list_imports(collection: str | None, as_json: bool) -> None:
+    """List the unfinished imports of one collection, or of all."""
+    client = Client()
+    names = [collection] if collection else [info.name for info in client.collections()]
+    infos = [info for name in names for info in client.collection(name).imports()]
+    if as_json:
+        return print_json(infos)
+    print_table(
+        ("collection", "import", "started", "rows", "source"),
+        ((info.collection, info.import_id, clock(info.started), info.rows, info.source) for info in infos),
+    )
+
+
+@imports.command()
+@click.argument("collection")
+@click.argument("import_id", metavar="IMPORT")
+def abandon(collection: str, import_id: str) -> None:
+    """Give up an import. The rows that it wrote stay."""
+    Client().collection(collection).abandon_import(import_id)
+    click.echo(f"abandoned import {import_id}; the rows that it wrote stay in {collection}")
+
+
+@contextlib.contextmanager
+def row_progress() -> Iterator[Progress]:
+    pause = 0.2 if sys.stderr.isatty() else _LOG_EVERY
+    with tqdm(unit=" rows", unit_scale=True, mininterval=pause, delay=pause, leave=False) as bar:
+
+        def show(state: Imported) -> None:
+            bar.total = max(state.expected_rows, state.rows)
+            bar.set_postfix_str(f"{state.bytes_sent / 1e6:,.0f} MB sent", refresh=False)
+            bar.update(state.rows - bar.n)
+
+        yield show

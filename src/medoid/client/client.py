@@ -1,0 +1,173 @@
+"""The client of a cluster."""
+
+import hashlib
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
+from typing import Any, Self, Unpack
+
+import msgspec
+
+from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
+from medoid.api.jobs import JobInfo
+from medoid.client.collection import Collection, new_id
+from medoid.client.discovery import connect
+from medoid.client.importer import Import, Imported, Part, Progress
+from medoid.client.job import Job
+from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
+from medoid.client.streams import PIECE_BYTES, download, regroup
+from medoid.client.transport import PATIENCE, path_of
+from medoid.errors import Conflict, NotFound
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
+from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
+
+_ATTRIBUTE_BYTES = 64  # a guess, to size the parts of a copy
+
+
+class Client:
+    """Safe to share between threads.
+
+    Without arguments it finds the cluster as the command line does: through MEDOID_URL and MEDOID_TOKEN, else
+    in MEDOID_DIR. It fails over between coordinators, and retries a request for `patience` seconds.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
+        ca_file: str | None = None,
+        *,
+        patience: float = PATIENCE,
+    ) -> None:
+        self._transport = connect(url, token, ca_file)
+        self._transport.patience = patience
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def create_collection(
+        self,
+        name: str,
+        dim: int,
+        *,
+        id_type: IdType = "int64",
+        vector_type: VectorType = "float32",
+        attributes: Mapping[str, AttributeType] | None = None,
+        partitions: int | None = None,
+        expected_rows: int | None = None,
+        placement_key: int = DEFAULT_PLACEMENT_KEY,
+    ) -> Collection:
+        """A new, empty collection. Its partition count is fixed, so give `expected_rows` for a large one."""
+        message = CreateCollection(
+            name=name,
+            dim=plain(dim),
+            id_type=id_type,
+            vector_type=vector_type,
+            attributes=dict(attributes or {}),
+            partitions=plain(partitions),
+            expected_rows=plain(expected_rows),
+            placement_key=plain(placement_key),
+            request_id=new_id(),
+        )
+        info = self._transport.call("POST", "/v1/collections", CollectionInfo, message)
+        return Collection(self._transport, info)
+
+    def collection(self, name: str) -> Collection:
+        info = self._transport.call("GET", path_of("collections", name), CollectionInfo, expect=2.0)
+        return Collection(self._transport, info)
+
+    def collections(self) -> list[CollectionInfo]:
+        return self._transport.call("GET", "/v1/collections", list[CollectionInfo])
+
+    def job(self, job_id: str) -> Job:
+        return Job(self._transport, self._transport.call("GET", path_of("jobs", job_id), JobInfo, expect=2.0))
+
+    def jobs(self) -> list[JobInfo]:
+        """Recent jobs, newest first."""
+        return self._transport.call("GET", "/v1/jobs", list[JobInfo])
+
+    def import_files(
+        self, name: str, paths: Paths, *, progress: Progress | None = None, **options: Unpack[FileOptions]
+    ) -> Imported:
+        """Load files or folders into a collection, which is created if need be. Run it again to resume."""
+        paths = path_list(paths)
+        collection = self._find(name)
+        source = open_files(paths, options, collection.schema if collection else None)
+        placing = {key: options.get(key) for key in ("partitions", "placement_key")}
+        expected = options.get("expected_rows") or source.expected_rows
+        collection = self._target(name, collection, source.schema, expected, placing)
+
+        def feed(index: int) -> Iterator[Part]:
+            return ((batch.rows, batch.skipped) for batch in source.batches(index))
+
+        begin = BeginImport(fingerprint=source.fingerprint, source=_describe_input(paths, options))
+        feeds = [partial(feed, index) for index in range(len(source.files))]
+        return Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
+
+    def copy_collection(
+        self,
+        name: str,
+        to: str,
+        *,
+        snapshot: str | None = None,
+        partitions: int | None = None,
+        progress: Progress | None = None,
+    ) -> Imported:
+        """Copy a snapshot's rows into a new collection, by default with the partitions that suit their number."""
+        original = self.collection(name)
+        info = original.snapshot() if snapshot is None else original.snapshot_info(snapshot)
+        begin = BeginImport(fingerprint=f"copy of {info.digest}", source=f"copy of {name}@{info.name}")
+        target = self._find(to)
+        if target and begin.fingerprint not in (unfinished.fingerprint for unfinished in target.imports()):
+            raise Conflict(f"collection {to!r} exists already")
+        placing = {"partitions": partitions, "placement_key": original.info.placement_key}
+        target = self._target(to, target, info.schema, info.rows, placing)
+        path = path_of("collections", name, "snapshots", info.name, "rows")
+        rows = PIECE_BYTES // (4 * info.schema.dim + _ATTRIBUTE_BYTES * (1 + len(info.schema.attributes)))
+
+        def feed(partition: int) -> Iterator[Part]:
+            tables = download(self._transport, path, {"partition": partition})
+            return ((table, ()) for table in regroup(tables, rows))
+
+        feeds = [partial(feed, partition) for partition in range(info.partitions)]
+        return Import(self._transport, target, begin).run(feeds, info.rows, progress)
+
+    def _find(self, name: str) -> Collection | None:
+        try:
+            return self.collection(name)
+        except NotFound:
+            return None
+
+    def _target(
+        self, name: str, found: Collection | None, schema: Schema, rows: int, placing: Mapping[str, Any]
+    ) -> Collection:
+        """The collection to import into. One that exists must be placed as was asked."""
+        asked = {key: value for key, value in placing.items() if value is not None}
+        if found is None:
+            try:
+                return self.create_collection(name, **msgspec.structs.asdict(schema), expected_rows=rows, **asked)
+            except Conflict:  # another import has just created it
+                found = self.collection(name)
+        for key, value in asked.items():
+            if (actual := getattr(found.info, key)) != value:
+                raise Conflict(
+                    f"collection {name!r} has {key} = {actual}, not {value}, and that cannot change; "
+                    "leave the option out, or copy the collection"
+                )
+        return found
+
+
+def _describe_input(paths: Sequence[str], options: FileOptions) -> str:
+    """For people, and to recognise the same input after its files were mended."""
+    words = [path if "://" in path else os.path.abspath(path) for path in paths]
+    words += [f"{key}={options.get(key)}" for key in ("id_column", "id_from_path") if options.get(key)]
+    text = " ".join(words).encode(errors="replace")
+    if len(text) <= 300:
+        return text.decode()
+    return f"{text[:280].decode(errors='ignore')}... {hashlib.sha256(text).hexdigest()[:16]}"

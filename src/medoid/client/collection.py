@@ -1,0 +1,207 @@
+"""A collection on a cluster."""
+
+import math
+import secrets
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Unpack
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.api.collections import (
+    MAX_DELETE,
+    CollectionInfo,
+    CreateSnapshot,
+    Delete,
+    Deleted,
+    ImportInfo,
+    SnapshotInfo,
+    Written,
+)
+from medoid.api.jobs import ARROW, JobInfo, Submit
+from medoid.client.job import Job
+from medoid.client.options import IdList, JobOptions, as_ids, check_names, is_table, plain, split_options
+from medoid.client.result import Result
+from medoid.client.streams import in_pieces
+from medoid.client.transport import Transport, path_of
+from medoid.errors import BadRequest, NotFound
+from medoid.rows.batches import from_arrays, from_table
+from medoid.rows.checks import check_rows
+from medoid.rows.describe import Description
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import hash_ids, last_write_order
+from medoid.rows.schema import ID, Schema
+
+_USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
+_SLOWEST_UPLOAD = 2e6  # bytes a second
+_CLUSTER_OPTIONS = ("snapshot", "partial", "recompute", "timeout")
+
+
+def new_id() -> str:
+    return secrets.token_hex(12)
+
+
+class Collection:
+    """Safe to share between threads."""
+
+    def __init__(self, transport: Transport, info: CollectionInfo) -> None:
+        self._transport = transport
+        self.name = info.name
+        self.info = info
+        """As of the last `refresh`."""
+        self._ticket = info.ticket, time.monotonic()
+
+    def __repr__(self) -> str:
+        return f"<Collection {self.name}: {self.schema.dim} x {self.schema.vector_type}>"
+
+    @property
+    def schema(self) -> Schema:
+        return self.info.schema
+
+    def refresh(self) -> CollectionInfo:
+        self.info = self._call("GET", reply=CollectionInfo, expect=_USUAL_SECONDS)
+        self._ticket = self.info.ticket, time.monotonic()
+        return self.info
+
+    def insert(self, ids: Any, vectors: Any = None, /, **attributes: Any) -> int:
+        """Write rows, and return their number once they are durable. Writing an ID again replaces its point.
+
+        Give IDs, a 2-D array and any attributes (a column or one value each). Or give one Arrow table or
+        pandas or polars frame, with `id_column=` and `vector_column=` if those are not clear.
+        One bad row refuses them all. More than 16 MB is sent in pieces, which take effect one by one.
+        """
+        if vectors is not None:
+            batch = from_arrays(ids, vectors, attributes)
+        elif is_table(ids):
+            check_names(attributes, ("id_column", "vector_column"))
+            batch = from_table(ids, **attributes)
+        else:
+            raise BadRequest("insert takes IDs and vectors, or one table that holds both")
+        if not len(batch):
+            return 0
+        rows = check_rows(batch, self.schema)
+        pieces = in_pieces(rows)
+        if len(pieces) == 1:
+            self._insert_piece(rows)
+        else:
+            with ThreadPoolExecutor(2 * len(self._transport.urls)) as pool:
+                list(pool.map(self._insert_piece, in_pieces(_last_of_each_id(rows))))
+        return len(rows)
+
+    def _insert_piece(self, rows: pa.Table) -> None:
+        self._ticket = self.send_rows(rows, self._once()).ticket, time.monotonic()
+
+    def send_rows(self, rows: pa.Table, query: Mapping[str, Any], patience: float | None = None) -> Written:
+        """One write of checked rows; `query` holds the fields of Write. Most callers want `insert`."""
+        body = memoryview(encode_table(rows)).cast("B")
+        return self._call(
+            "POST",
+            "rows",
+            reply=Written,
+            query=query,
+            body=body,
+            headers={"Content-Type": ARROW},
+            patience=patience,
+            expect=_USUAL_SECONDS + len(body) / _SLOWEST_UPLOAD,
+        )
+
+    def delete(self, ids: IdList, *, find_snapshots: bool = True) -> Deleted:
+        """Delete points. Earlier snapshots keep them, and the reply names those that do."""
+        distinct = as_ids(ids, self.schema.id_type).unique()
+        total = Deleted(rows=0, ticket=self._ticket[0])
+        for start in range(0, len(distinct), MAX_DELETE):
+            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots)
+            part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
+            held = {name: total.snapshots.get(name, 0) + count for name, count in part.snapshots.items()}
+            total = Deleted(
+                rows=total.rows + part.rows,
+                ticket=part.ticket,
+                snapshots=total.snapshots | held,
+                unchecked=list(dict.fromkeys(total.unchecked + part.unchecked)),
+            )
+        return total
+
+    def _once(self) -> dict[str, Any]:
+        """What makes a new write take effect once, however often it is sent."""
+        if time.monotonic() - self._ticket[1] > self.info.request_window / 10:
+            self.refresh()
+        return {"request_id": new_id(), "ticket": self._ticket[0]}
+
+    def snapshot(self, name: str | None = None, *, partial: bool = False) -> SnapshotInfo:
+        """Name the rows as they are now. A snapshot without a name is automatic, and expires."""
+        message = CreateSnapshot(name=name, partial=partial, request_id=new_id())
+        return self._call("POST", "snapshots", reply=SnapshotInfo, message=message)
+
+    def snapshots(self) -> list[SnapshotInfo]:
+        """Oldest first."""
+        return self._call("GET", "snapshots", reply=list[SnapshotInfo])
+
+    def snapshot_info(self, name: str) -> SnapshotInfo:
+        for info in self.snapshots():
+            if info.name == name:
+                return info
+        raise NotFound(f"collection {self.name!r} has no snapshot {name!r}")
+
+    def delete_snapshot(self, name: str) -> None:
+        self._call("DELETE", "snapshots", name)
+
+    def describe(self, snapshot: str | None = None, *, partial: bool = False) -> Description:
+        """Rows, attribute types, nulls and common values: of a snapshot, or of the rows as they are now."""
+        query = {"snapshot": snapshot, "partial": partial or None}
+        return self._call("GET", "describe", reply=Description, query=query)
+
+    def imports(self) -> list[ImportInfo]:
+        """The unfinished imports."""
+        return self._call("GET", "imports", reply=list[ImportInfo])
+
+    def abandon_import(self, import_id: str) -> None:
+        """Let snapshots be taken again. The rows that the import wrote stay."""
+        self._call("DELETE", "imports", import_id)
+
+    def drop(self) -> None:
+        """Delete the collection with all its snapshots."""
+        self._call("DELETE", query={"uid": self.info.uid})
+
+    def select(
+        self, k: int, *, progress: Callable[[JobInfo], None] | None = None, **options: Unpack[JobOptions]
+    ) -> Result:
+        """The k points that best represent a snapshot; without one, a fresh snapshot."""
+        return self.submit(k, **options).wait(progress=progress)
+
+    def score(self, ids: IdList, **options: Unpack[JobOptions]) -> Result:
+        """The exact value of any subset, and each point's gain in the given order."""
+        return self.submit_score(ids, **options).wait()
+
+    def submit(self, k: int, **options: Unpack[JobOptions]) -> Job:
+        """Start `select` without waiting for it."""
+        return self._submit({**options, "k": k})
+
+    def submit_score(self, ids: IdList, **options: Unpack[JobOptions]) -> Job:
+        """Start `score` without waiting for it."""
+        return self._submit({**options, "ids": ids})
+
+    def _submit(self, options: dict[str, Any]) -> Job:
+        check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
+        settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
+        request, lists = split_options(options, self.schema.id_type)
+        message = Submit(
+            collection=self.name,
+            job=new_id(),
+            **settings,
+            **msgspec.structs.asdict(request),
+            **{name: ids.to_numpy(zero_copy_only=False).tolist() for name, ids in lists.items()},
+        )
+        limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
+        return Job(self._transport, self._transport.call("POST", "/v1/jobs", JobInfo, message, limit=limit))
+
+    def _call(self, method: str, *parts: str, **options: Any) -> Any:
+        return self._transport.call(method, path_of("collections", self.name, *parts), **options)
+
+
+def _last_of_each_id(rows: pa.Table) -> pa.Table:
+    """Pieces land in any order, so an ID that appears twice is settled first."""
+    last = last_write_order(hash_ids(rows[ID]), rows[ID])
+    return rows if len(last) == len(rows) else rows.take(np.sort(last))

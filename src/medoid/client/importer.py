@@ -1,0 +1,128 @@
+"""Sends a large input as the numbered parts of one import, over all coordinators at once.
+
+The cluster remembers which parts have landed, so the same input, sent again, carries on where it stopped.
+"""
+
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import pyarrow as pa
+
+from medoid.api.collections import BeginImport, ImportInfo
+from medoid.client.collection import Collection
+from medoid.client.transport import Transport, path_of
+from medoid.errors import BadRequest
+from medoid.rows.checks import BadRow
+
+Part = tuple[pa.Table, Sequence[BadRow]]
+Feed = Callable[[], Iterable[Part]]
+"""One file's checked rows and skipped rows, cut the same way every time."""
+
+_READERS = 6
+_IN_FLIGHT = 4  # parts for each coordinator
+_MOST_IN_FLIGHT = 48
+_PARTS_PER_FEED = 1 << 20
+_PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
+
+
+@dataclass
+class Imported:
+    """An import so far."""
+
+    collection: str
+    expected_rows: int
+    rows: int = 0
+    """Rows that are durable."""
+    resumed: int = 0
+    """Those of them that an earlier run had written."""
+    replaced: int = 0
+    """Those of them whose ID was there already. Known at the end."""
+    bytes_sent: int = 0
+    skipped: list[BadRow] = field(default_factory=list)
+
+
+Progress = Callable[[Imported], None]
+
+
+class Import:
+    def __init__(self, transport: Transport, collection: Collection, begin: BeginImport) -> None:
+        self._transport = transport
+        self._collection = collection
+        self._path = path_of("collections", collection.name, "imports")
+        self._info: ImportInfo = transport.call("POST", self._path, ImportInfo, begin)
+        self._landed = set(self._info.parts)
+        self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
+        self._slots = threading.Semaphore(self._senders)
+        self._lock = threading.Lock()
+        self._failures: list[BaseException] = []
+        self._wrote = bool(self._landed)
+
+    def run(self, feeds: Sequence[Feed], expected_rows: int, progress: Progress | None) -> Imported:
+        self._state = Imported(self._collection.name, expected_rows)
+        self._progress = progress or (lambda state: None)
+        self._send_all(feeds)
+        if self._failures:
+            raise self._explained(self._failures[0])
+        path = f"{self._path}/{self._info.import_id}/finish"
+        self._state.replaced = self._transport.call("POST", path, ImportInfo).replaced or 0
+        self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
+        # A run that was refused on the same input, before that was mended, would block snapshots for ever.
+        for other in self._collection.imports():
+            if other.source == self._info.source and other.started < self._info.started:
+                self._collection.abandon_import(other.import_id)
+        return self._state
+
+    def _send_all(self, feeds: Sequence[Feed]) -> None:
+        readers, senders = ThreadPoolExecutor(_READERS), ThreadPoolExecutor(self._senders)
+        try:
+            for index, feed in enumerate(feeds):
+                readers.submit(self._read, feed, index * _PARTS_PER_FEED, senders)
+            readers.shutdown()
+            senders.shutdown()
+        except KeyboardInterrupt as interrupt:
+            self._failures.insert(0, interrupt)
+
+    def _read(self, feed: Feed, first_part: int, senders: ThreadPoolExecutor) -> None:
+        try:
+            for part, (rows, skipped) in enumerate(() if self._failures else feed(), first_part):
+                with self._lock:
+                    self._state.skipped += skipped
+                if part in self._landed or not len(rows):
+                    self._count(len(rows), resumed=len(rows))
+                    continue
+                self._slots.acquire()
+                if self._failures:
+                    return self._slots.release()
+                self._wrote = True
+                senders.submit(self._send, part, rows)
+        except Exception as error:
+            self._failures.append(error)
+
+    def _send(self, part: int, rows: pa.Table) -> None:
+        try:
+            query = {"import_id": self._info.import_id, "part": part}
+            self._collection.send_rows(rows, query, self._transport.patience * _PATIENCE_FACTOR)
+            self._count(len(rows), sent=rows.nbytes)
+        except Exception as error:
+            self._failures.append(error)
+        finally:
+            self._slots.release()
+
+    def _count(self, rows: int, resumed: int = 0, sent: int = 0) -> None:
+        with self._lock:
+            self._state.rows += rows
+            self._state.resumed += resumed
+            self._state.bytes_sent += sent
+            self._progress(self._state)
+
+    def _explained(self, failure: BaseException) -> BaseException:
+        if isinstance(failure, BadRequest) and not self._wrote:
+            self._collection.abandon_import(self._info.import_id)
+            failure.add_note("nothing was written")
+        else:
+            failure.add_note(
+                f"import {self._info.import_id} is unfinished: run it again to complete it, or abandon it"
+            )
+        return failure

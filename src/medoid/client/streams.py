@@ -1,0 +1,65 @@
+"""Tables too large for one message: received a piece at a time, and cut into pieces to send."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import pyarrow as pa
+from urllib3.exceptions import HTTPError
+
+from medoid.api.jobs import ARROW
+from medoid.client.transport import Transport
+from medoid.errors import Unavailable
+
+PIECE_BYTES = 16 << 20
+_TRIES = 5
+
+
+def download(transport: Transport, path: str, query: Mapping[str, Any] | None = None) -> Iterator[pa.Table]:
+    """An Arrow stream as tables. The first is empty, so that there is always one.
+
+    The rows always come in the same order, so a stream that breaks is fetched again and its start dropped.
+    """
+    delivered: int | None = None
+    for _ in range(_TRIES):
+        position = 0
+        try:
+            with transport.request("GET", path, query=query, headers={"Accept": ARROW}, stream=True) as reply:
+                reply.auto_close = False  # type: ignore[attr-defined]
+                reader = pa.ipc.open_stream(reply)
+                if delivered is None:
+                    delivered = 0
+                    yield reader.schema.empty_table()
+                for batch in reader:
+                    if position + len(batch) > delivered:
+                        yield pa.table(batch.slice(delivered - position))
+                        delivered = position + len(batch)
+                    position += len(batch)
+                reply.read()  # raises unless the body ends as it should
+            return
+        except (HTTPError, OSError, pa.ArrowInvalid) as error:
+            problem = error
+    raise Unavailable(f"the download of {path} broke off {_TRIES} times: {problem}")
+
+
+def in_pieces(table: pa.Table) -> list[pa.Table]:
+    """Slices of about PIECE_BYTES or less, however the sizes of the rows vary."""
+    count = min(-(-table.nbytes // PIECE_BYTES), len(table))
+    if count <= 1:
+        return [table]
+    step = -(-len(table) // count)
+    slices = [table.slice(start, step) for start in range(0, len(table), step)]
+    return [piece for part in slices for piece in (in_pieces(part) if part.nbytes > 2 * PIECE_BYTES else [part])]
+
+
+def regroup(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:
+    """The same rows in tables of `rows` each, and one with the rest."""
+    held: list[pa.Table] = []
+    for table in tables:
+        held.append(table)
+        if sum(map(len, held)) >= rows:
+            joined = pa.concat_tables(held)
+            whole = len(joined) // rows * rows
+            yield from (joined.slice(start, rows) for start in range(0, whole, rows))
+            held = [joined.slice(whole)]
+    if sum(map(len, held)):
+        yield pa.concat_tables(held)
