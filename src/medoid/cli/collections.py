@@ -107,12 +107,22 @@ def describe(target: str, partial: bool, as_json: bool) -> None:
     found = Client().collection(name).describe(at, partial=partial)
     if as_json:
         return print_json(found)
-    click.echo(f"{target}: {counted(found.rows, 'row')} of {found.dim} x {found.vector_type}, {found.id_type} IDs")
+    click.echo(
+        f"{target}: {counted(found.rows, 'row')} of {found.dim} x {found.vector_type}, {found.id_type} IDs"
+    )
     if found.attributes:
         print_table(
             ("attribute", "type", "nulls", "distinct", "min", "max", "most common"),
             (
-                (column, a.type, a.nulls, "many" if a.distinct is None else a.distinct, _short(a.min), _short(a.max), _common(a))
+                (
+                    column,
+                    a.type,
+                    a.nulls,
+                    "many" if a.distinct is None else a.distinct,
+                    _short(a.min),
+                    _short(a.max),
+                    _common(a),
+                )
                 for column, a in found.attributes.items()
             ),
         )

@@ -26,8 +26,8 @@ _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a termin
 def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: Any) -> None:
     """Load files or folders of embeddings into a collection, which is created if need be.
 
-    Reads Parquet, .npy and .npz shards with Parquet metadata, JSONL, CSV, fvecs and fbin. Other scalar columns
-    become attributes. Writing an ID again replaces its point. If an import stops, run it again to resume.
+    Reads Parquet, .npy and .npz shards with Parquet metadata, JSONL, CSV, fvecs and fbin. Other scalar
+    columns become attributes. Writing an ID again replaces its point. Run a stopped import again to resume.
     """
     began = time.monotonic()
     with row_progress() as progress:
@@ -39,7 +39,9 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: An
     facts += [f"skipped {len(done.skipped):,}"] if done.skipped else []
     facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
     seconds = time.monotonic() - began
-    click.echo(f"imported {counted(done.rows, 'row')} into {collection} in {seconds:.1f} s; {', '.join(facts)}")
+    click.echo(
+        f"imported {counted(done.rows, 'row')} into {collection} in {seconds:.1f} s; {', '.join(facts)}"
+    )
 
 
 @click.group()

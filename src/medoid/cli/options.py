@@ -23,7 +23,9 @@ reading = _together(
     click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
     click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
     click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
-    click.option("--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."),
+    click.option(
+        "--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."
+    ),
     click.option(
         "--on-bad-row",
         type=click.Choice(["refuse", "skip"]),

@@ -38,7 +38,9 @@ class Destinations:
     def files(self) -> list[str]:
         return [path for path in (self.out, self.assignments, self.report) if path is not None]
 
-    def deliver(self, result: Result, assignments: Callable[[], Iterable[pa.Table]], list_picks: bool) -> None:
+    def deliver(
+        self, result: Result, assignments: Callable[[], Iterable[pa.Table]], list_picks: bool
+    ) -> None:
         """Stdout gets JSON if asked for; else the picks, if they go to no file; else a summary."""
         if self.out:
             result.write(self.out)

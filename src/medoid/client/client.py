@@ -119,7 +119,7 @@ class Client:
         partitions: int | None = None,
         progress: Progress | None = None,
     ) -> Imported:
-        """Copy a snapshot's rows into a new collection, by default with the partitions that suit their number."""
+        """Copy a snapshot's rows into a new collection, by default with partitions to suit their number."""
         original = self.collection(name)
         info = original.snapshot() if snapshot is None else original.snapshot_info(snapshot)
         begin = BeginImport(fingerprint=f"copy of {info.digest}", source=f"copy of {name}@{info.name}")
@@ -151,7 +151,9 @@ class Client:
         asked = {key: value for key, value in placing.items() if value is not None}
         if found is None:
             try:
-                return self.create_collection(name, **msgspec.structs.asdict(schema), expected_rows=rows, **asked)
+                return self.create_collection(
+                    name, **msgspec.structs.asdict(schema), expected_rows=rows, **asked
+                )
             except Conflict:  # another import has just created it
                 found = self.collection(name)
         for key, value in asked.items():

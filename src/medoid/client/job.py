@@ -43,7 +43,7 @@ class Job:
         return self.info
 
     def wait(self, timeout: float | None = None, progress: Callable[[JobInfo], None] | None = None) -> Result:
-        """The result, or the error that ended the job. After `timeout` seconds: Unavailable, and it runs on."""
+        """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while self.info.state == "running":
             if progress:

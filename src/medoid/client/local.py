@@ -60,7 +60,9 @@ class Points:
         self.threads = threads
         self.skipped: list[BadRow] = []
         self.schema: Schema = infer_schema(batch)
-        self.partitions = check_partitions(default_partitions(len(batch)) if partitions is None else partitions)
+        self.partitions = check_partitions(
+            default_partitions(len(batch)) if partitions is None else partitions
+        )
         rows = with_attributes(check_rows(batch, self.schema), self.schema)
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
 

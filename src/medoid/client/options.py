@@ -106,5 +106,3 @@ def plain(value: Any) -> Any:
 def is_table(rows: Any) -> bool:
     """Whether `rows` has named columns, as Arrow tables and data frames do."""
     return isinstance(rows, Mapping | pa.Table | pa.RecordBatchReader) or hasattr(rows, "columns")
-
-

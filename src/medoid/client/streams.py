@@ -48,7 +48,9 @@ def in_pieces(table: pa.Table) -> list[pa.Table]:
         return [table]
     step = -(-len(table) // count)
     slices = [table.slice(start, step) for start in range(0, len(table), step)]
-    return [piece for part in slices for piece in (in_pieces(part) if part.nbytes > 2 * PIECE_BYTES else [part])]
+    return [
+        piece for part in slices for piece in (in_pieces(part) if part.nbytes > 2 * PIECE_BYTES else [part])
+    ]
 
 
 def regroup(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:
