@@ -52,6 +52,15 @@ def result_table(
     return with_public_names(picks).replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
 
 
+def reissued(
+    table: pa.Table, *, job: str, snapshot: str, seconds: float, trace: Sequence[StageTrace]
+) -> pa.Table:
+    """A stored result table as the answer to a later job."""
+    stored = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
+    result = msgspec.structs.replace(stored, job=job, snapshot=snapshot, seconds=seconds, trace=list(trace))
+    return table.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+
+
 def read_result(table: pa.Table, kind: type[R]) -> R:
     """The Result in a result table, with its lists filled in."""
     result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)

@@ -10,9 +10,10 @@ import click
 from tqdm import tqdm
 
 from medoid.cli import options
-from medoid.cli.display import clock, counted, list_skipped, print_json, print_table
+from medoid.cli.display import clock, counted, list_skipped, note, print_json, print_table
 from medoid.client.client import Client
 from medoid.client.importer import Imported, Progress
+from medoid.rows.batches import listed
 
 _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a terminal
 
@@ -33,6 +34,8 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: An
     with row_progress() as progress:
         done = Client().import_files(collection, paths, progress=progress, **options.chosen(values))
     list_skipped(done.skipped)
+    if done.ignored_columns and values["attributes"] is None:
+        note(f"not stored, as they are not scalar attributes: {listed(done.ignored_columns)}")
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]

@@ -17,11 +17,16 @@ def _together(*options: Callable[[Any], Any]) -> Callable[[F], F]:
     return decorate
 
 
+def _names(context: click.Context, option: click.Parameter, text: str | None) -> list[str] | None:
+    return None if text is None else [name.strip() for name in text.split(",") if name.strip()]
+
+
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 reading = _together(
     click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
     click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
+    click.option("--attributes", metavar="A,B", callback=_names, help="Keep only these other columns."),
     click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
     click.option(
         "--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."
@@ -50,7 +55,7 @@ request = _together(
     click.option("--weight", metavar="COLUMN", help="Count each point this many times."),
     click.option("--given", metavar="FILE", help="Points already chosen: they cover, and are not returned."),
     click.option("--exclude", metavar="FILE", help="Points that are neither picked nor counted."),
-    click.option("--columns", metavar="A,B", help="Attributes to return with the picks."),
+    click.option("--columns", metavar="A,B", callback=_names, help="Attributes to return with the picks."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
     click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),

@@ -14,6 +14,7 @@ _FILE_OPTIONS = (
     "id_column",
     "vector_column",
     "metadata",
+    "attributes",
     "id_from_path",
     "on_bad_row",
     "partitions",
@@ -64,8 +65,6 @@ def _run(values: dict[str, Any]) -> None:
     destinations = Destinations.take_from(values)
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
     request = options.chosen(values)
-    if "columns" in request:
-        request["columns"] = [name.strip() for name in request["columns"].split(",")]
     if paths:
         _run_here([*paths, *target], reading, request, destinations)
     elif len(target) != 1:

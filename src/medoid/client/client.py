@@ -108,7 +108,9 @@ class Client:
 
         begin = BeginImport(fingerprint=source.fingerprint, source=_describe_input(paths, options))
         feeds = [partial(feed, index) for index in range(len(source.files))]
-        return Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
+        done = Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
+        done.ignored_columns = source.ignored_columns
+        return done
 
     def copy_collection(
         self,

@@ -40,6 +40,7 @@ class Imported:
     replaced: int = 0
     """Those of them whose ID was there already. Known at the end."""
     bytes_sent: int = 0
+    ignored_columns: list[str] = field(default_factory=list)
     skipped: list[BadRow] = field(default_factory=list)
 
 

@@ -43,7 +43,8 @@ class JobOptions(Options, total=False):
 class FileOptions(TypedDict, total=False):
     id_column: str
     vector_column: str
-    metadata: PathLike
+    metadata: Paths
+    attributes: Sequence[str]
     id_from_path: str
     on_bad_row: Literal["refuse", "skip"]
     partitions: int
@@ -61,7 +62,8 @@ def open_files(
     reading = ReadOptions(
         id_column=options.get("id_column"),
         vector_column=options.get("vector_column"),
-        metadata=None if metadata is None else os.fspath(metadata),
+        metadata=None if metadata is None else path_list(metadata),
+        attributes=options.get("attributes"),
         id_from_path=options.get("id_from_path"),
         row_numbers=row_numbers,
         skip_bad_rows=on_bad_row == "skip",

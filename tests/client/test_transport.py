@@ -1,0 +1,185 @@
+"""Failing over, against stand-in coordinators on loopback."""
+
+import json
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pyarrow as pa
+import pytest
+
+import medoid
+from medoid.client.streams import download
+from medoid.client.transport import Transport, path_of
+from medoid.rows.ipc import encode_table
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path == "/ping":
+            return self.answer(404, {})
+        self.server.seen.append((self.path, body))
+        self.server.script(self)
+
+    do_POST = do_GET
+
+    def answer(self, status, body, cut=None):
+        body = body if isinstance(body, bytes) else json.dumps(body).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body[:cut])
+        self.close_connection = cut is not None
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def serve():
+    servers = []
+
+    def start(script):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server.script, server.seen, server.url = script, [], f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.append(server)
+        return server
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def dead():
+    """A port of ours that refuses connections."""
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
+
+
+@pytest.fixture
+def paused():
+    """Like a stopped process: the kernel accepts, and nothing reads or answers."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def ok(call):
+    call.answer(200, "ok")
+
+
+def refuse(status, message):
+    return lambda call: call.answer(status, {"error": message, "status": status})
+
+
+def in_turn(*scripts):
+    remaining = iter(scripts)
+    return lambda call: next(remaining)(call)
+
+
+@pytest.mark.parametrize("size", [10, 30 << 20])
+def test_passes_over_dead_and_paused_coordinators(serve, dead, paused, size):
+    live = serve(ok)
+    transport = Transport([dead, paused, live.url], "token")
+    for _ in range(3):
+        assert transport.call("POST", "/v1/x", str, body=bytes(size)) == "ok"
+    assert [len(body) for _, body in live.seen] == [size] * 3
+
+
+def test_a_retry_is_the_same_request(serve):
+    server = serve(in_turn(refuse(429, "wait"), refuse(503, "no"), lambda c: c.answer(200, "ok", cut=1), ok))
+    assert Transport([server.url], None).call("POST", "/v1/x", str, [1], query={"request_id": "r"}) == "ok"
+    assert server.seen == [("/v1/x?request_id=r", b"[1]")] * 4
+
+
+@pytest.mark.parametrize(
+    "kind", [medoid.BadRequest, medoid.NotFound, medoid.Forbidden, medoid.Cancelled, medoid.Error]
+)
+def test_a_refusal_keeps_its_class_and_is_not_retried(serve, kind):
+    server = serve(refuse(kind.status, "the cause"))
+    with pytest.raises(kind, match=r"^the cause$") as caught:
+        Transport([server.url], None).call("GET", "/v1/x")
+    assert type(caught.value) is kind
+    assert len(server.seen) == 1
+
+
+def test_lasting_push_back_ends_with_its_reason(serve):
+    server = serve(refuse(429, "sealing lags"))
+    with pytest.raises(medoid.Busy, match="sealing lags"):
+        Transport([server.url], None, patience=1).call("GET", "/v1/x")
+    assert 1 < len(server.seen) < 20
+
+
+def test_gives_up_when_nobody_answers(dead, paused):
+    for urls in ([dead], [paused], [dead, paused]):
+        with pytest.raises(medoid.Unavailable, match="no coordinator answered"):
+            Transport(urls, None, patience=0.3).call("GET", "/v1/x")
+
+
+def test_a_slow_but_live_coordinator_outlasts_the_patience(serve):
+    def slow(call):
+        threading.Event().wait(1.5)
+        ok(call)
+
+    assert Transport([serve(slow).url], None, patience=0.2).call("GET", "/v1/x") == "ok"
+
+
+def test_a_live_coordinator_that_is_stuck_is_passed_over_or_given_up(serve):
+    release = threading.Event()
+    stuck, live = serve(lambda call: release.wait()), serve(ok)
+    transport = Transport([stuck.url, live.url], None)
+    assert [transport.call("GET", "/v1/x", expect=0.1) for _ in range(2)] == ["ok", "ok"]
+    assert len(stuck.seen) == 1
+    with pytest.raises(medoid.Unavailable):
+        Transport([stuck.url], None).call("GET", "/v1/x", limit=0.2)
+    release.set()
+
+
+def test_threads_share_one_transport_and_use_every_coordinator(serve):
+    servers = [serve(lambda call: call.answer(200, call.path)) for _ in range(3)]
+    transport = Transport([server.url for server in servers], None)
+    paths = [f"/v1/{number}" for number in range(60)]
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(lambda path: transport.call("GET", path), paths)) == paths
+    assert all(server.seen for server in servers)
+
+
+def test_a_broken_download_yields_every_row_once(serve):
+    table = pa.table({"id": range(1000)})
+    small, large = (encode_table(pa.Table.from_batches(table.to_batches(n))).to_pybytes() for n in (70, 300))
+    server = serve(
+        in_turn(
+            lambda call: call.answer(200, small, cut=len(small) // 2),
+            lambda call: call.answer(200, small, cut=len(small) - 8),
+            lambda call: call.answer(200, large),
+        )
+    )
+    assert pa.concat_tables(download(Transport([server.url], None), "/v1/x")) == table
+
+
+def test_a_download_cut_between_batches_is_not_taken_for_whole(serve):
+    table = pa.table({"id": range(100)})
+    first = len(encode_table(table[:50])) - 8
+    body = encode_table(pa.Table.from_batches(table.to_batches(50))).to_pybytes()
+    server = serve(lambda call: call.answer(200, body, cut=first))
+    with pytest.raises(medoid.Unavailable, match="broke off"):
+        list(download(Transport([server.url], None), "/v1/x"))
+
+
+def test_names_stay_one_path_segment():
+    assert path_of("collections", "a/../b?c") == "/v1/collections/a%2F..%2Fb%3Fc"
+    with pytest.raises(medoid.BadRequest):
+        path_of("collections", "..")
+
+
+@pytest.mark.parametrize("url", ["", "host:7700", "ftp://host", "http://"])
+def test_a_malformed_url_is_refused(url):
+    with pytest.raises(medoid.BadRequest, match="not a coordinator's URL"):
+        Transport([url], None)
