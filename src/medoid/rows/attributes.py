@@ -87,6 +87,10 @@ def merge_attributes(
     return merged
 
 
+def convertible(sent: AttributeType, stored: AttributeType) -> bool:
+    return sent == stored or (sent, stored) in _CONVERSIONS
+
+
 def cast_attribute(name: str, column: Column, kind: AttributeType) -> Column:
     """The column as `kind`. NaN becomes null, and timestamps become microseconds in UTC."""
     target = ARROW_TYPES[kind]
@@ -94,7 +98,7 @@ def cast_attribute(name: str, column: Column, kind: AttributeType) -> Column:
         return pa.nulls(len(column), target)
     sent = attribute_type(column.type)
     clash = f"attribute {name!r} is {kind}, but these rows have it as {sent or column.type}"
-    if sent is None or (sent != kind and (sent, kind) not in _CONVERSIONS):
+    if sent is None or not convertible(sent, kind):
         raise Conflict(clash)
     try:
         own_type = pc.CastOptions(ARROW_TYPES[sent], allow_time_truncate=True)

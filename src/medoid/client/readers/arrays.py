@@ -1,0 +1,201 @@
+"""Files of raw arrays: .npy, .npz, .safetensors, .fvecs, .fbin and their kin."""
+
+import math
+import tokenize
+import zipfile
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.client.readers.files import File
+from medoid.client.readers.reader import Reader
+from medoid.errors import BadRequest
+from medoid.rows.attributes import attribute_type
+from medoid.rows.batches import listed, vector_array
+from medoid.rows.schema import VECTOR, AttributeType
+from medoid.rows.vectors import check_dim
+
+# Each row is its length as an int32, then its values.
+_VECS = {".fvecs": "<f4", ".ivecs": "<i4", ".bvecs": "u1"}
+# Two uint32s, rows and length, then all the values.
+_BINS = {".fbin": "<f4", ".f16bin": "<f2", ".u8bin": "u1", ".i8bin": "i1"}
+_TENSOR_TYPES = {"F16": "<f2", "BF16": "<u2", "F32": "<f4", "F64": "<f8", "BOOL": "?"} | {
+    f"{kind.upper()}{8 * size}": f"<{kind}{size}" for kind in "iu" for size in (1, 2, 4, 8)
+}
+_MAX_HEADER_BYTES = 1 << 24
+
+SUFFIXES = {".npy", ".npz", ".safetensors", *_VECS, *_BINS}
+
+
+class _Array(NamedTuple):
+    shape: tuple[int, ...]
+    dtype: np.dtype
+    start: int  # of the values, in the file or member
+    member: str | None = None  # of a zip file
+    by_column: bool = False
+    bfloat16: bool = False
+
+
+class _Tensor(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
+
+
+class ArrayReader(Reader):
+    """The one 2-D array is the vectors. Any 1-D arrays of the same length are columns."""
+
+    def __init__(self, file: File, vector_column: str | None) -> None:
+        super().__init__(file)
+        with file.open() as source:
+            arrays = _survey(source, file.suffix)
+        vectors = arrays.pop(_choose_vectors(arrays, vector_column))
+        self.rows = vectors.shape[0]
+        if self.rows:
+            self.dim = check_dim(vectors.shape[1] if file.suffix not in _VECS else vectors.dtype[1].shape[0])
+        self.vector_type = "float16" if vectors.dtype.char == "e" else "float32"
+        self._arrays = {VECTOR: vectors}
+        for name, array in arrays.items():
+            self.names.append(name)
+            if array.shape == (self.rows,) and array.dtype.kind in "biufUSM" and array.dtype.itemsize:
+                self._arrays[name] = array
+                self.kinds[name] = attribute_type(_column(np.empty(0, array.dtype)).type) or "string"
+
+    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        with ExitStack() as stack:
+            sources = {name: stack.enter_context(self._open(name)) for name in [VECTOR, *columns]}
+            for start in range(0, self.rows, rows):
+                count = min(rows, self.rows - start)
+                blocks = {name: _read(src, self._arrays[name], start, count) for name, src in sources.items()}
+                matrix = blocks.pop(VECTOR)
+                vectors = vector_array(_vecs_values(matrix, start) if matrix.dtype.names else matrix)
+                yield pa.table({VECTOR: vectors} | {name: _column(block) for name, block in blocks.items()})
+
+    @contextmanager
+    def _open(self, name: str) -> Iterator[Any]:
+        member = self._arrays[name].member
+        with self.file.open() as source:
+            if member is None:
+                yield source
+            else:
+                with zipfile.ZipFile(source) as archive, archive.open(member) as inner:
+                    yield inner
+
+
+def _choose_vectors(arrays: dict[str, _Array], named: str | None) -> str:
+    choices = [
+        name
+        for name, array in arrays.items()
+        if (len(array.shape) == 2 and array.dtype.kind in "fiuV") or array.shape == (0,)
+        if array.dtype.kind != "V" or name == VECTOR
+    ]
+    if not choices:
+        held = "; ".join(f"{array.dtype} of shape {array.shape}" for array in list(arrays.values())[:5])
+        raise BadRequest(f"vectors must be a 2-D array of numbers, but it holds {held or 'nothing'}")
+    if named in choices:
+        return named
+    if len(choices) > 1 or (named is not None and choices != [""] and choices != [VECTOR]):
+        raise BadRequest(f"the vectors could be {listed(choices)}; name one of these with --vector-column")
+    return choices[0]
+
+
+def _survey(source: Any, suffix: str) -> dict[str, _Array]:
+    size = source.size()
+    if suffix == ".npy":
+        return {"": _npy(source, size)}
+    if suffix == ".npz":
+        arrays = {}
+        with zipfile.ZipFile(source) as archive:
+            for member in archive.infolist():
+                if member.flag_bits & 1:
+                    raise BadRequest("it is encrypted")
+                if member.filename.endswith(".npy"):
+                    with archive.open(member) as inner:
+                        array = _npy(inner, member.file_size)
+                    arrays[member.filename.removesuffix(".npy")] = array._replace(member=member.filename)
+        return arrays
+    if suffix == ".safetensors":
+        return _safetensors(source, size)
+    if suffix in _BINS:
+        shape = tuple(np.frombuffer(_exactly(source, 8), "<u4").tolist())
+        return {"": _sized(_Array(shape, np.dtype(_BINS[suffix]), 8), size)}
+    dim = check_dim(int.from_bytes(_exactly(source, 4), "little")) if size else 1
+    row = np.dtype([("dim", "<i4"), ("values", _VECS[suffix], (dim,))])
+    return {VECTOR: _sized(_Array((-(-size // row.itemsize), 1), row, 0), size)}
+
+
+def _npy(source: Any, size: int) -> _Array:
+    npy = np.lib.format
+    read_header = npy.read_array_header_1_0 if npy.read_magic(source)[0] == 1 else npy.read_array_header_2_0
+    try:
+        shape, by_column, dtype = read_header(source)
+    except (SyntaxError, TypeError, tokenize.TokenError) as error:
+        raise BadRequest(f"its header is damaged: {error}") from None
+    array = _Array(shape, dtype, source.tell(), by_column=by_column and len(shape) == 2)
+    # An object array is a pickle. It is never loaded, and no header says how long it is.
+    return array if dtype.hasobject else _sized(array, size)
+
+
+def _safetensors(source: Any, size: int) -> dict[str, _Array]:
+    length = int.from_bytes(_exactly(source, 8), "little")
+    if length > _MAX_HEADER_BYTES:
+        raise BadRequest("it does not start with a safetensors header")
+    header = msgspec.json.decode(_exactly(source, length), type=dict[str, msgspec.Raw])
+    header.pop("__metadata__", None)
+    arrays = {}
+    for name, raw in header.items():
+        tensor = msgspec.json.decode(raw, type=_Tensor)
+        start, end = (8 + length + offset for offset in tensor.data_offsets)
+        if tensor.dtype in _TENSOR_TYPES:
+            dtype = np.dtype(_TENSOR_TYPES[tensor.dtype])
+            array = _Array(tensor.shape, dtype, start, bfloat16=tensor.dtype == "BF16")
+            arrays[name] = _sized(array, min(end, size))
+    return arrays
+
+
+def _sized(array: _Array, size: int) -> _Array:
+    needed = array.start + math.prod(array.shape) * array.dtype.itemsize
+    if needed != size or min(array.shape, default=0) < 0:
+        fault = "it is cut short" if size < needed else "it has bytes left over"
+        raise BadRequest(f"{fault}: {array.shape[:1]} rows need {needed:,} bytes, and it has {size:,}")
+    return array
+
+
+def _read(source: Any, array: _Array, start: int, count: int) -> np.ndarray:
+    width = math.prod(array.shape[1:])
+    # Runs of values that lie together, as (first, how many).
+    runs = [(start * width, count * width)]
+    if array.by_column:
+        runs = [(column * array.shape[0] + start, count) for column in range(width)]
+    blocks = []
+    for first, length in runs:
+        source.seek(array.start + first * array.dtype.itemsize)
+        blocks.append(np.frombuffer(_exactly(source, length * array.dtype.itemsize), array.dtype))
+    block = np.stack(blocks, axis=1) if array.by_column else blocks[0].reshape(count, *array.shape[1:])
+    return (block.astype(np.uint32) << 16).view(np.float32) if array.bfloat16 else block
+
+
+def _exactly(source: Any, size: int) -> Any:
+    # Arrow's pool reuses its pages, where fresh bytes would fault in every one.
+    data = source.read_buffer(size) if isinstance(source, pa.NativeFile) else source.read(size)
+    if len(data) != size:
+        raise BadRequest("it is cut short")
+    return data
+
+
+def _vecs_values(block: np.ndarray, start: int) -> np.ndarray:
+    dims, values = block["dim"][:, 0], block["values"][:, 0]
+    wrong = np.flatnonzero(dims != values.shape[1])
+    if len(wrong):
+        raise BadRequest(f"row {start + wrong[0]} has {dims[wrong[0]]:,} values, not {values.shape[1]:,}")
+    return values
+
+
+def _column(block: np.ndarray) -> pa.Array:
+    if block.dtype.kind == "S":
+        return pa.array(block.tolist(), pa.large_string())
+    return pa.array(block.astype(block.dtype.newbyteorder("="), copy=False))

@@ -1,0 +1,94 @@
+"""What the text in a CSV cell stands for: a number, a date, a vector, or only itself."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.errors import BadRequest
+from medoid.rows.schema import ARROW_TYPES, AttributeType
+
+NUMBER = r"(?i:[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|nan|inf|infinity))"
+
+# Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
+_MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
+_DATE = "[0-9]{4}-[0-9]{2}-[0-9]{2}"
+# A code such as 007, or one with more digits than a float keeps, is text.
+_PATTERNS: dict[AttributeType, str] = {
+    "int64": r"[+-]?(0|[1-9][0-9]*)",
+    "float64": r"[+-]?((0|[1-9][0-9]{0,14})|((0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?"
+    r"|[0-9]e[+-][0-9]+|inf|infinity)",
+    "bool": "true|false",
+    "date": _DATE,
+    "timestamp": _DATE + r"([ t][0-9]{2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?(z|[+-][0-9]{2}(:?[0-9]{2})?)?)?",
+}
+
+
+def kind_of(cells: pa.Array, decimal_comma: bool) -> AttributeType | None:
+    """The narrowest type for these cells. None if all are missing."""
+    values = _values(cells, decimal_comma).drop_null()
+    if not len(values):
+        return None
+    for kind, pattern in _PATTERNS.items():
+        if all(_matches(some, pattern) for some in (values[:1], values)):
+            try:
+                _parse(values, kind)
+            except pa.ArrowInvalid:  # too large for int64, or a day that does not exist
+                break
+            return kind
+    return "string"
+
+
+def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool) -> pa.Array:
+    if kind == "string":
+        return pc.if_else(pc.equal(cells, ""), None, cells)
+    try:
+        return _parse(_values(cells, decimal_comma), kind)
+    except pa.ArrowInvalid as error:
+        raise BadRequest(f"attribute {name!r} is {kind}: {error}") from None
+
+
+def split_vectors(cells: pa.Array) -> pa.Array:
+    """Cells such as "[1, 2]", "{1,2}" or NumPy's "[1. 2.]" as lists of text. An empty cell is null."""
+    bare = pc.ascii_trim(cells, "[](){} \t\r\n")
+    bare = pc.if_else(pc.equal(bare, ""), None, bare)
+    if pc.any(pc.match_substring(bare, ",")).as_py():
+        return pc.split_pattern(bare, ",")
+    return pc.ascii_split_whitespace(bare)
+
+
+def numbers(cells: pa.Array, decimal_comma: bool = False) -> tuple[np.ndarray, dict[int, str]]:
+    """The cells as floats, and by position the text of those that are no number. Those become NaN."""
+    if decimal_comma:
+        cells = pc.replace_substring(cells, ",", ".")
+    cells = pc.ascii_trim_whitespace(cells)
+    try:
+        return cells.cast(pa.float64()).to_numpy(zero_copy_only=False), {}
+    except pa.ArrowInvalid:
+        is_number = pc.match_substring_regex(cells, f"^{NUMBER}$")
+    wrong = pc.indices_nonzero(pc.invert(is_number))
+    values = pc.if_else(is_number, cells, None).cast(pa.float64()).to_numpy(zero_copy_only=False)
+    return values, dict(zip(wrong.to_pylist(), cells.take(wrong).to_pylist(), strict=True))
+
+
+def _values(cells: pa.Array, decimal_comma: bool) -> pa.Array:
+    values = pc.ascii_lower(pc.ascii_trim_whitespace(cells))
+    if decimal_comma:
+        values = pc.replace_substring(values, ",", ".")
+    return pc.if_else(pc.is_in(values, _MISSING), None, values)
+
+
+def _matches(values: pa.Array, pattern: str) -> bool:
+    return pc.all(pc.match_substring_regex(values, f"^({pattern})$")).as_py()
+
+
+def _parse(values: pa.Array, kind: AttributeType) -> pa.Array:
+    if kind == "int64":  # pandas writes 3.0 for 3 once a value is missing
+        values = pc.replace_substring_regex(values, r"^\+?(-?[0-9]+)(\.0*)?$", r"\1")
+    if kind == "timestamp":
+        # Arrow wants a zone on all values or on none, and no digits past the unit. No zone means UTC.
+        values = pc.replace_substring_regex(pc.ascii_upper(values), f"^({_DATE})$", r"\1T00:00")
+        values = pc.replace_substring_regex(values, r"(\.[0-9]{6})[0-9]+", r"\1")
+        values = pc.replace_substring_regex(values, r"([ T][0-9:.]+)$", r"\1Z").cast(
+            pa.timestamp("us", "UTC")
+        )
+    return values.cast(ARROW_TYPES[kind])

@@ -1,0 +1,65 @@
+"""What each file format provides."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator, Mapping
+
+import pyarrow as pa
+
+from medoid.client.readers.files import File
+from medoid.rows.schema import AttributeType, IdType, VectorType
+
+# An optional text column: why the reader could make no vector of this row.
+FAULT = "$fault"
+
+
+class Reader(ABC):
+    """One file. Making a reader surveys the file; it holds nothing open."""
+
+    # Text has no types of its own, so any column can be read as a string.
+    is_text = False
+
+    def __init__(self, file: File) -> None:
+        self.file = file
+        self.rows = 0
+        self.names: list[str] = []  # every column but the vector
+        self.kinds: dict[str, AttributeType] = {}  # of those that can be attributes
+        self.all_null: set[str] = set()
+        self.dim: int | None = None
+        self.vector_type: VectorType = "float32"
+
+    def id_type(self, name: str) -> IdType:
+        """The type that holds every value of this column as an ID."""
+        return "string" if self.kinds.get(name) == "string" else "int64"
+
+    @abstractmethod
+    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        """The file in order, about `rows` at a time: these columns, and VECTOR unless it is metadata.
+
+        Text is converted to the given types. Other formats keep their own.
+        """
+
+
+def in_batches(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:
+    """The same rows, exactly `rows` at a time until the last."""
+    waiting: list[pa.Table] = []
+    count = 0
+    for table in tables:
+        waiting.append(table)
+        count += table.num_rows
+        while count >= rows:
+            joined = pa.concat_tables(waiting)
+            yield joined.slice(0, rows)
+            count -= rows
+            waiting = [joined.slice(rows)] if count else []
+    if count:
+        yield pa.concat_tables(waiting)
+
+
+def widest(kinds: Iterable[AttributeType]) -> AttributeType:
+    """The narrowest type that holds values of all these types."""
+    distinct = set(kinds)
+    if len(distinct) == 1:
+        return distinct.pop()
+    if distinct == {"int64", "float64"}:
+        return "float64"
+    return "timestamp" if distinct == {"date", "timestamp"} else "string"

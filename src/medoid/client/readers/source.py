@@ -1,0 +1,190 @@
+"""Any set of files as one sequence of checked batches."""
+
+import os
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import xxhash
+
+from medoid.client.readers import survey
+from medoid.client.readers.files import PathLike, reading
+from medoid.client.readers.layout import lay_out
+from medoid.client.readers.reader import FAULT
+from medoid.client.readers.shard import Shard
+from medoid.errors import BadRequest
+from medoid.rows.batches import listed
+from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
+from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema
+
+BATCH_BYTES = 1 << 24
+
+_THREADS = 8
+_NOT_ATTRIBUTES = re.compile(r"\$.*|__index_level_[0-9]+__|", re.DOTALL)
+
+
+class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
+    id_column: str | None = None
+    vector_column: str | None = None
+    metadata: str | Sequence[str] | None = None  # files or folders to pair with files of bare vectors
+    id_from_path: str | None = None  # IDs are "PREFIX/file name/row"
+    row_numbers: bool = False  # without an ID column, number the rows through all the files
+    attributes: Sequence[str] | None = None  # the columns to keep; by default every scalar one
+    skip_bad_rows: bool = False
+
+
+class Batch(NamedTuple):
+    number: int  # within its file
+    rows: pa.Table  # checked, with all the source's attributes; empty if every row was skipped
+    skipped: list[BadRow]
+    rows_read: int
+
+
+def open_source(
+    paths: PathLike | Sequence[PathLike], options: ReadOptions | None = None, into: Schema | None = None
+) -> "Source":
+    """Survey files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
+    options = options or ReadOptions()
+    pairs = lay_out(_many(paths), _many(options.metadata or []), options.vector_column)
+    with ThreadPoolExecutor(_THREADS) as pool:
+        shards = list(pool.map(lambda pair: Shard(pair[0], pair[1], options.vector_column), pairs))
+    return Source(shards, options, into)
+
+
+class Source:
+    """The same files and options always give the same batches, so an import can resume."""
+
+    def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None) -> None:
+        self.files = files
+        self.options = options
+        self.expected_rows = sum(shard.rows for shard in files)
+        self._first_rows = [0, *accumulate(shard.rows for shard in files)]
+        shards = [shard for shard in files if shard.rows]
+        if not shards:
+            raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
+        self.id_column, id_type = self._ids(shards)
+        names = list(
+            dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
+        )
+        attributes = survey.common_attributes(shards, self._wanted(names), into.attributes if into else {})
+        self.ignored_columns = [name for name in names if name not in attributes]
+        all_half = all(shard.vectors.vector_type == "float16" for shard in shards)
+        self.schema = check_schema(
+            Schema(
+                dim=survey.common_dim(shards, into.dim if into else None),
+                id_type=into.id_type if into else id_type,
+                vector_type=into.vector_type if into else "float16" if all_half else "float32",
+                attributes=dict(sorted(attributes.items())),
+            )
+        )
+
+    @property
+    def fingerprint(self) -> str:
+        """Changes when the files or the options do."""
+        files = [reader.file for shard in self.files for reader in shard.readers]
+        facts = [(file.path.encode(errors="replace"), file.size, file.changed) for file in files]
+        options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode([facts, options, BATCH_BYTES]))
+
+    def batches(self, file_index: int) -> Iterator[Batch]:
+        """One file's rows in order. Several files may be read at once, from different threads."""
+        shard = self.files[file_index]
+        if not shard.rows:
+            return
+        columns: dict[str, AttributeType] = {
+            name: kind
+            for name, kind in self.schema.attributes.items()
+            if name in shard.columns and name in shard.columns[name].kinds
+        }
+        if self.id_column is not None:
+            columns[self.id_column] = "string"
+        row_bytes = self.schema.dim * np.dtype(self.schema.vector_type).itemsize + 64
+        number = start = 0
+        for table in shard.tables(columns, BATCH_BYTES // row_bytes):
+            for piece in _within_size(table):
+                yield self._check(file_index, number, start, piece)
+                number += 1
+                start += piece.num_rows
+
+    def read_all(self) -> tuple[pa.Table, list[BadRow]]:
+        """Every sound row, in order, and the rows skipped."""
+        with ThreadPoolExecutor(_THREADS) as pool:
+            by_file = pool.map(lambda index: list(self.batches(index)), range(len(self.files)))
+            batches = [batch for batches in by_file for batch in batches]
+        return pa.concat_tables(b.rows for b in batches), [row for b in batches for row in b.skipped]
+
+    def _check(self, file_index: int, number: int, start: int, table: pa.Table) -> Batch:
+        name = self.files[file_index].name
+        faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
+        columns = {column: table[column] for column in table.column_names if column in self.schema.attributes}
+        ids = (
+            self._made_ids(file_index, start, len(table)) if self.id_column is None else table[self.id_column]
+        )
+        with reading(name):
+            rows, bad = split_rows(pa.table({ID: ids, VECTOR: table[VECTOR], **columns}), self.schema)
+        skipped = []
+        for row in bad:
+            skipped.append(BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name))
+            if not self.options.skip_bad_rows:
+                error = refusal(skipped[0], table.num_rows - rows.num_rows)
+                raise BadRequest(f"{error}. To leave such rows out, use --on-bad-row skip")
+        return Batch(number, with_attributes(rows, self.schema), skipped, table.num_rows)
+
+    def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
+        rows = np.arange(start, start + count)
+        if self.options.id_from_path is None:
+            return pa.array(rows + self._first_rows[file_index])
+        stem = self.files[file_index].vectors.file.stem
+        return pc.binary_join_element_wise(
+            self.options.id_from_path, stem, pa.array(rows).cast("string"), "/"
+        )
+
+    def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
+        if self.options.id_from_path is not None:
+            if self.options.id_column is not None:
+                raise BadRequest("give --id-column or --id-from-path, not both")
+            stem, count = Counter(shard.vectors.file.stem for shard in shards).most_common(1)[0]
+            if count > 1:
+                raise BadRequest(
+                    f"{count} files are named {stem!r}, so --id-from-path would repeat IDs; "
+                    "import each folder with a prefix of its own"
+                )
+            return None, "string"
+        column = survey.common_id_column(shards, self.options.id_column)
+        if column is not None:
+            return column, survey.common_id_type(shards, column)
+        if not self.options.row_numbers:
+            raise BadRequest(
+                f"{shards[0].name} has no ID column. Name one with --id-column (the columns are "
+                f"{listed(list(shards[0].columns))}), "
+                "or make IDs of file names and rows with --id-from-path PREFIX"
+            )
+        return None, "int64"
+
+    def _wanted(self, names: list[str]) -> list[str]:
+        if self.options.attributes is None:
+            return [name for name in names if not _NOT_ATTRIBUTES.fullmatch(name)]
+        unknown = [name for name in self.options.attributes if name not in names]
+        if unknown:
+            raise BadRequest(f"there is no column {listed(unknown)} to keep; the choices are {listed(names)}")
+        return list(self.options.attributes)
+
+
+def _within_size(table: pa.Table) -> Iterator[pa.Table]:
+    """Batches are sized by their vectors, so long text can make one too large."""
+    if table.num_rows == 1 or table.drop_columns([VECTOR]).nbytes <= BATCH_BYTES:
+        yield table
+    else:
+        yield from _within_size(table.slice(0, table.num_rows // 2))
+        yield from _within_size(table.slice(table.num_rows // 2))
+
+
+def _many(paths: PathLike | Sequence[PathLike]) -> Sequence[PathLike]:
+    return [paths] if isinstance(paths, str | os.PathLike) else paths
