@@ -8,7 +8,7 @@ Role = Literal["read", "write", "admin"]
 Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)]
 
 
-class Process(msgspec.Struct, kw_only=True, omit_defaults=True):
+class Process(msgspec.Struct, kw_only=True):
     name: str
     role: Literal["node", "coordinator", "etcd"]
     machine: str
@@ -35,6 +35,11 @@ class Health(msgspec.Struct, kw_only=True):
     """Any of these makes the cluster unhealthy."""
     notes: list[str] = []
     gauges: list[Gauge] = []
+
+
+class StatusQuery(msgspec.Struct, forbid_unknown_fields=True):
+    brief: bool = False
+    """Look only at the processes, not at data and jobs."""
 
 
 class Status(msgspec.Struct, kw_only=True):

@@ -2,40 +2,88 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
-from medoid.api.operations import Health, Process, Status
+from medoid.api.operations import Gauge, Health, Process, Status
 from medoid.catalog import coordinators
+from medoid.catalog.member.config import name_of
 from medoid.coordinator.context import Context
 from medoid.errors import Error
+from medoid.net.addresses import Address
 
 Check = Callable[[], Awaitable[Health]]
 
+_ETCD_PATIENCE = 1.5
+_CATALOG_PATIENCE = 4.0
+_CHECK_PATIENCE = 8.0
 
-async def survey(context: Context, checks: Sequence[Check]) -> Status:
-    await context.members.refresh()
-    processes = [
-        Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=False)
-        for known in await coordinators.list_all(context.etcd)
-    ] + [
-        Process(name=node.name, role="node", machine=node.machine, url=node.url, up=False)
-        for node in context.members.nodes.values()
-    ]
-    answers = await asyncio.gather(*(context.peers.probe(process.url) for process in processes))
-    for process, up in zip(processes, answers, strict=True):
-        process.up = up
-    parts = await asyncio.gather(*map(_run, checks))
-    problems = [line for part in parts for line in part.problems]
-    return Status(
-        healthy=all(answers) and not problems,
-        problems=problems,
-        notes=[line for part in parts for line in part.notes],
-        gauges=[gauge for part in parts for gauge in part.gauges],
-        processes=processes,
-    )
+
+class Surveyor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._coordinators: list[coordinators.CoordinatorInfo] = []
+
+    async def survey(self, checks: Sequence[Check]) -> Status:
+        """Without a catalog, it still reports on the processes that this coordinator knew of."""
+        (members, etcd_health), (others, catalog_health) = await asyncio.gather(self._etcd(), self._processes())
+        parts = [etcd_health, catalog_health]
+        if not catalog_health.problems:
+            parts += await asyncio.gather(*map(_run, checks))
+        processes = [*members, *others]
+        problems = [line for part in parts for line in part.problems]
+        return Status(
+            healthy=all(process.up for process in processes) and not problems,
+            problems=problems,
+            notes=[line for part in parts for line in part.notes],
+            gauges=[gauge for part in parts for gauge in part.gauges],
+            processes=processes,
+        )
+
+    async def _processes(self) -> tuple[list[Process], Health]:
+        context, health = self._context, Health()
+        try:
+            async with asyncio.timeout(_CATALOG_PATIENCE):
+                await context.members.refresh()
+                self._coordinators = await coordinators.list_all(context.etcd)
+        except (Error, TimeoutError):
+            health.problems.append("the catalog does not answer: at least two etcd members must be up")
+        processes = [
+            Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=False)
+            for known in self._coordinators
+        ] + [
+            Process(name=node.name, role="node", machine=node.machine, url=node.url, up=False, draining=node.draining)
+            for node in context.members.nodes.values()
+        ]
+        answers = await asyncio.gather(*(context.peers.probe(process.url) for process in processes))
+        for process, up in zip(processes, answers, strict=True):
+            process.up = up
+        return processes, health
+
+    async def _etcd(self) -> tuple[list[Process], Health]:
+        urls = self._context.etcd.urls
+        members, health = [], Health()
+        for url, reply in zip(urls, await asyncio.gather(*map(self._ask_member, urls)), strict=True):
+            address = Address.parse(url)
+            name = name_of(address)
+            up = bool(reply.get("leader")) and not reply.get("isLearner")
+            members.append(Process(name=name, role="etcd", machine=address.host, url=url, up=up))
+            health.problems += [f"{name} reports: {error.strip()}" for error in reply.get("errors", ())]
+            if reply.get("isLearner"):
+                health.notes.append(f"{name} is catching up, and does not vote yet")
+            if "dbSize" in reply:
+                health.gauges.append(Gauge("catalog_bytes", int(reply["dbSize"]), {"member": name}))
+        return members, health
+
+    async def _ask_member(self, url: str) -> dict[str, Any]:
+        try:
+            return await self._context.etcd.call_member(url, "maintenance/status", {}, _ETCD_PATIENCE)
+        except Error:
+            return {}
 
 
 async def _run(check: Check) -> Health:
     try:
-        return await check()
-    except Error as error:
-        return Health(problems=[str(error)])
+        async with asyncio.timeout(_CHECK_PATIENCE):
+            return await check()
+    except (Error, TimeoutError) as error:
+        return Health(problems=[f"part of the status could not be read: {str(error) or 'timed out'}"])

@@ -1,0 +1,153 @@
+"""The keeper's life: wait for admission, run etcd, and start over as a learner if the disk will not do."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Callable, Coroutine
+from typing import Any, Literal, TypeVar
+
+from medoid.catalog.etcd import Etcd, Refused
+from medoid.catalog.member.admission import STANCE, Stance, next_step
+from medoid.catalog.member.config import MemberConfig, client_url, keeper_address, name_of, raft_url
+from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
+from medoid.catalog.member.process import etcd_process
+from medoid.catalog.member.seats import Seat
+from medoid.catalog.member.upkeep import Upkeep
+from medoid.errors import Error, Unavailable
+from medoid.net.addresses import Address
+from medoid.net.loops import every, running
+from medoid.net.peers import Peers, open_session
+from medoid.net.security import load_security
+from medoid.net.server import make_app, run_until_signalled, serve
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+Way = Literal["found", "start", "learn"]
+
+_MOST_FAILURES = 3
+
+
+async def run_member(
+    config: MemberConfig, listener: socket.socket, on_pid: Callable[[int | None], None] = lambda _: None
+) -> None:
+    """Run until signalled, or until etcd is. `on_pid` hears of each etcd process, and of its end."""
+    security = load_security(config.credentials, tls=True)
+    async with Peers(security) as peers, open_session(security) as session:
+        keeper = _Keeper(config, peers, Etcd([client_url(other) for other in config.others], session), on_pid)
+        app = make_app(security)
+        serve(app, STANCE, keeper.tell_stance)
+        await _first(run_until_signalled(app, listener), keeper.run())
+
+
+class _Keeper:
+    def __init__(
+        self, config: MemberConfig, peers: Peers, others: Etcd, on_pid: Callable[[int | None], None]
+    ) -> None:
+        self._config = config
+        self._peers = peers
+        self._on_pid = on_pid
+        self._name = name_of(config.address)
+        self._disk = Disk(config.data_dir)
+        self._seat = Seat(config, others)
+        self._upkeep = Upkeep(config, others, self._seat)
+        self._wait_with(self._disk.read())
+
+    async def tell_stance(self, _: None, __: memoryview) -> Stance:
+        return self._stance
+
+    async def run(self) -> None:
+        for _ in range(_MOST_FAILURES):
+            code = await self._run_etcd(await self._admission())
+            if code < 0:
+                raise Unavailable(f"etcd was ended by signal {-code}")
+            log.error("etcd ended with code %d, so its disk is no longer trusted", code)
+            self._wait_with(UNUSABLE)
+        raise Error(f"etcd failed {_MOST_FAILURES} times: its log says why")
+
+    def _wait_with(self, contents: Contents | None) -> None:
+        self._contents = contents
+        self._stance = (
+            Stance(self._name, "waiting", contents.position) if contents else Stance(self._name, "blank")
+        )
+
+    async def _admission(self) -> Way:
+        if self._config.trust_disk and self._contents not in (None, UNUSABLE):
+            return "start"
+        async with running(self._say_why_waiting()):
+            return await _first(self._ask_quorum(), self._ask_keepers())
+
+    async def _say_why_waiting(self) -> None:
+        while True:
+            await asyncio.sleep(10)
+            log.warning("waiting for both %s and %s, since this disk may be old", *self._config.others)
+
+    async def _ask_quorum(self) -> Way:
+        while True:
+            try:
+                return "start" if await self._seat.is_current(self._contents) else "learn"
+            except (Unavailable, Refused):
+                await asyncio.sleep(0.1)
+
+    async def _ask_keepers(self) -> Way:
+        while True:
+            step = next_step(self._stance, await asyncio.gather(*map(self._stance_of, self._config.others)))
+            if step in ("found", "start"):
+                return step
+            if step == "agree to found":
+                self._stance = Stance(self._name, "founding")
+            await asyncio.sleep(0.05)
+
+    async def _stance_of(self, member: Address) -> Stance | None:
+        try:
+            return await self._peers.call(keeper_address(member).url(tls=True), STANCE, None, timeout=2)
+        except Error:
+            return None
+
+    async def _run_etcd(self, way: Way) -> int:
+        """Returns etcd's exit code."""
+        cluster = {name_of(member): raft_url(member) for member in self._config.members}
+        learner = None
+        if way == "learn":
+            log.warning("the disk is empty, old or damaged: rejoining as a learner")
+            self._wait_with(UNUSABLE)
+            learner, cluster = await self._retake_seat()
+        else:
+            log.info("starting %s", "a new catalog" if way == "found" else "on this disk")
+            self._stance = Stance(self._name, "voting")
+        if way != "start":  # a disk is erased only after the others have committed its member's removal
+            self._disk.erase(learning=way == "learn")
+        try:
+            async with etcd_process(self._config, cluster, founding=way == "found") as process:
+                self._on_pid(process.pid)
+                return await _first(process.wait(), self._tend(learner))
+        finally:
+            self._on_pid(None)
+
+    async def _retake_seat(self) -> tuple[str, dict[str, str]]:
+        while True:
+            try:
+                return await self._seat.retake_as_learner()
+            except (Unavailable, Refused) as error:
+                log.info("cannot rejoin yet: %s", error)
+                await asyncio.sleep(0.3)
+
+    async def _tend(self, learner: str | None) -> Any:
+        if learner:
+            await self._seat.promote(learner)
+            self._disk.mark(learning=False)
+            self._stance = Stance(self._name, "voting")
+            log.info("caught up, and voting again")
+        await asyncio.sleep(1)
+        await every(1, self._upkeep.step)
+
+
+async def _first(*work: Coroutine[Any, Any, T]) -> T:
+    """The outcome of whichever ends first. The others are cancelled."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in work]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task in done).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,36 @@
+"""This machine's share of cores and memory, and the settings that every server process needs."""
+
+import contextlib
+import math
+import os
+import resource
+from pathlib import Path
+
+import psutil
+
+_CGROUP = Path("/sys/fs/cgroup")
+
+
+def prepare_process() -> None:
+    """Call before NumPy is imported: its BLAS would start a thread for every core in every process."""
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    os.umask(0o077)
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def default_cores() -> int:
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = map(int, (_CGROUP / "cpu.max").read_text().split())
+        cores = min(cores, math.ceil(quota / period))
+    return cores
+
+
+def default_memory() -> int:
+    """Half of the machine's memory: the rest is for the page cache and the processes themselves."""
+    total = psutil.virtual_memory().total
+    with contextlib.suppress(OSError, ValueError):
+        total = min(total, int((_CGROUP / "memory.max").read_text()))
+    return total // 2

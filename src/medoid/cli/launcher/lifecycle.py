@@ -1,0 +1,130 @@
+"""Bring a local cluster up, and take it down."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+
+from medoid.api.operations import Status
+from medoid.catalog.member.config import find_etcd
+from medoid.cli.launcher import pids
+from medoid.cli.launcher.files import locked, make_private_folder
+from medoid.cli.launcher.planning import Wishes, plan, record
+from medoid.client.discovery import connect_local
+from medoid.client.layout import Home, Layout, Slot
+from medoid.errors import Conflict, Unavailable
+from medoid.net.addresses import LOOPBACK
+from medoid.net.security import CERTIFICATE
+
+_ROLES = ("etcd", "coordinator", "node")
+
+
+def up(home: Home, wishes: Wishes, timeout: float) -> tuple[Layout, int]:
+    """Start whatever is not running, and wait until it serves. Returns how many processes it started."""
+    wishes.check()
+    find_etcd()
+    make_private_folder(home.folder)
+    with locked(home.folder):
+        for name in ("run", "logs", "data", "box"):
+            make_private_folder(home.folder / name)
+        if not (home.credentials / CERTIFICATE).exists():
+            from medoid.cli.launcher.certificates import issue  # slow to import, and needed only once
+
+            issue(home.credentials.parent, [LOOPBACK])
+        before = home.read()
+        if before and wishes.tls not in (None, before.tls) and len(_dead(home, before)) < len(before.slots):
+            raise Conflict("encryption can change only while the cluster is down: run `medoid down` first")
+        layout = plan(home, wishes)
+        return layout, _start_until_ready(home, layout, time.monotonic() + timeout)
+
+
+def down(home: Home) -> int:
+    """Returns how many processes were running."""
+    if home.read() is None:
+        return 0
+    with locked(home.folder):
+        layout = home.read() or Layout()
+        # etcd goes last, so that no one spends their last moments waiting for it.
+        stopped = pids.stop(home, [*layout.of("coordinator"), *layout.of("node")])
+        return stopped + pids.stop(home, layout.of("etcd"))
+
+
+def retire(home: Home, names: Sequence[str]) -> None:
+    """Stop these processes for good. Their data folders stay."""
+    with locked(home.folder):
+        layout = home.read() or Layout()
+        leaving = [slot for slot in layout.slots if slot.name in names and slot.role != "etcd"]
+        layout.slots = [slot for slot in layout.slots if slot not in leaving]
+        layout.retired += [slot.name for slot in leaving]
+        pids.stop(home, leaving)
+        record(home, layout)
+
+
+def start(home: Home, slots: Sequence[Slot]) -> None:
+    """Start these processes, and return as soon as they exist."""
+    parents = []
+    with home.log_file("launcher").open("wb") as errors:
+        for role in _ROLES:
+            if names := [slot.name for slot in slots if slot.role == role]:
+                command = [sys.executable, "-P", "-m", "medoid.cli.launcher.spawn", home.folder, role, *names]
+                parents.append(
+                    subprocess.Popen(
+                        list(map(str, command)),
+                        stdin=subprocess.DEVNULL,
+                        stdout=subprocess.PIPE,
+                        stderr=errors,
+                        start_new_session=True,
+                    )
+                )
+    for parent in parents:
+        assert parent.stdout
+        with parent.stdout:
+            parent.stdout.read()
+
+
+def _start_until_ready(home: Home, layout: Layout, deadline: float) -> int:
+    started: set[Slot] = set()
+    while True:
+        # Look again on every turn: a process that was killed a moment ago may take a while to go.
+        dead = _dead(home, layout)
+        if failed := next((slot for slot in dead if slot in started), None):
+            raise Unavailable(f"{failed.name} did not start: {_last_words(home, failed)}")
+        if dead:
+            start(home, dead)
+            started.update(dead)
+        if not (awaited := _awaited(home, layout)):
+            return len(started)
+        if time.monotonic() > deadline:
+            raise Unavailable(f"the cluster is not ready: {awaited}. Its logs are in {home.folder / 'logs'}")
+        time.sleep(0.1)
+
+
+def _dead(home: Home, layout: Layout) -> list[Slot]:
+    return [slot for slot in layout.slots if not pids.pids_of(home, slot)]
+
+
+def _awaited(home: Home, layout: Layout) -> str | None:
+    """What keeps the cluster from being ready: every coordinator must see every process that is not paused."""
+    expected = [slot for slot in layout.slots if not any(map(pids.is_paused, pids.pids_of(home, slot)))]
+    for coordinator in (slot for slot in expected if slot.role == "coordinator"):
+        only_this = Layout(slots=[coordinator], tls=layout.tls)
+        try:
+            with contextlib.closing(connect_local(home, only_this)) as transport:
+                status = transport.call("GET", "/v1/status", Status, query={"brief": True}, patience=0, limit=20)
+        except Unavailable as error:
+            return str(error)
+        answering = {process.url for process in status.processes if process.up}
+        if silent := [slot.name for slot in expected if layout.url(slot) not in answering]:
+            return f"{len(silent)} of its processes do not answer, first {silent[0]}"
+    return None
+
+
+def _last_words(home: Home, slot: Slot) -> str:
+    for path in (home.log_file("launcher"), home.log_file(slot.name)):
+        if path.exists() and (lines := path.read_text(errors="replace").splitlines()):
+            with contextlib.suppress(ValueError, KeyError, TypeError):
+                return f"{json.loads(lines[-1])['message']} (see {path})"
+            return f"{lines[-1]} (see {path})"
+    return "it left no log"

@@ -1,0 +1,50 @@
+"""Logs as one JSON object a line."""
+
+import datetime
+import json
+import logging
+import logging.handlers
+import os
+from pathlib import Path
+
+_FILE_BYTES = 2 << 20  # and one older file is kept
+_LONGEST_MESSAGE = 4000
+_STANDARD = {*vars(logging.makeLogRecord({})), "message"}
+
+
+class JsonLines(logging.Formatter):
+    def __init__(self, process: str) -> None:
+        super().__init__()
+        self._process = process
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "time": datetime.datetime.fromtimestamp(record.created, datetime.UTC).isoformat("T", "milliseconds"),
+            "level": record.levelname.lower(),
+            "process": self._process,
+            "logger": record.name,
+            "message": record.getMessage()[:_LONGEST_MESSAGE],
+            **{name: value for name, value in vars(record).items() if name not in _STANDARD},
+        }
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(line, default=str)
+
+
+class _RotatingFile(logging.handlers.RotatingFileHandler):
+    """Takes standard error along, so that a crash in native code is in the log too."""
+
+    def _open(self):  # type: ignore[no-untyped-def]
+        stream = super()._open()
+        for descriptor in (1, 2):
+            os.dup2(stream.fileno(), descriptor)
+        return stream
+
+
+def start_logging(process: str, file: Path | None = None) -> None:
+    """Log to `file`, or else to standard error."""
+    handler = _RotatingFile(file, maxBytes=_FILE_BYTES, backupCount=1) if file else logging.StreamHandler()
+    handler.setFormatter(JsonLines(process))
+    logging.basicConfig(level=os.environ.get("MEDOID_LOG", "info").upper(), handlers=[handler], force=True)
+    logging.captureWarnings(True)
+    logging.raiseExceptions = False  # a full disk costs log lines and nothing else

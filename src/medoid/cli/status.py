@@ -1,0 +1,100 @@
+"""`medoid status`: what is up, and what is wrong."""
+
+import contextlib
+import os
+from collections import defaultdict
+
+import click
+import msgspec
+
+from medoid.api.operations import Process, Status
+from medoid.cli.launcher import pids
+from medoid.client.discovery import connect
+from medoid.client.layout import Home, Layout
+from medoid.errors import Unavailable
+
+_MOST_NAMED = 8
+_PLURALS = {"etcd": "etcd members", "coordinator": "coordinators", "node": "nodes"}
+
+
+@click.command()
+@click.option("--json", "as_json", is_flag=True, help="Print everything, each process included, as JSON.")
+def status(as_json: bool) -> None:
+    """Show what is up, and name what is wrong. Exit 3 if the cluster is not healthy."""
+    found = look()
+    click.echo(msgspec.json.format(msgspec.json.encode(found)) if as_json else describe(found))
+    if not found.healthy:
+        raise click.exceptions.Exit(Unavailable.exit_code)
+
+
+def look() -> Status:
+    home = Home()
+    layout = None if os.environ.get("MEDOID_URL") else home.read()
+    try:
+        if layout and not any(pids.pids_of(home, slot) for slot in layout.of("coordinator")):
+            raise Unavailable("no coordinator is running: `medoid up` starts what is dead")
+        with contextlib.closing(connect()) as transport:
+            found = transport.call("GET", "/v1/status", Status, patience=2, limit=15)
+    except Unavailable as error:
+        found = Status(healthy=False, problems=[str(error)], notes=[], gauges=[], processes=[])
+    if layout:
+        found.processes = _local_processes(home, layout, found.processes)
+        found.healthy &= all(process.up for process in found.processes)
+    return found
+
+
+def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Process]:
+    """The processes as this box knows them, which it does even when the cluster cannot answer."""
+    by_url = {process.url: process for process in seen}
+    processes = []
+    for slot in layout.slots:
+        running, process = pids.pids_of(home, slot), by_url.pop(layout.url(slot), None)
+        answers = process.up if process else not any(map(pids.is_paused, running))
+        processes.append(
+            Process(
+                name=slot.name,
+                role=slot.role,
+                machine=slot.machine,
+                url=layout.url(slot),
+                up=bool(running) and answers,
+                draining=bool(process and process.draining),
+                pid=running[-1] if running else None,
+                data_dir=str(home.data_dir(slot)),
+            )
+        )
+    return [*processes, *by_url.values()]
+
+
+def describe(found: Status) -> str:
+    lines = ["Healthy" if found.healthy else "NOT HEALTHY"]
+    for role, plural in _PLURALS.items():
+        if of_role := [process for process in found.processes if process.role == role]:
+            lines.append(f"  {sum(process.up for process in of_role):,} of {len(of_role):,} {plural} up")
+    draining = [process.name for process in found.processes if process.draining]
+    sections = {
+        "Problems": [*_outages(found.processes), *found.problems],
+        "Notes": [*([f"draining: {_some(draining)}"] if draining else []), *found.notes],
+    }
+    for title, sentences in sections.items():
+        if sentences:
+            lines += [f"{title}:", *(f"  - {sentence}" for sentence in sentences)]
+    return "\n".join(lines)
+
+
+def _outages(processes: list[Process]) -> list[str]:
+    """Whole machines are named as machines, so that 125 dead nodes do not fill the screen."""
+    by_machine = defaultdict(list)
+    for process in processes:
+        by_machine[process.machine].append(process)
+    dark = [name for name, held in by_machine.items() if len(held) > 1 and not any(each.up for each in held)]
+    others = [f"{each.name} ({each.machine})" for each in processes if not each.up and each.machine not in dark]
+    return [
+        f"{what}: {_some(names)}"
+        for what, names in (("machines on which nothing answers", dark), ("not answering", others))
+        if names
+    ]
+
+
+def _some(names: list[str]) -> str:
+    rest = len(names) - _MOST_NAMED
+    return ", ".join(names[:_MOST_NAMED]) + (f" and {rest:,} more" if rest > 0 else "")

@@ -1,0 +1,67 @@
+"""A local cluster's folder, and the record in it of which processes the cluster has."""
+
+import os
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from medoid.errors import BadRequest, Error
+from medoid.net.addresses import LOOPBACK, Address
+
+FORMAT = 1
+
+
+class Slot(msgspec.Struct, frozen=True):
+    """One process's lasting identity."""
+
+    name: str
+    role: Literal["node", "coordinator", "etcd"]
+    machine: str
+    port: int
+
+    @property
+    def address(self) -> Address:
+        return Address(LOOPBACK, self.port)
+
+
+class Layout(msgspec.Struct, kw_only=True):
+    format: int = FORMAT
+    slots: list[Slot] = []
+    retired: list[str] = []
+    """Removed processes, whose names are not used again."""
+    machines: int | None = None
+    tls: bool = False
+    cores: int | None = None
+    memory: int | None = None
+    retention: dict[str, float] = {}
+
+    def of(self, role: str) -> list[Slot]:
+        return [slot for slot in self.slots if slot.role == role]
+
+    def url(self, slot: Slot) -> str:
+        return slot.address.url(self.tls or slot.role == "etcd")
+
+
+class Home:
+    def __init__(self, folder: str | Path | None = None) -> None:
+        self.folder = Path(folder or os.environ.get("MEDOID_DIR") or ".medoid").expanduser().resolve()
+        self.record = self.folder / "cluster.json"
+        self.credentials = self.folder / "credentials" / LOOPBACK
+
+    def data_dir(self, slot: Slot) -> Path:
+        return self.folder / "data" / slot.name
+
+    def log_file(self, name: str) -> Path:
+        return self.folder / "logs" / f"{name}.log"
+
+    def read(self) -> Layout | None:
+        try:
+            layout = msgspec.json.decode(self.record.read_bytes(), type=Layout)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except msgspec.DecodeError as error:
+            raise BadRequest(f"{self.record} is damaged: {error}") from None
+        if layout.format > FORMAT:
+            raise Error(f"{self.record} has format {layout.format}; this release reads up to {FORMAT}")
+        return layout
