@@ -15,7 +15,7 @@ MAX_K = 200_000
 DEFAULT_GAMMA = 1.0
 DEFAULT_THRESHOLD = 0.9
 DEFAULT_ROUTING: Routing = "region"
-DEFAULT_CAPACITY = 2_000_000
+DEFAULT_CAPACITY = 1_000_000
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,0 +1,49 @@
+"""The task that reads a partition: it summarises a large share, and sorts its picks by where they go."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.rows.placement import mix, partition_of
+from medoid.selection.graph import Inputs, Job, Output, Task
+from medoid.selection.kernels import sort_by_cell
+from medoid.selection.objectives import objective_of
+from medoid.selection.tree.batch import Batch, pack
+from medoid.selection.tree.contest import Contest
+from medoid.selection.tree.frame import cells_of
+from medoid.selection.tree.messages import LeafOrder, LeafReport
+
+
+def run_leaf(
+    job: Job, task: Task, inputs: Inputs, rows: pa.Table, weights: np.ndarray | None, given: np.ndarray | None
+) -> Output:
+    """`rows` are those of the share that may be picked, and `given` the vectors already chosen."""
+    assert inputs.share is not None and task.partition is not None
+    order = msgspec.msgpack.decode(task.params, type=LeafOrder)
+    share = picks = Batch.of_rows(rows, weights)
+    finalist = 0
+    if len(share) > order.limit:
+        contest = Contest.of(share, job.request, order.picks, given, inputs.threads)
+        picks = contest.with_own_groups(contest.pick(order.picks))
+        finalist = job.request.k if task.partition == 0 and order.sample else 0
+    bucket = _buckets(job, picks, order.buckets, inputs)
+    counts = np.bincount(bucket, minlength=order.buckets)
+    routed = picks.reorder(sort_by_cell(bucket, order.buckets)) if order.buckets > 1 else picks
+    # A share is in hash order, so its first rows are a uniform sample.
+    extras = [share.take(np.arange(min(order.sample, len(share)))), picks.take(np.arange(finalist))]
+    report = LeafReport.of(task.partition, len(inputs.share), len(share), counts)
+    return Output(
+        pa.concat_tables([pack(routed), *(pack(extra) for extra in extras if len(extra))]),
+        msgspec.msgpack.encode(report),
+        np.concatenate([[0], counts, [len(extra) for extra in extras]]).cumsum(),
+    )
+
+
+def _buckets(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> np.ndarray:
+    if buckets == 1:
+        return np.zeros(len(picks), np.int64)
+    if job.request.routing == "region":
+        unit = objective_of(job.request).unit
+        return cells_of(inputs.attachments["frame"], picks.vectors, unit, inputs.threads)
+    # Another key than the one that settles ties.
+    return partition_of(mix(picks.hashes, ~job.request.seed), buckets)

@@ -1,0 +1,38 @@
+"""The middle level: greedy on one region's points, or on a random part of the leaves' picks."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import Error
+from medoid.selection.graph import Inputs, Job, Output, Task
+from medoid.selection.objectives import objective_of
+from medoid.selection.tree.batch import Batch, pack, pack_apart, unpack
+from medoid.selection.tree.contest import Contest
+from medoid.selection.tree.messages import MergeOrder, MergeReport
+
+
+def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Output:
+    order = msgspec.msgpack.decode(task.params, type=MergeOrder)
+    batch = receive(job, inputs.pulled[0], order.rows)
+    contest = Contest.of(batch, job.request, order.picks, given, inputs.threads)
+    picks = contest.pick(order.picks)
+    if order.groups is None:
+        table = pack(contest.with_own_groups(picks))
+    else:
+        table = pack_apart(contest.with_groups(picks, order.groups))
+    groups = len(table) - len(picks.index)
+    # The root takes a prefix, so a pick is worth as much as the best one after it.
+    gains = np.maximum.accumulate(picks.gain[::-1])[::-1]
+    report = MergeReport(groups, gains.astype("<f8").tobytes())
+    return Output(table, msgspec.msgpack.encode(report), np.append(0, np.arange(groups, len(table) + 1)))
+
+
+def receive(job: Job, tables: Sequence[pa.Table], expected: int | None = None) -> Batch:
+    """The pulled tables as one batch. They must hold just the rows that their senders reported."""
+    rows = sum(map(len, tables))
+    if expected is not None and rows != expected:
+        raise Error(f"a merge received {rows:,} rows where its sources reported {expected:,}")
+    return unpack(tables, job.schema.dim, objective_of(job.request).unit)

@@ -1,0 +1,61 @@
+"""What the plan tells the tasks of the tree, and what they report."""
+
+import msgspec
+import numpy as np
+
+
+class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
+    limit: int
+    """A share of up to this many rows goes on whole."""
+    picks: int
+    """How many picks stand for a larger one."""
+    buckets: int
+    """The picks are sorted into this many. Then come a bucket for the sample and one for the finalist."""
+    sample: int
+
+
+class LeafReport(msgspec.Struct, frozen=True, array_like=True):
+    partition: int
+    scanned: int
+    candidates: int
+    width: int
+    packed_counts: bytes
+
+    @staticmethod
+    def of(partition: int, scanned: int, candidates: int, counts: np.ndarray) -> "LeafReport":
+        counts = counts.astype(np.min_scalar_type(counts.max()))
+        return LeafReport(partition, scanned, candidates, counts.itemsize, counts.tobytes())
+
+    @property
+    def counts(self) -> np.ndarray:
+        """The picks in each bucket."""
+        return np.frombuffer(self.packed_counts, f"<u{self.width}")
+
+
+class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
+    rows: int
+    """What the pulls must add up to."""
+    picks: int
+    groups: int | None
+    """How many groups to send apart from the picks. None sends each pick with its own."""
+
+
+class MergeReport(msgspec.Struct, frozen=True, array_like=True):
+    """Bucket 0 holds the groups that travel apart, and each later bucket one pick."""
+
+    groups: int
+    packed_gains: bytes
+
+    @property
+    def gains(self) -> np.ndarray:
+        """The gain of each pick. They never rise."""
+        return np.frombuffer(self.packed_gains, "<f8")
+
+
+class RootOrder(msgspec.Struct, frozen=True, array_like=True):
+    rows: int
+    """What the first `sources` pulls must add up to."""
+    sources: int
+    rivals: tuple[str, ...]
+    """The finalists besides the root's own. The next pulls bring each of them, and then the sample."""
+    candidates: int

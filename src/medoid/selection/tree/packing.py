@@ -1,0 +1,42 @@
+"""Deals the leaves' buckets out to mergers."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+
+@dataclass(frozen=True)
+class Load:
+    """The input of one merger: a range of buckets from a range of leaves."""
+
+    leaves: tuple[int, int]
+    buckets: tuple[int, int]
+    rows: int
+
+
+def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
+    """Loads of about `target` rows and at most `capacity`, from the counts of each leaf in each bucket.
+
+    Neighbouring buckets go together. One that is too large is split by leaves, which splits it at random.
+    """
+    totals, loads = counts.sum(axis=0, dtype=np.int64), []
+    limit = min(capacity, 2 * target)
+    for first, stop, rows in _runs(totals, target, limit):
+        if rows <= limit:
+            loads.append(Load((0, len(counts)), (first, stop), rows))
+            continue
+        by_leaf = counts[:, first:stop].sum(axis=1, dtype=np.int64)
+        pieces = -(-rows // target)
+        loads += [Load((a, b), (first, stop), n) for a, b, n in _runs(by_leaf, -(-rows // pieces), limit)]
+    return loads
+
+
+def _runs(sizes: np.ndarray, target: int, limit: int) -> list[tuple[int, int, int]]:
+    """Start, stop and total of runs that hold all the rows. Only a single item ever passes the limit."""
+    runs, start, total = [], 0, 0
+    for place, size in enumerate(sizes.tolist()):
+        if total and size and (total + size > limit or total + size // 2 > target):
+            runs.append((start, place, total))
+            start, total = place, 0
+        total += size
+    return [*runs, (start, len(sizes), total)] if total else runs

@@ -1,0 +1,58 @@
+"""The last level: it decides the subset, and which rivals are worth scoring too."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.selection.codes import Codes
+from medoid.selection.graph import Inputs, Job, Task
+from medoid.selection.kernels import nearest
+from medoid.selection.tree.batch import Batch
+from medoid.selection.tree.contest import Contest
+from medoid.selection.tree.merge import receive
+from medoid.selection.tree.messages import RootOrder
+
+_STANDARD_ERRORS = 5
+
+
+@dataclass(frozen=True)
+class Picked:
+    finalists: dict[str, pa.Table]
+    """The root's set, then any other that may be better: ID, HASH and VECTOR, best pick first."""
+    candidates: int
+    """The rows of the snapshot that could have been picked."""
+
+
+def run_root(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Picked:
+    order = msgspec.msgpack.decode(task.params, type=RootOrder)
+    batch = receive(job, [table for pull in inputs.pulled[: order.sources] for table in pull], order.rows)
+    if not len(batch):
+        return Picked({"root": batch.to_rows()}, order.candidates)
+    contest = Contest.of(batch, job.request, job.request.k, given, inputs.threads)
+    own = contest.batch.take(contest.pick(job.request.k).index)
+    finalists = {"root": own}
+    if order.rivals:
+        *rivals, sample = (
+            receive(job, pull) for pull in inputs.pulled[order.sources :][: len(order.rivals) + 1]
+        )
+        to_beat = _losses(contest, own, sample)
+        for name, rival in zip(order.rivals, rivals, strict=True):
+            if not _surely_positive(_losses(contest, rival, sample) - to_beat):
+                finalists[name] = rival
+    return Picked({name: picks.to_rows() for name, picks in finalists.items()}, order.candidates)
+
+
+def _losses(contest: Contest, picks: Batch, sample: Batch) -> np.ndarray:
+    """The weighted loss of each sampled point."""
+    sites = contest.space.encode(picks.vectors, contest.threads)
+    if contest.given is not None:
+        sites = Codes.concatenate([sites, contest.given])
+    distance = nearest(contest.space.encode(sample.vectors), sites, contest.threads)[1]
+    return contest.objective.loss(distance) * sample.weight
+
+
+def _surely_positive(differences: np.ndarray) -> bool:
+    total, squares = differences.cumsum()[-1], (differences * differences).cumsum()[-1]
+    return bool(total > _STANDARD_ERRORS * np.sqrt(squares))

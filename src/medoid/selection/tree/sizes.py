@@ -1,0 +1,81 @@
+"""How much each level of the tree may take and send. All of it follows from the snapshot and the request."""
+
+import bisect
+from dataclasses import dataclass
+
+import numpy as np
+
+from medoid.errors import BadRequest
+from medoid.selection.graph import Job
+
+MAX_MERGERS = 8192
+_MAX_NUMBERS = 1 << 29  # in the vectors of one task's picks, whatever the request allows
+_WHOLE_SHARE = 8  # points for each of the k picks, up to which a leaf drops nothing
+_LEAF_PICKS = 1 << 17  # from all leaves together, when k alone would ask for fewer
+_FILL = 0.8  # mergers take whole buckets, so they are not full
+
+
+@dataclass(frozen=True)
+class Sizes:
+    k: int
+    capacity: int
+    by_region: bool
+    shares: np.ndarray
+
+    @staticmethod
+    def of(job: Job) -> "Sizes":
+        request = job.request
+        assert request.merge_capacity is not None
+        capacity = min(request.merge_capacity, max(_MAX_NUMBERS // job.schema.dim, request.k))
+        return Sizes(request.k, capacity, request.routing == "region", np.array(job.rows, np.int64))
+
+    @property
+    def mergers(self) -> int:
+        """The most mergers that the root can hear. By hash each sends k picks; by region a part of them."""
+        if self.capacity < self.k:
+            return 1
+        return max(1, min(MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
+
+    @property
+    def room(self) -> int:
+        """The picks that the leaves can send in all."""
+        return max(self.capacity, int(_FILL * self.mergers * self.capacity))
+
+    def sent(self, limit: int) -> int:
+        """The most picks that leave the leaves if each sends up to `limit`."""
+        return int(np.minimum(self.shares, limit).sum())
+
+    def leaf_quota(self) -> tuple[int, int]:
+        """The largest share that goes on whole, and the picks that stand for a larger one."""
+        picks = max(2 * self.k, _LEAF_PICKS // len(self.shares))
+        limit = max(_WHOLE_SHARE * self.k, picks)
+        if not self.by_region:
+            limit = picks = max(self.k, min(picks, self.capacity // len(self.shares)))
+        elif self.shares.sum() <= self.capacity:
+            return self.capacity, self.capacity
+        most = self.k + bisect.bisect(range(self.k + 1, self.capacity + 1), self.room, key=self.sent)
+        return min(limit, most), min(picks, most)
+
+    def fits(self) -> bool:
+        return self.sent(self.k) <= self.room
+
+    def refusal(self, job: Job) -> BadRequest:
+        def fits(capacity: int) -> bool:
+            return Sizes(self.k, capacity, self.by_region, self.shares).fits()
+
+        enough = bisect.bisect(range(self.sent(self.k) + 1), False, key=fits)
+        enough = max(enough, self.capacity) * 5 // 4 + 1
+        advice = f"a merge capacity of {enough} would do"
+        if enough > max(_MAX_NUMBERS // job.schema.dim, self.k):
+            advice = f"the {enough:,} that they need would not fit in memory; route by region or lower k"
+        return BadRequest(
+            f"two levels of mergers that take {self.capacity:,} picks each cannot merge the "
+            f"{self.sent(self.k):,} picks of {len(self.shares):,} partitions into {self.k:,}: {advice}"
+        )
+
+
+def check_capacity(job: Job) -> None:
+    """Refuses a request that two levels cannot meet. One that leaves rows out waits for the leaves' counts."""
+    sizes = Sizes.of(job)
+    if not sizes.fits() and job.request.where is None and not job.attachments.get("exclude"):
+        raise sizes.refusal(job)
