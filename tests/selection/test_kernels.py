@@ -24,10 +24,12 @@ def everything(points, sites, unit, quantised, seed, threads):
     a, b = space.encode(points, threads), space.encode(sites, threads)
     matrix = kernels.distances(a, b, threads)
     limit = np.sort(np.c_[matrix, np.zeros(len(a))], axis=1)[:, len(b) // 3]
-    probes = kernels.Probes(rng.integers(5, size=len(b)), rng.random((len(a), 5)).argsort(1)[:, :2], 5)
+    centres = space.encode(rng.standard_normal((11, points.shape[1])))
+    probes = kernels.probes(a, centres, rng.integers(12, size=len(b)), len(b) // 3, threads)
     return [
         *a.arrays,
         matrix,
+        probes.visits,
         kernels.row_distances(a, a[::-1]),
         *kernels.nearest(a, b, threads),
         *kernels.top(a, b, 7, threads),

@@ -107,6 +107,57 @@ struct Top {
   }
 };
 
+// Marks the cells that each point visits: the nearest, and those after it until their sizes fill a budget.
+struct Visits {
+  static constexpr int kHalvings = 12;
+  const int64_t cells, row_bytes;
+  const int32_t* size;
+  const int32_t budget;
+  uint8_t* bits;              // [cell][point / 8]
+  std::vector<float> stored;  // [vector of lanes][cell][lane]
+
+  Visits(int64_t cells, int64_t row_bytes, const int32_t* size, int32_t budget, uint8_t* bits)
+      : cells(cells), row_bytes(row_bytes), size(size), budget(budget), bits(bits), stored(kPanel * (cells + kStrip)) {}
+  void start(int64_t, int) {}
+  float* lanes(int first) { return stored.data() + first * (cells + kStrip); }
+  MEDOID_INLINE void see(int first, int32_t cell, const Floats (&distance)[kStrip][2]) {
+    MEDOID_UNROLL for (int half = 0; half < 2; half++)
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
+        store(lanes(first + half * kLanes) + (cell + i) * kLanes, greater(distance[i][half], Floats{}));
+  }
+  // Bisects on the bits of a float, which order as it does and halve a ratio at each step.
+  Floats radius(const float* distance) const {
+    Floats least = load(distance), most = least;
+    for (int64_t cell = 1; cell < cells; cell++) {
+      least = lesser(least, load(distance + cell * kLanes));
+      most = greater(most, load(distance + cell * kLanes));
+    }
+    Ints low = (Ints)least, high = (Ints)most + 1;
+    for (int halving = 0; halving < kHalvings; halving++) {
+      const Ints middle = low + ((high - low) >> 1);
+      Ints met{};
+      MEDOID_PRAGMA(GCC unroll 4) for (int64_t cell = 0; cell < cells; cell++)
+        met = (Ints)load(distance + cell * kLanes) <= middle ? met + size[cell] : met;
+      low = met <= budget ? middle : low;
+      high = met <= budget ? high : middle;
+    }
+    return (Floats)(low + 1);
+  }
+  void finish(int64_t point, int count) {
+    for (int first = 0; first < count; first += kBlock) {
+      const float *low = lanes(first), *high = lanes(first + kLanes);
+      const Floats low_radius = radius(low), high_radius = radius(high);
+      const uint32_t real = count - first >= 32 ? ~0u : (1u << (count - first)) - 1;
+      uint8_t* to = bits + (point + first) / 8;
+      for (int64_t cell = 0, stop = cells, step = row_bytes; cell < stop; cell++) {
+        const uint32_t near = real & (below(load(low + cell * kLanes), low_radius) |
+                                      below(load(high + cell * kLanes), high_radius) << kLanes);
+        std::memcpy(to + cell * step, &near, kBlock / 8);
+      }
+    }
+  }
+};
+
 // Writes a matrix with a row for each site.
 struct Every {
   const int64_t sites, points;
@@ -145,6 +196,15 @@ void distances(In<Code, 2> row_values, In<float> row_scale, In<float> row_norm, 
   scan<Every>(columns, rows, threads, columns.rows, matrix.data());
 }
 
+template <class Code>
+void visits(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> centre_values,
+            In<float> centre_scale, In<float> centre_norm, In<int32_t> size, int32_t budget, Out<uint8_t, 2> bits, int threads) {
+  const Codes<Code> points(point_values, point_scale, point_norm), centres(centre_values, centre_scale, centre_norm);
+  require(centres.rows > 0 && int64_t(size.size()) == centres.rows, "one size for each cell");
+  require(bits.shape(0) == size.size() && int64_t(bits.shape(1)) == divide_up(points.rows, 64) * 8, "wrong output shape");
+  scan<Visits>(points, centres, threads, int64_t(bits.shape(1)), size.data(), budget, bits.data());
+}
+
 // The distance from each row to the same row of the others, as distance_tile would give it.
 template <class Code>
 void row_distances(In<Code, 2> values, In<float> scale, In<float> norm, In<Code, 2> other_values, In<float> other_scale,
@@ -166,6 +226,7 @@ MEDOID_END
 
 MEDOID_BIND(module) {
   module.def("top", top<int8_t>, ReleaseGil()).def("top", top<float>, ReleaseGil());
+  module.def("visits", visits<int8_t>, ReleaseGil()).def("visits", visits<float>, ReleaseGil());
   module.def("distances", distances<int8_t>, ReleaseGil()).def("distances", distances<float>, ReleaseGil());
   module.def("row_distances", row_distances<int8_t>, ReleaseGil()).def("row_distances", row_distances<float>, ReleaseGil());
 }

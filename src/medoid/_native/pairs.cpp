@@ -9,24 +9,15 @@ struct Run {
   int count;
 };
 
-// The points that probe each cell, in order.
-struct Visitors {
-  std::vector<int64_t> start;
-  std::vector<int32_t> points;
-
-  Visitors(const In<int32_t, 2>& probes, int64_t cells) : start(cells + 1), points(probes.size()) {
-    const int32_t* cell = probes.data();
-    const int64_t rows = probes.shape(0), width = probes.shape(1);
-    for (int64_t i = 0; i < rows * width; i++) {
-      require(cell[i] >= 0 && cell[i] < cells, "no such cell");
-      start[cell[i] + 1]++;
-    }
-    for (int64_t i = 0; i < cells; i++) start[i + 1] += start[i];
-    std::vector<int64_t> next(start);
-    for (int64_t point = 0; point < rows; point++)
-      for (int64_t i = 0; i < width; i++) points[next[*cell++]++] = point;
+void list_set_bits(const uint8_t* bits, int64_t count, std::vector<int32_t>& list) {
+  list.clear();
+  for (int64_t first = 0; first < count; first += 64) {
+    uint64_t word;
+    std::memcpy(&word, bits + first / 8, 8);
+    for (; word; word &= word - 1) list.push_back(first + __builtin_ctzll(word));
   }
-};
+  while (!list.empty() && list.back() >= count) list.pop_back();
+}
 
 // What one panel has found, in order of point.
 struct Found {
@@ -93,22 +84,23 @@ void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitor
   }
 }
 
-// Sites are sorted by cell, and a point meets those of the cells that it probes. Site s gets the places from
+// Sites are sorted by cell, and a point meets those of the cells that it visits. Site s gets the places from
 // begin[s] up to end[s], in order of point. Returns how many pairs there are, or -1 if they do not fit.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-              In<float> site_scale, In<float> site_norm, In<float> limit, In<int64_t> cell_start, In<int32_t, 2> probes,
+              In<float> site_scale, In<float> site_norm, In<float> limit, In<int64_t> cell_start, In<uint8_t, 2> visits,
               Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out, Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t cells = int64_t(cell_start.size()) - 1, room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
-  require(int64_t(limit.size()) == points.rows && probes.shape(0) == limit.size(), "one limit and probe list for each point");
+  require(int64_t(limit.size()) == points.rows, "one limit for each point");
+  require(int64_t(visits.shape(0)) == cells && int64_t(visits.shape(1)) == divide_up(points.rows, 64) * 8,
+          "one bit for each cell and point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
           "wrong output shape");
   require(cells >= 0 && cell_start(0) == 0 && cell_start(cells) == sites.rows &&
               std::is_sorted(cell_start.data(), cell_start.data() + cells + 1), "cells must divide the sites");
 
-  const Visitors visitors(probes, cells);
   const int64_t most = panel_rows(sites.rows, threads);
   std::vector<Run> runs;
   for (int64_t cell = 0; cell < cells; cell++) {
@@ -124,13 +116,16 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
     Panel<Code> panel(sites);
     Strip<Code> strip(points);
     Found found;
+    std::vector<int32_t> visitors;
+    int64_t listed = -1;
     for (int64_t task; tasks.next(task);) {
       const Run run = runs[task];
       panel.fill(run.first, run.count);
-      const int64_t from = visitors.start[run.cell], count = visitors.start[run.cell + 1] - from;
+      if (listed != run.cell) list_set_bits(visits.data() + run.cell * visits.shape(1), points.rows, visitors);
+      listed = run.cell;
       // Lanes that only pad the last block must find nothing.
       for (int lane = run.count; lane < kPanel; lane++) panel.hide(lane);
-      search(panel, strip, visitors.points.data() + from, count, limit.data(), room - used, found);
+      search(panel, strip, visitors.data(), visitors.size(), limit.data(), room - used, found);
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 

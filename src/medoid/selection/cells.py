@@ -8,32 +8,41 @@ from medoid.selection import kernels
 from medoid.selection.codes import Codes, scramble, spread
 
 _SITES_PER_CELL = 256
+_MOST_CELLS = 1024
 _TRAINING_PER_CELL = 24
 _TRAINING_ROUNDS = 3
-_MOST_PROBES = 64
+_CROWDED = 16 * _SITES_PER_CELL
 
 
 @dataclass(frozen=True)
 class Cells:
     centres: Codes
     cell: np.ndarray
-    """The cell of each site."""
+    """The cell of each site. Copies of an earlier site in a crowded cell are put past the last cell."""
 
     @staticmethod
-    def of(sites: Codes, share: float, threads: int = 1) -> "Cells":
-        """A few rounds of k-means on a sample, for searches that will visit about `share` of the sites."""
-        count = max(1, min(len(sites) // _SITES_PER_CELL, int(_MOST_PROBES / share)))
+    def of(sites: Codes, threads: int = 1) -> "Cells":
+        """A few rounds of k-means on a sample."""
+        count = min(len(sites) // _SITES_PER_CELL + 1, _MOST_CELLS)
         rows = spread(np.arange(len(sites)), count * _TRAINING_PER_CELL)
         sample = sites[rows[np.argsort(scramble(rows))]]
         centres = sample[:count]
         for _ in range(_TRAINING_ROUNDS):
             centres = sample.means(kernels.nearest(sample, centres, threads)[0], len(centres), threads)
-        return Cells(centres, kernels.nearest(sites, centres, threads)[0])
+        cell, _ = kernels.nearest(sites, centres, threads)
+        crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED)
+        cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
+        return Cells(centres, cell)
 
     def probes(self, points: Codes, share: float, threads: int = 1) -> kernels.Probes:
-        """Sends each point to its nearest cells: as many as hold `share` of the sites, on average."""
-        cells = len(self.centres)
-        trial, _ = kernels.top(points[spread(np.arange(len(points)), 256)], self.centres, cells)
-        met = np.bincount(self.cell, minlength=cells)[trial].sum(axis=0).cumsum()
-        count = max(1, int((met <= share * len(self.cell) * len(trial)).sum()))
-        return kernels.Probes(self.cell, kernels.top(points, self.centres, count, threads)[0], cells)
+        """Sends each point to its nearest cells: as many as hold `share` of the sites."""
+        return kernels.probes(points, self.centres, self.cell, int(min(share, 1) * len(self.cell)), threads)
+
+
+def _first_copies(codes: Codes) -> np.ndarray:
+    """The first of each set of equal rows, found by a 64-bit fingerprint."""
+    words = codes.values.view(np.uint32)
+    fingerprint = np.einsum("ij,j->i", words, scramble(np.arange(words.shape[1]))) + codes.scale.view(
+        np.uint32
+    )
+    return np.unique(fingerprint, return_index=True)[1]

@@ -27,6 +27,8 @@ _DECIDE_ROWS_PER_PICK = 512
 _SHORTLIST_PER_PICK = 4
 _SHORTLIST_EXTRA = 64
 _DAMPING = 0.4
+_POOL_PER_PICK = 8
+_POOL_POWER = 0.5
 _SURVEY_PAIRS_PER_ROW = 6_000
 _DECIDE_PAIRS_PER_ROW = 12_000
 _LEAST_PAIRS = 1 << 28
@@ -123,21 +125,22 @@ class _Search:
 
         count = len(live) if fits else int(self.effort * _SURVEY_ROWS_PER_PICK * goal)
         budget = self.budget(_SURVEY_PAIRS_PER_ROW, goal / k)
-        graph, rows, times = self.sample_graph(everyone, at_stake, count, budget, 2 * number)
+        pool = spread(everyone, max(_POOL_PER_PICK * wanted, int(len(everyone) * (goal / k) ** _POOL_POWER)))
+        graph, rows, times = self.sample_graph(pool, at_stake, count, budget, 2 * number, False)
         survey = lazy_greedy(
             graph,
             self.weight[rows] * times,
             self.loss[rows],
             wanted,
-            self.rank,
+            self.rank[pool],
             step=_DAMPING,
-            own=self.own(rows, times) if self.paired and len(rows) < len(live) else None,
+            own=self.own(pool, rows, times) if self.paired and len(rows) < len(live) else None,
             threads=self.threads,
         )
-        shortlist = np.setdiff1d(survey.index, self.index)
+        shortlist = np.setdiff1d(pool[survey.index], self.index)
         count = int(self.effort * _DECIDE_ROWS_PER_PICK * goal)
         budget = self.budget(_DECIDE_PAIRS_PER_ROW, goal / k)
-        graph, rows, times = self.sample_graph(shortlist, at_stake, count, budget, 2 * number + 1)
+        graph, rows, times = self.sample_graph(shortlist, at_stake, count, budget, 2 * number + 1, True)
         self.decide(graph, shortlist, rows, times, goal - done, complete=len(rows) == len(live))
         return len(self.index) > done
 
@@ -145,12 +148,12 @@ class _Search:
         return max(_LEAST_PAIRS, pairs_per_row * self.size) * self.effort * float(np.sqrt(progress))
 
     def sample_graph(
-        self, sites: np.ndarray, at_stake: np.ndarray, count: int, budget: float, salt: int
+        self, sites: np.ndarray, at_stake: np.ndarray, count: int, budget: float, salt: int, with_own: bool
     ) -> tuple[Graph, np.ndarray, np.ndarray]:
         """The graph on a sample of `count` rows, or of as many as leave it in its room."""
         while True:
             rows, times = draw(at_stake, max(count, 1), salt)
-            if self.paired and len(sites) < len(self.candidates):
+            if self.paired and with_own:
                 # A candidate gains most from its own row: the luck of the draw must not decide that.
                 own = sites[at_stake[sites] > 0]
                 others = ~np.isin(rows, own, kind="table")
@@ -176,7 +179,7 @@ class _Search:
         share = budget / max(1, len(sites) * len(rows))
         probes = None
         if share < 0.6:
-            cells = self.cells if everyone else Cells.of(site_codes, share, self.threads)
+            cells = self.cells if everyone else Cells.of(site_codes, self.threads)
             probes = cells.probes(row_codes, share, self.threads)
         offset, loss = self.offset_of(rows), self.loss[rows]
         return gain_graph(
@@ -185,16 +188,16 @@ class _Search:
 
     @cached_property
     def cells(self) -> Cells:
-        return Cells.of(self.candidates, 1 / 16, self.threads)
+        return Cells.of(self.candidates, self.threads)
 
-    def own(self, rows: np.ndarray, times: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    def own(self, sites: np.ndarray, rows: np.ndarray, times: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """True gains from own rows, as a sampled edge to it would dwarf the rest."""
         own_row = np.full(len(self.candidates), -1)
         own_row[rows] = np.arange(len(rows))
         bonus = self.weight * np.maximum(self.loss - self.own_loss, 0)
         certain = rows[times == 1]
         own_row[certain], bonus[certain] = -1, 0
-        return own_row, bonus
+        return own_row[sites], bonus[sites]
 
     @cached_property
     def own_loss(self) -> np.ndarray:

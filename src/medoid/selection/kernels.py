@@ -41,10 +41,18 @@ class Probes:
     """Narrows a search: each point meets only the sites of some cells."""
 
     cell: np.ndarray
-    """The cell of each site."""
+    """The cell of each site. Sites past the last cell meet no point."""
     visits: np.ndarray
-    """A row of distinct cells for each point."""
-    cells: int
+    """For each cell, a bit for each point that visits it."""
+
+
+def probes(points: Codes, centres: Codes, cell: np.ndarray, budget: int, threads: int = 1) -> Probes:
+    """Each point visits its nearest cell, and the next nearest until it would meet more than `budget` sites."""
+    # One huge cell must not shut a point out of all the cells behind it.
+    size = np.minimum(np.bincount(cell, minlength=len(centres))[: len(centres)], budget // 2).astype(np.int32)
+    visits = np.zeros((len(centres), _bytes_for_bits(len(points))), np.uint8)
+    loops(reference).visits(*_arrays(points, centres), size, budget, visits, threads)
+    return Probes(cell, visits)
 
 
 @dataclass(frozen=True)
@@ -71,14 +79,16 @@ def pairs(
     points: Codes, sites: Codes, limit: np.ndarray, room: int, probes: Probes | None = None, threads: int = 1
 ) -> Pairs | None:
     """The pairs whose squared distance is below the point's limit, or None if there are more than `room`."""
-    order: np.ndarray | slice = slice(None)
-    cell_start, visits = np.array([0, len(sites)]), np.zeros((len(points), 1), np.int32)
-    if probes is not None:
-        order = sort_by_cell(probes.cell, probes.cells)
-        cell_start = np.append(0, np.bincount(probes.cell, minlength=probes.cells).cumsum())
-        visits = np.ascontiguousarray(probes.visits, np.int32)
+    order: np.ndarray | slice
+    if probes is None:
+        order, cell_start = slice(None), np.array([0, len(sites)])
+        visits = np.full((1, _bytes_for_bits(len(points))), 255, np.uint8)
+    else:
+        visits = probes.visits
+        cell_start = np.append(0, np.bincount(probes.cell, minlength=len(visits))[: len(visits)].cumsum())
+        order = sort_by_cell(probes.cell, len(visits))[: cell_start[-1]]
     room = min(room, len(points) * len(sites))
-    runs = np.empty((2, len(sites)), np.int64)
+    runs = np.empty((2, cell_start[-1]), np.int64)
     point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
     limit = np.ascontiguousarray(limit, np.float32)
     count = loops(reference).pairs(
@@ -86,7 +96,7 @@ def pairs(
     )
     if count < 0:
         return None
-    begin, end = np.empty_like(runs)
+    begin, end = np.zeros((2, len(sites)), np.int64)
     begin[order], end[order] = runs
     return Pairs(begin, end, point[:count], distance[:count])
 
@@ -94,6 +104,10 @@ def pairs(
 def sort_by_cell(cell: np.ndarray, cells: int) -> np.ndarray:
     """A stable order. NumPy sorts 16-bit keys by radix."""
     return np.argsort(cell.astype(np.min_scalar_type(cells)), kind="stable")
+
+
+def _bytes_for_bits(count: int) -> int:
+    return (count + 63) // 64 * 8
 
 
 def _arrays(first: Codes, second: Codes) -> tuple[np.ndarray, ...]:

@@ -127,13 +127,28 @@ def top(*arguments: ndarray) -> None:
         distance[rows, :wanted] = np.take_along_axis(block, order, 1)
 
 
+def visits(*arguments: ndarray) -> None:
+    """(point codes, centre codes, size, budget, bits, threads)"""
+    *codes, size, budget, bits, _ = arguments
+    near = np.zeros((8 * bits.shape[1], len(size)), bool)
+    for rows, block in _blocks(*codes):
+        order = block.view(np.int32)
+        low, high = order.min(axis=1), order.max(axis=1) + 1
+        for _halving in range(12):
+            middle = low + (high - low) // 2
+            within = np.where(order <= middle[:, None], size, 0).sum(axis=1) <= budget
+            low, high = np.where(within, middle, low), np.where(within, high, middle)
+        near[: len(codes[0])][rows] = order <= low[:, None]
+    bits[:] = np.packbits(near.T, axis=1, bitorder="little")
+
+
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, limit, cell_start, probes, begin, end, point, distance, threads)"""
-    *codes, limit, cell_start, probes, begin, end, point, distance, _ = arguments
+    """(point codes, site codes, limit, cell_start, visits, begin, end, point, distance, threads)"""
+    *codes, limit, cell_start, visits, begin, end, point, distance, _ = arguments
     used = 0
     for cell in range(len(cell_start) - 1):
         sites = slice(cell_start[cell], cell_start[cell + 1])
-        visitors = np.flatnonzero((probes == cell).any(axis=1))
+        visitors = np.flatnonzero(np.unpackbits(visits[cell], count=len(limit), bitorder="little"))
         for rows, block in _blocks(*(a[sites] for a in codes[3:]), *(a[visitors] for a in codes[:3])):
             near = block < limit[visitors]
             counts = near.sum(axis=1)
