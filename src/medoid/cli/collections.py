@@ -38,7 +38,7 @@ def list_collections(as_json: bool) -> None:
 @_COLLECTION
 def drop(name: str) -> None:
     """Delete a collection with all its snapshots."""
-    Client().collection(name).drop()
+    Client().drop_collection(name)
     click.echo(f"dropped {name}")
 
 

@@ -23,14 +23,17 @@ class Destinations:
     as_json: bool
 
     @classmethod
-    def take_from(cls, values: dict[str, Any]) -> Self:
+    def take_from(cls, values: dict[str, Any], inputs: Iterable[str] = ()) -> Self:
         """From a command's options. A file that cannot be written is refused now, before the job runs."""
         self = cls(**{field.name: values.pop(field.name) for field in fields(cls)})
         if len({os.path.realpath(path) for path in self.files}) < len(self.files):
             raise BadRequest("--out, --assignments and --report must name different files")
         if self.assignments and self.assignments.lower().endswith(".txt"):
             raise BadRequest("a .txt file holds only IDs; write the assignments as .parquet, .csv or .jsonl")
+        read = {os.path.realpath(path) for path in inputs}
         for path in self.files:
+            if os.path.realpath(path) in read:
+                raise BadRequest(f"{path} is also an input, which writing it would destroy")
             (writers.check_writable if path == self.report else writers.check_table_path)(path)
         return self
 

@@ -62,7 +62,8 @@ def score(**values: Any) -> None:
 
 def _run(values: dict[str, Any]) -> None:
     target, paths = values.pop("target"), values.pop("paths")
-    destinations = Destinations.take_from(values)
+    lists = [values[name] for name in ("ids", "given", "exclude", "metadata") if values.get(name)]
+    destinations = Destinations.take_from(values, inputs=[*paths, *target, *lists])
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
     request = options.chosen(values)
     if paths:

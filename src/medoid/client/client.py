@@ -85,6 +85,10 @@ class Client:
     def collections(self) -> list[CollectionInfo]:
         return self._transport.call("GET", "/v1/collections", list[CollectionInfo])
 
+    def drop_collection(self, name: str) -> None:
+        """Delete a collection with all its snapshots."""
+        self.collection(name).drop()
+
     def job(self, job_id: str) -> Job:
         return Job(self._transport, self._transport.call("GET", path_of("jobs", job_id), JobInfo, expect=2.0))
 

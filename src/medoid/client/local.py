@@ -54,6 +54,8 @@ class Points:
             batch = from_table(vectors, id_column, vector_column)
         else:
             raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
+        if not len(batch):
+            raise BadRequest("there are no vectors")
         if threads is not None and threads < 1:
             raise BadRequest(f"threads must be at least 1, not {threads}")
         self.name = "memory"
@@ -155,6 +157,8 @@ class _Trace:
     """Times the stages of one job, and ends it when its time is up."""
 
     def __init__(self, progress: Progress | None, timeout: float | None) -> None:
+        if timeout is not None and not timeout > 0:
+            raise BadRequest(f"timeout must be above 0, not {timeout}")
         self.stages: list[StageTrace] = []
         self.began = self._stage_began = time.monotonic()
         self._cpu = time.process_time()
@@ -191,6 +195,7 @@ def select(
     partitions: int | None = None,
     placement_key: int = DEFAULT_PLACEMENT_KEY,
     threads: int | None = None,
+    timeout: float | None = None,
     **options: Unpack[Options],
 ) -> Result:
     """The k points that best represent `vectors`, picked in this process. See Points for the inputs."""
@@ -204,4 +209,4 @@ def select(
         placement_key=placement_key,
         threads=threads,
     )
-    return points.select(k, **options)
+    return points.select(k, timeout=timeout, **options)

@@ -85,7 +85,7 @@ def split_options(options: Mapping[str, Any], id_type: IdType) -> tuple[Request,
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
     columns = fields.get("columns") or ()
-    fields["columns"] = (columns,) if isinstance(columns, str) else tuple(columns)
+    fields["columns"] = (columns,) if isinstance(columns, str) else columns
     lists = {
         name: as_ids(options[name], id_type)
         for name in ("ids", "given", "exclude")

@@ -113,8 +113,10 @@ def _jsonl(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
 def _txt(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     for table in tables:
         ids = table["id"].cast(pa.large_string())
-        if len(broken := ids.filter(pc.match_substring_regex(ids, r"[\r\n]"))):
-            raise BadRequest(f"the ID {broken[0].as_py()!r} holds a line break, so .txt cannot list it")
+        if len(broken := ids.filter(pc.match_substring_regex(ids, "[\r\n]|^\ufeff"))):
+            raise BadRequest(
+                f"the ID {broken[0].as_py()!r} cannot be a line of a .txt file; use another format"
+            )
         file.write("".join(f"{text}\n" for text in ids.to_numpy()).encode())
 
 
