@@ -6,6 +6,7 @@ The servers are imported inside the commands, after `prepare_process` has set up
 import asyncio
 import functools
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,15 @@ from typing import Any
 import click
 import uvloop
 
-from medoid.catalog.member.config import MEMBERS, QUOTA, MemberConfig, client_url, find_etcd, keeper_address, name_of
+from medoid.catalog.member.config import (
+    MEMBERS,
+    QUOTA,
+    MemberConfig,
+    client_url,
+    find_etcd,
+    keeper_address,
+    name_of,
+)
 from medoid.cli.launcher import box
 from medoid.cli.launcher.files import make_private_folder
 from medoid.cli.launcher.forks import supervise
@@ -45,23 +54,31 @@ def _take_place(options: dict[str, Any]) -> _Place:
     return _Place(address, Address(options.pop("bind") or (own if address.is_loopback else everywhere), port))
 
 
-def _place_options(port: int) -> Any:
-    def decorate(command: F) -> F:
-        for option in reversed((
-            click.option("--credentials", type=_FOLDER, required=True, help="This machine's folder from `medoid certs`."),
-            click.option("--host", default=LOOPBACK, show_default=True, help="The name by which the others reach this machine."),
-            click.option("--port", type=_PORT, default=port, show_default=True, help="The first port to listen on."),
-            click.option("--bind", metavar="IP", help="Listen here.  [default: everywhere, unless --host is loopback]"),
-            click.option("--advertise-port", type=_PORT, help="The port that the others call, if it is not --port."),
-        )):  # fmt: skip
-            command = option(command)
-        return command
-
-    return decorate
+def _place_options(port: int) -> Callable[[F], F]:
+    options = [
+        click.option(
+            "--credentials", type=_FOLDER, required=True, help="This machine's folder from `medoid certs`."
+        ),
+        click.option(
+            "--host", default=LOOPBACK, show_default=True, help="How the others reach this machine."
+        ),
+        click.option(
+            "--port", type=_PORT, default=port, show_default=True, help="The first port to listen on."
+        ),
+        click.option(
+            "--bind", metavar="IP", help="Listen here.  [default: everywhere, unless --host is loopback]"
+        ),
+        click.option(
+            "--advertise-port", type=_PORT, help="The port that the others call, if it is not --port."
+        ),
+    ]
+    return lambda command: functools.reduce(lambda made, option: option(made), reversed(options), command)
 
 
 _tls_option = click.option(
-    "--tls/--plain-text", default=None, help="Plain text shows data and tokens to the network.  [default: TLS off loopback]"
+    "--tls/--plain-text",
+    default=None,
+    help="Plain text shows data and tokens to the network.  [default: TLS off loopback]",
 )
 _machine_option = click.option("--machine", help="The label of what fails together.  [default: --host]")
 
@@ -82,7 +99,9 @@ def _label(text: str) -> str:
 @click.command()
 @click.argument("folder", type=_FOLDER)
 @click.argument("hosts", nargs=-1, required=True)
-@click.option("--alias", "aliases", multiple=True, help="Another name for all these hosts, such as a load balancer's.")
+@click.option(
+    "--alias", "aliases", multiple=True, help="Another name for all these hosts, such as a load balancer's."
+)
 def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> None:
     """Make a credentials folder, FOLDER/HOST, for each machine.
 
@@ -92,16 +111,26 @@ def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> Non
     from medoid.cli.launcher.certificates import issue
 
     issue(folder, [host.lower() for host in hosts], aliases)
-    click.echo(f"Copy {folder}/HOST to each of the {len(hosts)} machines. Users need only {folder / AUTHORITY}.")
+    click.echo(f"Copy {folder}/HOST to each machine. Users need only {folder / AUTHORITY}.")
 
 
 @click.command()
-@click.option("--members", required=True, metavar="HOST[:PORT],...", help="All three members, this one included.")
+@click.option(
+    "--members", required=True, metavar="HOST[:PORT],...", help="All three members, this one included."
+)
 @click.option("--data-dir", type=_FOLDER, required=True)
 @_place_options(ETCD_PORT)
-@click.option("--quota", type=Size(), default=QUOTA, help="The most that the catalog may hold.  [default: 8G]")
-@click.option("--replaces", metavar="HOST[:PORT]", help="Take the seat of this member, which is gone for good.")
-@click.option("--trust-disk", is_flag=True, help="Start without hearing from both others. An old disk then loses writes.")
+@click.option(
+    "--quota", type=Size(), default=QUOTA, help="The most that the catalog may hold.  [default: 8G]"
+)
+@click.option(
+    "--replaces", metavar="HOST[:PORT]", help="Take the seat of this member, which is gone for good."
+)
+@click.option(
+    "--trust-disk",
+    is_flag=True,
+    help="Start without hearing from both others. An old disk then loses writes.",
+)
 def etcd(members: str, replaces: str | None, **options: Any) -> None:
     """Run one of the three etcd members, on --port and the two ports after it.
 
@@ -161,7 +190,9 @@ def coordinator(
 @click.command()
 @click.option("--coordinators", required=True, metavar="HOST[:PORT],...", help="Some of the coordinators.")
 @click.option("--data-dir", type=_FOLDER, required=True, help="Each node gets its own folder in here.")
-@click.option("--count", type=click.IntRange(1, 10_000), default=1, show_default=True, help="How many nodes to run.")
+@click.option(
+    "--count", type=click.IntRange(1, 10_000), default=1, show_default=True, help="How many nodes to run."
+)
 @_place_options(NODE_PORT)
 @_tls_option
 @_machine_option

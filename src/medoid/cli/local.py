@@ -12,7 +12,9 @@ from medoid.client.layout import Home
 
 @click.command()
 @click.option("--nodes", type=click.IntRange(max=10_000), help=f"[default: {DEFAULT_NODES}]")
-@click.option("--machines", type=int, help="Deal the processes over this many machine labels.  [default: one a node]")
+@click.option(
+    "--machines", type=int, help="Deal the processes over this many machine labels.  [default: one a node]"
+)
 @click.option("--coordinators", type=click.IntRange(1, 100), help=f"[default: {DEFAULT_COORDINATORS}]")
 @click.option("--tls/--no-tls", default=None, help="Encrypt even on loopback, as between machines.")
 @box_options

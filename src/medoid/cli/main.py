@@ -22,7 +22,15 @@ USER_COMMANDS = {
     "delete": ("collections:delete", "Delete points by ID."),
     "collection": ("collections:collection", "List, copy or drop collections."),
 }
-OPERATOR_COMMANDS: dict[str, tuple[str, str]] = {}
+OPERATOR_COMMANDS = {
+    "up": ("local:up", "Start a cluster on this box, or restart what is dead."),
+    "down": ("local:down", "Stop the cluster on this box, and keep its data."),
+    "status": ("status:status", "Show what is up, and name what is wrong."),
+    "certs": ("foreground:certs", "Make credentials for a cluster of many machines."),
+    "etcd": ("foreground:etcd", "Run an etcd member in the foreground."),
+    "coordinator": ("foreground:coordinator", "Run a coordinator in the foreground."),
+    "node": ("foreground:node", "Run this machine's nodes in the foreground."),
+}
 
 _INTERRUPTED = 130
 _PIPE_CLOSED = 141

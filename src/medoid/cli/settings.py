@@ -21,7 +21,9 @@ class Size(click.ParamType):
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> int:
         match = re.fullmatch(r"(\d{1,18}(?:\.\d+)?) *([KMGT]?)(?:I?B)?", str(value).upper())
         size = int(float(match[1]) * 1024 ** " KMGT".index(match[2] or " ")) if match else 0
-        return size if size >= 1 << 20 else self.fail(f"{value!r} is not a size such as 512M or 16G", param, ctx)
+        return (
+            size if size >= 1 << 20 else self.fail(f"{value!r} is not a size such as 512M or 16G", param, ctx)
+        )
 
 
 def box_options(command: F) -> F:
@@ -37,7 +39,9 @@ def box_options(command: F) -> F:
 def retention_options(command: F) -> F:
     seconds = click.FloatRange(min=0, max=1e10, min_open=True)
     for name, text in reversed(_RETENTION.items()):
-        command = click.option(f"--{name.replace('_', '-')}", type=seconds, metavar="SECONDS", help=text)(command)
+        command = click.option(f"--{name.replace('_', '-')}", type=seconds, metavar="SECONDS", help=text)(
+            command
+        )
     return command
 
 

@@ -87,7 +87,9 @@ def _outages(processes: list[Process]) -> list[str]:
     for process in processes:
         by_machine[process.machine].append(process)
     dark = [name for name, held in by_machine.items() if len(held) > 1 and not any(each.up for each in held)]
-    others = [f"{each.name} ({each.machine})" for each in processes if not each.up and each.machine not in dark]
+    others = [
+        f"{each.name} ({each.machine})" for each in processes if not each.up and each.machine not in dark
+    ]
     return [
         f"{what}: {_some(names)}"
         for what, names in (("machines on which nothing answers", dark), ("not answering", others))

@@ -23,7 +23,7 @@ def connect(
     home = Home()
     if (layout := home.read()) is None:
         raise Unavailable(
-            f"there is no cluster in {home.folder}: start one with `medoid up`, or set MEDOID_DIR or MEDOID_URL"
+            f"there is no cluster in {home.folder}: run `medoid up`, or set MEDOID_DIR or MEDOID_URL"
         )
     return connect_local(home, layout, token)
 

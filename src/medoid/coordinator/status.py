@@ -25,7 +25,9 @@ class Surveyor:
 
     async def survey(self, checks: Sequence[Check]) -> Status:
         """Without a catalog, it still reports on the processes that this coordinator knew of."""
-        (members, etcd_health), (others, catalog_health) = await asyncio.gather(self._etcd(), self._processes())
+        (members, etcd_health), (others, catalog_health) = await asyncio.gather(
+            self._etcd(), self._processes()
+        )
         parts = [etcd_health, catalog_health]
         if not catalog_health.problems:
             parts += await asyncio.gather(*map(_run, checks))
@@ -51,7 +53,14 @@ class Surveyor:
             Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=False)
             for known in self._coordinators
         ] + [
-            Process(name=node.name, role="node", machine=node.machine, url=node.url, up=False, draining=node.draining)
+            Process(
+                name=node.name,
+                role="node",
+                machine=node.machine,
+                url=node.url,
+                up=False,
+                draining=node.draining,
+            )
             for node in context.members.nodes.values()
         ]
         answers = await asyncio.gather(*(context.peers.probe(process.url) for process in processes))

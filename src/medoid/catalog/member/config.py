@@ -59,5 +59,5 @@ def find_etcd() -> str:
     if found := shutil.which("etcd") or shutil.which(Path(sys.prefix).parent / ".tools/bin/etcd"):
         return os.path.abspath(found)
     raise BadRequest(
-        "a cluster needs etcd 3.4 or later: install it (Debian: etcd-server), or set MEDOID_ETCD to the program"
+        "a cluster needs etcd 3.4 or later: install it (Debian: etcd-server), or name it in MEDOID_ETCD"
     )

@@ -1,7 +1,7 @@
 """What a stopped member's disk holds, read from its write-ahead log.
 
 etcd cannot be asked: it answers no one until it has taken part in a quorum, and by then it has voted.
-A log file is a run of frames: 8 bytes of length and padding, then a protobuf record {1: type, 2: crc, 3: data}.
+A log file is a run of frames: 8 bytes of length and padding, then protobuf {1: type, 2: crc, 3: data}.
 """
 
 import os

@@ -39,7 +39,7 @@ async def etcd_process(
         try:
             yield process
         finally:
-            # A leader that is asked to stop first hands over, which takes long if the others are stopping too.
+            # A leader first hands over, which takes long if the others are stopping too.
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 process.terminate()
                 await asyncio.wait_for(process.wait(), 0.5)

@@ -34,7 +34,7 @@ class Seat:
         await self._others.txn([], [etcd.put(self._progress, records.encode(entry))])
 
     async def retake_as_learner(self) -> tuple[str, dict[str, str]]:
-        """Give up the old seat for one without a vote. Returns its ID, and every member's Raft URL by name."""
+        """Give up the old seat for one without a vote. Returns its ID, and the members' Raft URLs."""
         config = self._config
         given_up = {raft_url(address) for address in (config.address, config.replaces) if address}
         members = await self._members()

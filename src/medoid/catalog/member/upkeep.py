@@ -43,7 +43,9 @@ class Upkeep:
     async def _make_room(self, status: dict[str, Any]) -> None:
         # The steward cannot compact now: to be steward at all it must write.
         with contextlib.suppress(Refused):  # another keeper was first
-            await self._call("kv/compaction", {"revision": status["header"]["revision"], "physical": True}, 300)
+            await self._call(
+                "kv/compaction", {"revision": status["header"]["revision"], "physical": True}, 300
+            )
         await self._call("maintenance/defragment", {}, timeout=300)
         size = int((await self._call("maintenance/status", {}))["dbSize"])
         if size > 0.9 * self._config.quota:

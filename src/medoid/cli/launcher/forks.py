@@ -65,7 +65,9 @@ def supervise(works: Sequence[Work]) -> None:
         for pid in list(children):
             ended, status = os.waitpid(pid, os.WNOHANG)
             if ended:
-                log.warning("process %d ended with code %d: restarting it", pid, os.waitstatus_to_exitcode(status))
+                log.warning(
+                    "process %d ended with code %d: restarting it", pid, os.waitstatus_to_exitcode(status)
+                )
                 work = children.pop(pid)
                 children[start(work)] = work
     for pid in children:

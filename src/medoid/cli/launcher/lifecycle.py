@@ -106,13 +106,15 @@ def _dead(home: Home, layout: Layout) -> list[Slot]:
 
 
 def _awaited(home: Home, layout: Layout) -> str | None:
-    """What keeps the cluster from being ready: every coordinator must see every process that is not paused."""
+    """What is not ready yet: every coordinator must see every process that is not paused."""
     expected = [slot for slot in layout.slots if not any(map(pids.is_paused, pids.pids_of(home, slot)))]
     for coordinator in (slot for slot in expected if slot.role == "coordinator"):
         only_this = Layout(slots=[coordinator], tls=layout.tls)
         try:
             with contextlib.closing(connect_local(home, only_this)) as transport:
-                status = transport.call("GET", "/v1/status", Status, query={"brief": True}, patience=0, limit=20)
+                status = transport.call(
+                    "GET", "/v1/status", Status, query={"brief": True}, patience=0, limit=20
+                )
         except Unavailable as error:
             return str(error)
         answering = {process.url for process in status.processes if process.up}

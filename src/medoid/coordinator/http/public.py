@@ -23,7 +23,14 @@ class PublicApi:
         self._checks = checks
         self._surveyor = Surveyor(context)
         access = Access(context)
-        status = Route(method="GET", path="/v1/status", handler=self._status, role="read", query=StatusQuery, reply=Status)
+        status = Route(
+            method="GET",
+            path="/v1/status",
+            handler=self._status,
+            role="read",
+            query=StatusQuery,
+            reply=Status,
+        )
         add_routes(app, [*routes, *access.routes, status], access.authorize)
 
     async def run(self) -> None:

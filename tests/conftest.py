@@ -1,0 +1,46 @@
+"""Fixtures that start real clusters, and always stop them."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from tests.support.cluster import Cluster
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+
+
+def pytest_configure():
+    # Clusters outlive their parent by design, so a run that is told to end must still tear down.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@contextlib.contextmanager
+def _clusters(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def start(**options):
+            return stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"))).up(**options)
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Start clusters of the test's own, with `medoid up`'s options: start_cluster(nodes=6, machines=3)."""
+    with _clusters(tmp_path_factory) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def start_shared_cluster(tmp_path_factory):
+    """The same, for clusters that last for a whole file of tests."""
+    with _clusters(tmp_path_factory) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    """Four nodes, shared by a file's tests. A test that breaks something ends with `cluster.up()`."""
+    return start_shared_cluster(nodes=4)
