@@ -3,6 +3,8 @@
 A batch keeps the user's types and is not checked yet; `checks` does that.
 """
 
+import re
+import struct
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -13,6 +15,7 @@ import pyarrow as pa
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES
 from medoid.rows.ids import id_array
+from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.rows.vectors import check_dim, is_vector_type
 
@@ -33,7 +36,8 @@ def from_table(table: Any, id_column: str | None = None, vector_column: str | No
         raise BadRequest(f"no column is named 'id'; name the ID column, one of {listed(table.column_names)}")
     if id_column == vector_column:
         raise BadRequest(f"column {id_column!r} cannot be both the ID and the vector")
-    return table.rename_columns({id_column: ID, vector_column: VECTOR})
+    table = table.rename_columns({id_column: ID, vector_column: VECTOR})
+    return table.drop_columns([name for name in table.column_names if is_frame_index(name)])
 
 
 def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = None) -> pa.Table:
@@ -65,14 +69,13 @@ def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
 
 def from_ipc(data: bytes | memoryview | pa.Buffer) -> pa.Table:
     """The table in Arrow IPC stream bytes that come from outside, validated in full."""
+    buffer = pa.py_buffer(data)
     try:
-        table = pa.ipc.open_stream(pa.py_buffer(data)).read_all()
-        # Null and run-length columns take no room, so a few bytes can claim any number of rows.
-        if table.num_rows > len(data):
-            raise TooLarge(f"{len(data):,} bytes of Arrow data claim to hold {table.num_rows:,} rows")
-        table.validate(full=True)
+        refuse_compression(buffer)
+        table = pa.ipc.open_stream(buffer).read_all()
+        check_unfolded_size(table, buffer.size)
         check_distinct(table.column_names)
-    except (pa.ArrowException, OSError, ValueError) as error:
+    except (pa.ArrowException, OSError, ValueError, struct.error) as error:
         raise BadRequest(f"the body is not a valid Arrow IPC stream: {error}") from None
     return table
 
@@ -125,6 +128,11 @@ def find_vector_column(columns: pa.Schema, named: str | None) -> str:
     if len(choices) > 1:
         raise BadRequest(f"the vectors could be in {listed(choices)}; name their column (--vector-column)")
     return choices[0]
+
+
+def is_frame_index(name: str) -> bool:
+    """pandas saves an unnamed index as a column, which the user never made."""
+    return re.fullmatch(r"__index_level_[0-9]+__|Unnamed: 0|", name) is not None
 
 
 def check_distinct(names: Sequence[str]) -> None:

@@ -62,7 +62,7 @@ def find_vector_cells(header: Header, named: str | None) -> list[int]:
     runs: dict[str, list[tuple[int, int]]] = {}
     for position, name in enumerate(header.names):
         cells = [row[position].strip() for row in header.sample]
-        if any(_ONE_CELL.match(cell) for cell in cells) and _are_vectors(cells):
+        if name and any(_ONE_CELL.match(cell) for cell in cells) and _are_vectors(cells):
             choices[name] = [position]
         elif match := _NUMBERED.fullmatch(name):
             runs.setdefault(match[1].rstrip("_-. ").lower(), []).append((int(match[2]), position))

@@ -154,7 +154,8 @@ class CsvReader(Reader):
 
     def _without_filler(self, block: pa.RecordBatch) -> pa.RecordBatch:
         """Drop rows of empty cells, and the header's repeats in files that were joined."""
-        for filler in ([""] * len(self._header.names), self._header.names):
+        names = self._header.names
+        for filler in ([""] * len(names), names) if self._vector else ([""] * len(names),):
             is_filler = block[FAULT].is_null()
             for column, text in zip(block, filler, strict=False):
                 if not pc.any(is_filler).as_py():

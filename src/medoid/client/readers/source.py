@@ -1,7 +1,6 @@
 """Any set of files as one sequence of checked batches."""
 
 import os
-import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -20,14 +19,13 @@ from medoid.client.readers.layout import lay_out
 from medoid.client.readers.reader import FAULT
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
-from medoid.rows.batches import listed
+from medoid.rows.batches import is_frame_index, listed
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
 from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema
 
 BATCH_BYTES = 1 << 24
 
 _THREADS = 8
-_NOT_ATTRIBUTES = re.compile(r"\$.*|__index_level_[0-9]+__|", re.DOTALL)
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -170,7 +168,7 @@ class Source:
 
     def _wanted(self, names: list[str]) -> list[str]:
         if self.options.attributes is None:
-            return [name for name in names if not _NOT_ATTRIBUTES.fullmatch(name)]
+            return [name for name in names if not (name.startswith("$") or is_frame_index(name))]
         unknown = [name for name in self.options.attributes if name not in names]
         if unknown:
             raise BadRequest(f"there is no column {listed(unknown)} to keep; the choices are {listed(names)}")
