@@ -1,10 +1,13 @@
-"""The exact pass: how well an ordered list of picks covers some points."""
+"""The exact pass: how well an ordered list of picks covers some points, in float64 on the stored vectors."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
+from medoid._native import _loops, loops
 from medoid.selection.request import Request
+
+_KINDS = {"cosine": 0, "rbf": 1, "coverage": 2}
 
 
 @dataclass(frozen=True)
@@ -15,32 +18,55 @@ class Cover:
     """For each point, the first of its most similar picks; -1 if there are no picks."""
     similarity: np.ndarray
     """To that pick: the kernel's value for rbf, and otherwise the cosine."""
-
-
-def cover_bytes(points: int, picks: int, dim: int) -> int:
-    return (points + picks) * (2 * dim + 128)
-
-
-def cover_seconds(points: int, picks: int, dim: int) -> float:
-    return (points * picks / 3e11 + (points + picks) * 5e-9) * dim
+    closeness: np.ndarray
+    """To that pick: minus the squared distance for rbf, and otherwise the cosine."""
 
 
 def cover(
     request: Request, points: np.ndarray, picks: np.ndarray, weights: np.ndarray | None, threads: int = 1
 ) -> Cover:
-    gains, nearest, similarity = np.zeros(len(picks)), np.full(len(points), -1), np.zeros(len(points))
-    s = picks.astype(np.float64)
-    ss = (s * s).sum(axis=1)
-    for start in range(0, len(points) if len(picks) else 0, 256):
-        block = slice(start, start + 256)
-        x = points[block].astype(np.float64)
-        xx = (x * x).sum(axis=1)[:, None]
-        if request.gamma is not None:
-            near = np.exp(-request.gamma * (xx + ss - 2 * x @ s.T).clip(0))
-        else:
-            near = (x @ s.T / np.sqrt(xx * ss)).clip(-1, 1)
-        nearest[block], similarity[block] = near.argmax(axis=1), near.max(axis=1)
-        score = near.clip(0) if request.threshold is None else (near >= request.threshold) * 1.0
-        steps = np.diff(np.maximum.accumulate(score, axis=1), axis=1, prepend=0)
-        gains += steps.sum(axis=0) if weights is None else weights[block] @ steps
-    return Cover(gains, nearest, similarity)
+    return _pass(request, points, picks, weights, np.full(len(points), -np.inf), True, threads)
+
+
+def gains_over(
+    request: Request,
+    base: Cover,
+    points: np.ndarray,
+    candidates: np.ndarray,
+    weights: np.ndarray | None,
+    threads: int = 1,
+) -> np.ndarray:
+    """What each candidate, alone, would add to `base`, which is a cover of the same points."""
+    return _pass(request, points, candidates, weights, base.closeness.copy(), False, threads).gains
+
+
+def cover_bytes(points: int, picks: int, dim: int) -> int:
+    return points * (2 * dim + 128) + picks * (5 * dim + 128)
+
+
+def cover_seconds(points: int, picks: int, dim: int) -> float:
+    return (points * picks / 3e11 + (points + picks) * 1e-8) * dim
+
+
+def _pass(
+    request: Request,
+    points: np.ndarray,
+    picks: np.ndarray,
+    weights: np.ndarray | None,
+    closeness: np.ndarray,
+    in_turn: bool,
+    threads: int,
+) -> Cover:
+    half = points.dtype == picks.dtype == np.float16
+    points, picks = (
+        np.ascontiguousarray(rows).view(np.uint16) if half else np.ascontiguousarray(rows, np.float32)
+        for rows in (points, picks)
+    )
+    weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64)
+    nearest, scores, gains = np.empty(len(points), np.int32), np.empty(len(points)), np.empty(len(picks))
+    rbf = request.objective == "rbf"
+    objective = _KINDS[request.objective], (request.gamma if rbf else request.threshold) or 0.0
+    # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
+    loop = loops(_loops.portable).cover
+    loop(points, picks, weights, *objective, in_turn, closeness, nearest, scores, gains, threads)
+    return Cover(gains, nearest, scores if rbf else closeness, closeness)

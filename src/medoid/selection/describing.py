@@ -5,10 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import pyarrow as pa
 
-try:
-    from medoid.rows.describe import Statistics, describe, describe_share, merge_statistics
-except ImportError:
-    Statistics = None
+from medoid.rows.describe import Statistics, describe, describe_share, merge_statistics
 from medoid.selection.graph import Inputs, Job, Output, Reports, Stage, Task
 from medoid.selection.parts import Parts
 from medoid.selection.sweep import Sweep, share_bytes

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.rows.filters import filter_mask
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.selection.graph import Inputs, Job
 
@@ -22,8 +23,6 @@ def counted(job: Job, inputs: Inputs) -> np.ndarray:
     assert inputs.share is not None
     keep = ~_listed(inputs, "exclude")
     if job.request.where is not None:
-        from medoid.rows.filters import filter_mask
-
         keep &= filter_mask(job.request.where, inputs.share)
     return keep
 

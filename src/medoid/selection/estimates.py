@@ -7,12 +7,15 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.rows.schema import HASH, VECTOR, to_matrix
-from medoid.selection.cover import cover
+from medoid.selection.cover import cover, gains_over
 from medoid.selection.parts import Parts
 from medoid.selection.request import Request
 
 PROBES = 4096
 """Points on which a random subset is tried."""
+
+ALL_PAIRS_WORK = 2**30
+"""The most candidates squared times dimensions for which the certificate compares all pairs."""
 
 _SHUFFLE = np.uint64(0x9E3779B97F4A7C15)
 
@@ -81,8 +84,14 @@ def random_value(request: Request, survey: Survey, given: np.ndarray, picks: int
 def certified_share(
     request: Request, survey: Survey, value: float, given: np.ndarray, picks: np.ndarray, threads: int
 ) -> float:
-    """The value over an upper bound on the optimum."""
+    """The value over a proven upper bound on the best value of as many picks."""
     bound = survey.given_weight + survey.open_weight  # no point scores more than 1
+    points, weights = survey.sample, survey.sample_weights
+    if value < bound and len(points) == survey.candidates and len(points) * points.size <= ALL_PAIRS_WORK:
+        # By submodularity, other picks add no more to these than the sum of what each would add alone.
+        base = cover(request, points, np.concatenate([given, picks]), weights, threads)
+        gains = np.sort(gains_over(request, base, points, points, weights, threads))[::-1]
+        bound = min(bound, value + _total(gains[: len(picks)]))
     return 1.0 if value >= bound else value / bound
 
 

@@ -32,8 +32,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     rows: tuple[int, ...]
     """Live rows in each partition, as the manifest lists them."""
     attachments: dict[str, int] = {}
-    """Row counts of the tables that come with the job: "frame" (the result of the snapshot's frame job),
-    and "given", "exclude" and "ids" (each one ID column)."""
+    """Row counts of the lists that come with the job: "given", "exclude" and "ids", each one ID column.
+    A task of a "select" may also name "frame", the result of the snapshot's frame job."""
 
 
 class Pull(msgspec.Struct, frozen=True, array_like=True):

@@ -33,7 +33,8 @@ def run(
     if job.kind == "select" and "frame" not in tables:
         frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
         tables["frame"] = run(frame_job, shares, None, threads, on_stage).table
-    job = msgspec.structs.replace(job, attachments={name: len(table) for name, table in tables.items()})
+    lists = {name: len(table) for name, table in tables.items() if name != "frame"}
+    job = msgspec.structs.replace(job, attachments=lists)
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}

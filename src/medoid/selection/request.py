@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from medoid.errors import BadRequest, TooLarge
+from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
 
 Kind = Literal["frame", "select", "score", "assign", "lookup", "describe"]
@@ -41,8 +42,6 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     """
     request = _check_types(request)
     if request.where is not None:
-        from medoid.rows.filters import check_filter
-
         check_filter(request.where, schema)
     for column in request.columns:
         _check_attribute(column, schema)

@@ -1,0 +1,136 @@
+// Similarities of stored vectors in float64, and sums of them, with the same bits on every CPU.
+#pragma once
+#include "rows.h"
+
+MEDOID_BEGIN
+
+typedef double Doubles __attribute__((vector_size(4 * kLanes), aligned(8)));
+constexpr int kDoubleLanes = kLanes / 2;
+
+MEDOID_INLINE Doubles to_doubles(const float* from) {
+#if defined(MEDOID_VNNI)
+  return _mm512_cvtps_pd(_mm256_loadu_ps(from));
+#elif defined(MEDOID_AVX2)
+  return _mm256_cvtps_pd(_mm_loadu_ps(from));
+#else
+  return Doubles{from[0], from[1]};
+#endif
+}
+
+MEDOID_INLINE const float* sixteen_floats(const float* from, float*) { return from; }
+MEDOID_INLINE const float* sixteen_floats(const uint16_t* from, float* spare) {
+#if defined(MEDOID_VNNI)
+  store(spare, _mm512_cvtph_ps(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from))));
+#else
+  for (int i = 0; i < 16; i++) spare[i] = widen(from[i]);
+#endif
+  return spare;
+}
+
+// The dot product, or else the squared distance: sixteen running sums, folded in halves.
+template <bool Dot, class Stored>
+MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
+  constexpr int kParts = 16 / kDoubleLanes;
+  Doubles sums[kParts] = {};
+  auto add = [&](const Stored* from_a, const Stored* from_b) __attribute__((always_inline)) {
+    float spare_a[16], spare_b[16];
+    const float *x = sixteen_floats(from_a, spare_a), *y = sixteen_floats(from_b, spare_b);
+    MEDOID_UNROLL for (int part = 0; part < kParts; part++) {
+      const Doubles u = to_doubles(x + part * kDoubleLanes), v = to_doubles(y + part * kDoubleLanes);
+      sums[part] += Dot ? u * v : (u - v) * (u - v);
+    }
+  };
+  int64_t i = 0;
+  for (; i + 16 <= dim; i += 16) add(a + i, b + i);
+  if (i < dim) {
+    Stored last_a[16] = {}, last_b[16] = {};
+    std::copy(a + i, a + dim, last_a);
+    std::copy(b + i, b + dim, last_b);
+    add(last_a, last_b);
+  }
+  MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
+    MEDOID_UNROLL for (int part = 0; part < half; part++) sums[part] += sums[part + half];
+  double lanes[kDoubleLanes];
+  MEDOID_UNROLL for (int lane = 0; lane < kDoubleLanes; lane++) lanes[lane] = sums[0][lane];
+  MEDOID_UNROLL for (int half = kDoubleLanes / 2; half; half /= 2)
+    MEDOID_UNROLL for (int lane = 0; lane < half; lane++) lanes[lane] += lanes[lane + half];
+  return lanes[0];
+}
+
+// Stored vectors. If `unit`, each stands for itself scaled to length 1.
+template <class Stored>
+struct Vectors {
+  const Stored* values;
+  const int64_t count, dim;
+  const bool unit;
+  std::vector<double> squares;
+
+  Vectors(const In<Stored, 2>& stored, bool unit, int threads)
+      : values(stored.data()), count(stored.shape(0)), dim(stored.shape(1)), unit(unit), squares(unit ? count : 0) {
+    constexpr int64_t kRows = 4096;
+    parallel(divide_up(squares.size(), kRows), threads, [&](Tasks& tasks) {
+      for (int64_t task; tasks.next(task);)
+        for (int64_t i = task * kRows; i < std::min(count, (task + 1) * kRows); i++)
+          squares[i] = accumulate<true>(row(i), row(i), dim);
+    });
+  }
+
+  const Stored* row(int64_t index) const { return values + index * dim; }
+  double factor(int64_t index) const { return unit && squares[index] > 0 ? 1 / std::sqrt(squares[index]) : 1; }
+
+  // The cosine, or minus the squared distance. A vector's cosine with itself is exactly 1.
+  MEDOID_INLINE double closeness(int64_t index, const Vectors& others, int64_t other) const {
+    if (!unit) return -accumulate<false>(row(index), others.row(other), dim);
+    const double dot = accumulate<true>(row(index), others.row(other), dim);
+    const double lengths = std::sqrt(squares[index] * others.squares[other]);
+    return lengths > 0 ? std::clamp(dot / lengths, -1.0, 1.0) : 0;
+  }
+
+  // A true distance that no pair exceeds if `closeness` gives it this value or more, whatever the rounding.
+  MEDOID_INLINE double distance_within(double closeness) const {
+    if (!unit) return std::sqrt(-closeness) * (1 + 1e-9);
+    return std::sqrt(2 - 2 * closeness + (dim / 4 + 32) * 1.2e-16) * (1 + 1e-9) + 1e-12;
+  }
+};
+
+// exp(x) for x <= 0, to a few units in the last place. Libraries differ in their last bit.
+MEDOID_INLINE double exponential(double x) {
+  if (!(x > -746)) return 0;
+  const int twos = int(x * 1.4426950408889634 - 0.5);
+  const double rest = (x - twos * 0x1.62e42feep-1) - twos * 0x1.a39ef35793c76p-33;  // ln 2, in two parts
+  double series = 0, factorial = 6227020800;                                        // 13!
+  MEDOID_UNROLL for (int term = 13; term > 0; factorial /= term--) series = (series + 1 / factorial) * rest;
+  return std::ldexp(1 + series, twos);
+}
+
+// A sum of up to 2^32 doubles, none negative, that does not depend on their order.
+//
+// It is fixed point, in three 32-bit digits whose place follows the largest term. Digits never carry, so a term
+// loses the same low digits whether the largest came before or after it. Those are under 2^-52 of the largest.
+class Sum {
+ public:
+  MEDOID_INLINE void add(double term) {
+    uint64_t bits;
+    std::memcpy(&bits, &term, 8);
+    const int exponent = bits >> 52 & 0x7ff, shift = std::max(exponent, 1) % 32, place = exponent / 32;
+    const uint64_t mantissa = (bits & ((1ull << 52) - 1)) | uint64_t(exponent > 0) << 52;
+    const uint64_t high = mantissa >> (32 - shift);
+    const uint64_t digits[3] = {uint32_t(mantissa << shift), uint32_t(high), high >> 32};
+    if (place > place_) {
+      for (int i = 0; i < 3; i++) digits_[i] = i + place - place_ < 3 ? digits_[i + place - place_] : 0;
+      place_ = place;
+    }
+    for (int i = place_ - place; i < 3; i++) digits_[i - (place_ - place)] += digits[i];
+  }
+
+  double value() const {
+    const double whole = double(digits_[0]) + double(digits_[1]) * 0x1p32 + double(digits_[2]) * 0x1p64;
+    return std::ldexp(whole, 32 * place_ - 1075);
+  }
+
+ private:
+  uint64_t digits_[3] = {};
+  int place_ = 0;
+};
+
+MEDOID_END
