@@ -14,7 +14,7 @@ from joblib import Parallel, delayed
 import medoid
 from bench.stream import Stream
 
-BATCH_BYTES, BATCHES_A_TASK, WRITERS = 16 << 20, 2, min(8, os.cpu_count())
+BATCH_BYTES, BATCHES_A_TASK, WRITERS = 12 << 20, 2, min(8, os.cpu_count())
 
 
 def command(*arguments: object) -> None:

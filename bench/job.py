@@ -89,7 +89,7 @@ def main() -> None:
             result, seconds = time_jobs(collection, options)
         finally:
             if options.existing:
-                client.drop_collection(name)
+                collection.drop()
     if not options.no_check:
         with timed("independent check"):
             check.require(result, min(options.k, len(data)), check.value(data, data[result.ids]))

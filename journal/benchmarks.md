@@ -1,0 +1,67 @@
+# Designing the benchmarks
+
+The benchmarks have to catch two easy ways of fooling ourselves: data on which any method looks good, and a
+checker that repeats the product's own mistake.
+
+## Generated data: every row is a function of its number
+
+The largest run has 200M rows, made by many machines, and its check needs the vectors of 50,000 scattered picks.
+
+| option | verdict |
+|---|---|
+| One random stream | A machine cannot start in the middle. |
+| A seed for each block of rows | Parts are independent, but 50,000 picks touch 87% of the 24,400 blocks of 8,192 rows, so fetching the picks would make most of the data again. |
+| A hash of (seed, purpose, row), and a table of 65,536 normal quantiles | Chosen. Any row costs the same: 0.48 s for 500,000 rows of 64 dimensions on one core. |
+
+No BLAS call or vectorised `exp` or `pow` is used, as their last bits depend on the CPU. Skew comes from raising a
+uniform number to the fourth power by two multiplications. Planted instances use the same hash for a group's centre,
+so 50M topics need no table of centres.
+
+Well-separated clusters would flatter both quality and speed, since a search skips nearly all of them. In the timing
+corpus, topics, subtopics and details share one table of concepts and have random strengths, so clusters overlap. The
+test of realism was the mean cosine to the nearest of k random points:
+
+| k | real text, 64 dimensions | first attempt | with a steeper spectrum and less noise |
+|---|---|---|---|
+| about 170 | 0.47 | 0.38 | 0.42 |
+| 2,600 | 0.61 | 0.49 | 0.54 |
+| 50,000 | | 0.59 | 0.64 |
+
+The first attempt was close to pure noise. The corpus is still less clustered than the text, so it prunes less well.
+
+## The checker
+
+Float64 over all pairs is too slow at 20M x 50,000, and float32 alone misses the 1e-9 of the promise. The checker keeps
+only each point's float32 maximum over every tile of 256 picks, and redoes in float64 the tiles within a proven margin of
+the best one. That is usually one tile in 200. It needs no `argmax` or comparison over all pairs, so it runs close to
+the speed of the matrix product: 32,768 x 50,000 x 64 took 2.3 s on one core, or 92 GFLOP/s.
+
+## The yardstick
+
+Gap closed divides by (greedy - random), which is a few percent of the value, so the yardstick must be real greedy and
+not another approximation. Lazy greedy does not make that cheap. Counted in passes over all pairs, on 16,758 text points:
+
+| picks so far | 1 | 10 | 100 | 1,000 |
+|---|---|---|---|---|
+| cosine | 1.0 | 3.3 | 6.3 | 9.2 |
+| rbf | 1.0 | 3.6 | 6.1 | 8.7 |
+| coverage | 1.0 | 1.0 | 1.2 | 1.9 |
+
+That is three more passes for each tenfold k, and one pass over 4M points has 1.6e13 pairs. So the values are computed
+once, on a GPU, and stored. One run to the largest k gives every smaller k as a prefix. The suite's vectors are rounded
+to float16, which makes the tensor cores' products exact, so the GPU runs the same float32 greedy as the NumPy version.
+
+Stored values are tied to the data by a fingerprint compared to 1e-5, not by a hash: an embedding model's last bits may
+differ between CPUs, and a hash would then discard values that are still right.
+
+## Real proportions on small data
+
+A test with 8 partitions of 50,000 points and k = 100 gives each leaf 500 points a pick, and hides the real difficulty:
+at full size there are 4. So the partition count follows from k, as points / 4k. For the same reason each job runs again
+with the merge capacity scaled down, as the default would give most of them a single merger. The 9M-point jobs are there
+because their 2.25M picks pass the default capacity unaided.
+
+## Placement by source without a switch in the product
+
+Showing the collapse that hashing prevents needs a bad placement. An option for it would be a trap for users. The
+benchmark instead searches for IDs that hash to the partition it wants, and calls the ordinary `select`.
