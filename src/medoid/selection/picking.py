@@ -4,15 +4,10 @@ import msgspec
 import numpy as np
 
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.selection import eligible, lookup
+from medoid.selection import eligible, lookup, tree
 from medoid.selection.graph import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.selection.parts import pack, unpack
 from medoid.selection.scoring import Round
-
-try:
-    from medoid.selection import tree
-except ImportError:
-    from medoid.selection import interim as tree
 
 OUTPUT = Pull("root", (0, 1))
 

@@ -9,9 +9,8 @@ describe   describe ... describe.end
 """
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.selection import describing, lookup, picking, scoring
+from medoid.selection import describing, lookup, picking, scoring, tree
 from medoid.selection.graph import Inputs, Job, Output, Reports, Stage, Task
-from medoid.selection.picking import tree
 
 ALGORITHM_VERSION = 1
 """Raised by any change that alters some task's output."""
