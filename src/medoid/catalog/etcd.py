@@ -71,12 +71,21 @@ def none_written_after(prefix: str, revision: int) -> Compare:
     return {**_span(prefix, True), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
 
 
+def not_above(key: str, value: bytes) -> Compare:
+    """The key exists, and its value sorts no later than `value`."""
+    return {"key": _key(key), "target": "VALUE", "result": "LESS", "value": b64encode(value + b"\0").decode()}
+
+
 def put(key: str, value: bytes, lease: int = 0) -> Op:
     return {"request_put": {"key": _key(key), "value": b64encode(value).decode(), "lease": str(lease)}}
 
 
 def delete(key: str, prefix: bool = False) -> Op:
     return {"request_delete_range": _span(key, prefix)}
+
+
+def delete_between(start: str, stop: str) -> Op:
+    return {"request_delete_range": {"key": _key(start), "range_end": _key(stop)}}
 
 
 def read(key: str, prefix: bool = False, limit: int = 0, start: str = "") -> Op:

@@ -1,0 +1,123 @@
+"""The cluster's clock, and the two fences that trail it.
+
+The clock counts the seconds for which a steward has run, so no machine's idea of the time matters. It only
+decides when the fences move; what makes a write safe is that its transaction compares against them.
+
+- A file is stamped when it is ordered, and can be committed only while the *floor* is at or below its stamp.
+  So a file below the floor that the catalog does not list never will be, and may be deleted.
+- A write carries a ticket, and can be committed only while the *horizon* is at or below it. So receipts below
+  the horizon are not needed any more.
+"""
+
+import contextlib
+import math
+import secrets
+import time
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from medoid.catalog import etcd, records
+from medoid.catalog.data import RECEIPTS
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.lease import Lease
+from medoid.catalog.tables import Stored, Table
+
+_FLOOR, _HORIZON = "fences/floor", "fences/horizon"
+_FLOOR_LAG = 10  # seconds that a file has to be committed, unless its writer leaves a mark
+_MARK_AFTER = 2
+_STALE = 2.0
+
+
+class Time(msgspec.Struct, frozen=True):
+    catalog: str
+    """Starts every file's name. A new catalog thus never deletes the files of a lost one."""
+    now: float = 0.0
+    floor: int = 0
+    horizon: int = 0
+
+
+_TIME = Table("clock", Time)
+_MARKS = Table("marks/", int)  # lease: the oldest stamp that a coordinator has yet to commit
+
+
+def sortable(number: int) -> str:
+    return f"{number:012}"
+
+
+def floor_allows(stamp: int) -> Compare:
+    return etcd.not_above(_FLOOR, records.encode(sortable(stamp)))
+
+
+def horizon_allows(ticket: int) -> Compare:
+    return etcd.not_above(_HORIZON, records.encode(sortable(ticket)))
+
+
+def _write(moment: Time) -> list[Op]:
+    return [
+        _TIME.put("", moment),
+        etcd.put(_FLOOR, records.encode(sortable(moment.floor))),
+        etcd.put(_HORIZON, records.encode(sortable(moment.horizon))),
+    ]
+
+
+class Clock:
+    def __init__(self, store: Etcd, lease: Lease) -> None:
+        self._etcd = store
+        self._lease = lease
+        self._stored = Stored("", Time(""), 0, 0)
+        self._read_at = -math.inf
+        self._stamps: list[int] = []
+        self._marked = False
+
+    @property
+    def time(self) -> Time:
+        """As last read."""
+        return self._stored.record
+
+    async def now(self) -> int:
+        if time.monotonic() - self._read_at > _STALE:
+            await self.refresh()
+        return int(self.time.now)
+
+    def new_name(self, kind: str) -> str:
+        """A name for a file. Call it under a `stamp`."""
+        return f"{self.time.catalog}-{kind}-{secrets.token_hex(10)}"
+
+    @contextlib.asynccontextmanager
+    async def stamp(self) -> AsyncIterator[int]:
+        """A stamp for new files, which the floor waits for while this block runs and this process lives."""
+        self._stamps.append(stamp := await self.now())
+        try:
+            yield stamp
+        finally:
+            self._stamps.remove(stamp)
+
+    async def refresh(self) -> None:
+        start, oldest = time.monotonic(), min(self._stamps, default=math.inf)
+        mark, marked = [], self._lease.id != 0 and oldest <= self.time.now - _MARK_AFTER
+        if marked:
+            mark = [_MARKS.put(str(self._lease.id), int(oldest), self._lease.id)]
+        elif self._marked:
+            mark = [_MARKS.delete(str(self._lease.id))]
+        try:
+            stored = _TIME.one((await self._etcd.txn((), [_TIME.read(""), *mark])).reads[0])
+        except etcd.Refused:  # the lease has run out, and its mark with it
+            stored = await _TIME.get(self._etcd, "")
+        if stored is None:
+            await self._etcd.txn([_TIME.absent("")], _write(Time(secrets.token_hex(3))))
+            return await self.refresh()
+        self._marked = marked
+        if stored.revision >= self._stored.revision:
+            self._stored, self._read_at = stored, start
+
+    async def advance(self, seconds: float, request_window: float) -> None:
+        """The steward's tick: move the clock and the fences, and drop the receipts that are left behind."""
+        await self.refresh()
+        stored, old = self._stored, self.time
+        now = round(old.now + seconds, 3)
+        marks = [mark.record for mark in await _MARKS.scan(self._etcd)]
+        floor = max(old.floor, min([int(now) - _FLOOR_LAG, *marks]))
+        horizon = max(old.horizon, int(now - request_window))
+        expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))
+        await self._etcd.txn([_TIME.unchanged(stored)], [*_write(Time(old.catalog, now, floor, horizon)), expired])

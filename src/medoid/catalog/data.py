@@ -1,0 +1,101 @@
+"""The records of collections and their files. Each table's comment gives its key."""
+
+import msgspec
+
+from medoid.catalog.tables import Table
+from medoid.rows.schema import Schema
+
+
+class File(msgspec.Struct, frozen=True, array_like=True):
+    """An immutable file. Its name is never used for another."""
+
+    name: str
+    size: int
+    digest: str
+    holders: tuple[str, ...]
+
+
+class Collection(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    uid: str
+    owner: str
+    schema: Schema
+    """With every attribute that a committed batch has."""
+    partitions: int
+    placement_key: int
+    created: float
+    request_id: str
+    imports: int = 0
+    """How many were ever begun."""
+
+
+class Head(msgspec.Struct, frozen=True, kw_only=True):
+    """A collection's last sealed epoch."""
+
+    epoch: int = 0
+    sealed_through: int = 0
+    """Every batch committed at this revision or before is in the segments, and no other."""
+    schema: Schema
+    rows: int = 0
+    digest: str
+    layout: File | None = None
+    replaced: dict[int, int] = {}
+    """For each unfinished import, its sealed rows whose ID was there already."""
+
+
+class Batch(msgspec.Struct, frozen=True, kw_only=True):
+    """An acknowledged write. The revision that created the record orders it."""
+
+    file: File
+    bulk: bool
+    origin: int
+    stamp: int
+
+
+class Receipt(msgspec.Struct, frozen=True, kw_only=True):
+    """Proof that a write took effect, which outlives its batch."""
+
+    rows: int
+    repeated: int
+    """Rows that a later row of the same write replaced."""
+    body: str
+    """The digest of what was sent."""
+
+
+class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    epoch: int
+    schema: Schema
+    rows: int
+    digest: str
+    created: float
+    used: int
+    """The cluster's clock when it was last taken, from which an automatic snapshot expires."""
+    request_id: str
+
+
+class Import(msgspec.Struct, frozen=True, kw_only=True):
+    number: int
+    fingerprint: str
+    source: str
+    started: float
+    rows: int = 0
+    replaced: int | None = None
+
+
+COLLECTIONS = Table("collections/", Collection)  # name
+DROPPED = Table("dropped-collections/", str)  # name/request that created it, which must not do so again
+HEADS = Table("heads/", Head)  # uid
+SEALERS = Table("sealers/", str)  # uid; leased to the coordinator that is sealing
+BATCHES = Table("batches/", Batch)  # uid/file
+RECEIPTS = Table("receipts/", Receipt)  # ticket/uid/request
+UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased for the request window
+SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
+RETIRED = Table("retired-snapshots/", str)  # uid/name
+PINS = Table("pins/", str)  # uid/snapshot/job
+IMPORTS = Table("imports/", Import)  # uid/import
+PARTS = Table("parts/", Receipt)  # uid/import/part
+FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
+BLOBS = Table("blobs/", File)  # logical name
+
+BY_UID = (BATCHES, UNTIMED_RECEIPTS, SNAPSHOTS, RETIRED, IMPORTS, PARTS, FINISHED_IMPORTS)

@@ -1,0 +1,55 @@
+"""The two records that are too large for etcd, and are kept in files that it points to."""
+
+import msgspec
+from xxhash import xxh3_128_hexdigest
+
+from medoid.catalog.data import File
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    file: File
+    versions: int
+    first_epoch: int
+
+
+class Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    homes: tuple[str, ...] = ()
+    """The nodes that should hold its segments, first choice first."""
+    segments: tuple[Segment, ...] = ()
+    """Oldest first."""
+    rows: int = 0
+    changed: int = 0
+    """The last epoch that changed its rows."""
+    pruned_for: str = ""
+    """Stands for the snapshots for whose sake the last pruning kept old versions."""
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """Where a collection's rows are now. Every seal, compaction and repair writes a new one."""
+
+    partitions: tuple[Partition, ...]
+    placed_on: str = ""
+    """Stands for the set of nodes over which the homes were dealt."""
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Each partition's `rows` and `changed` at one epoch. It names no files, so it never changes."""
+
+    rows: tuple[int, ...]
+    changed: tuple[int, ...]
+
+    @classmethod
+    def of(cls, layout: Layout) -> "Manifest":
+        return cls(tuple(p.rows for p in layout.partitions), tuple(p.changed for p in layout.partitions))
+
+
+def empty_layout(partitions: int) -> Layout:
+    return Layout((Partition(),) * partitions)
+
+
+def manifest_name(uid: str, epoch: int) -> str:
+    return f"epochs/{uid}/{epoch}/manifest"
+
+
+def digest_of(*parts: object) -> str:
+    return xxh3_128_hexdigest(msgspec.json.encode(parts))

@@ -1,0 +1,69 @@
+"""Records of one type under one prefix."""
+
+import asyncio
+from typing import Generic, NamedTuple, TypeVar
+
+from medoid.catalog import etcd, records
+from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+
+T = TypeVar("T")
+_DECODED_AT_ONCE = 500
+
+
+class Stored(NamedTuple, Generic[T]):
+    key: str
+    """Within its table."""
+    record: T
+    revision: int
+    created: int
+
+
+class Table(Generic[T]):
+    def __init__(self, prefix: str, kind: type[T]) -> None:
+        self.prefix = prefix
+        self._kind = kind
+
+    async def get(self, store: Etcd, key: str) -> Stored[T] | None:
+        return self.one((await store.txn((), [self.read(key)])).reads[0])
+
+    async def scan(self, store: Etcd, under: str = "") -> list[Stored[T]]:
+        found = []
+        for count, entry in enumerate(await store.scan(self.prefix + under), 1):
+            found.append(self.decode(entry))
+            if count % _DECODED_AT_ONCE == 0:
+                await asyncio.sleep(0)
+        return found
+
+    def decode(self, entry: Entry) -> Stored[T]:
+        record = records.decode(entry.value, self._kind)
+        return Stored(entry.key.removeprefix(self.prefix), record, entry.revision, entry.created)
+
+    def one(self, entries: list[Entry]) -> Stored[T] | None:
+        return self.decode(entries[0]) if entries else None
+
+    def read(self, key: str) -> Op:
+        return etcd.read(self.prefix + key)
+
+    def read_under(self, under: str, limit: int = 0) -> Op:
+        return etcd.read(self.prefix + under, prefix=True, limit=limit)
+
+    def put(self, key: str, record: T, lease: int = 0) -> Op:
+        return etcd.put(self.prefix + key, records.encode(record), lease)
+
+    def delete(self, key: str) -> Op:
+        return etcd.delete(self.prefix + key)
+
+    def delete_under(self, under: str) -> Op:
+        return etcd.delete(self.prefix + under, prefix=True)
+
+    def absent(self, key: str) -> Compare:
+        return etcd.at_revision(self.prefix + key, 0)
+
+    def exists(self, key: str) -> Compare:
+        return etcd.exists(self.prefix + key)
+
+    def unchanged(self, stored: Stored[T]) -> Compare:
+        return etcd.at_revision(self.prefix + stored.key, stored.revision)
+
+    def none_under(self, under: str, written_after: int = 0) -> Compare:
+        return etcd.none_written_after(self.prefix + under, written_after)

@@ -1,0 +1,1 @@
+"""The data plane: collections, intake, sealing, snapshots and blobs."""

@@ -1,0 +1,72 @@
+"""The batches that wait to be sealed: how many go into one epoch, and when writers must wait."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+
+from medoid.catalog.data import BATCHES, Batch, Collection
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Stored
+from medoid.errors import Busy
+
+_BYTES_A_PARTITION = 4 << 20  # of one epoch: large enough that its segments are written efficiently
+_LEAST_EPOCH, _MOST_EPOCH = 256 << 20, 4 << 30
+_SMALL_BYTES = 64 << 20  # of small batches in one epoch, which pass through the coordinator
+_EPOCH_BATCHES = 2000
+_EPOCHS_BEHIND = 3
+_SEAL_AFTER = 5
+_ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
+_LONGEST_WAIT = 3.0
+
+
+def _fullness(collection: Collection, count: int, small: int, bulk: int) -> float:
+    """How many epochs the batches fill."""
+    epoch_bytes = min(max(_BYTES_A_PARTITION * collection.partitions, _LEAST_EPOCH), _MOST_EPOCH)
+    return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes)
+
+
+def next_epoch(collection: Collection, waiting: Sequence[Stored[Batch]]) -> Sequence[Stored[Batch]]:
+    """The first of the waiting batches, which are in commit order, up to an epoch's worth."""
+    sizes = {False: 0, True: 0}
+    for count, batch in enumerate(waiting, 1):
+        sizes[batch.record.bulk] += batch.record.file.size
+        if _fullness(collection, count, sizes[False], sizes[True]) >= 1:
+            return waiting[:count]
+    return waiting
+
+
+class Backlog:
+    """What this coordinator last saw waiting."""
+
+    def __init__(self, store: Etcd) -> None:
+        self._etcd = store
+        self.batches: dict[str, list[Batch]] = {}
+        self._totals: dict[str, tuple[int, int, int]] = {}
+
+    async def refresh(self) -> None:
+        batches = defaultdict(list)
+        for stored in await BATCHES.scan(self._etcd):
+            batches[stored.key.partition("/")[0]].append(stored.record)
+        self.batches = dict(batches)
+        self._totals = {
+            uid: (len(of), sum(b.file.size for b in of if not b.bulk), sum(b.file.size for b in of if b.bulk))
+            for uid, of in batches.items()
+        }
+
+    def is_due(self, collection: Collection, now: int) -> bool:
+        waiting = self.batches.get(collection.uid)
+        if not waiting:
+            return False
+        oldest = min(batch.stamp for batch in waiting)
+        return now - oldest >= _SEAL_AFTER or _fullness(collection, *self._totals[collection.uid]) >= 0.5
+
+    async def wait_for_room(self, collection: Collection, size: int) -> None:
+        give_up = time.monotonic() + _LONGEST_WAIT
+        while True:
+            count, small, bulk = self._totals.get(collection.uid, (0, 0, 0))
+            if _fullness(collection, count, small, bulk if size > _ALWAYS_ROOM else 0) < _EPOCHS_BEHIND:
+                return
+            if time.monotonic() > give_up:
+                raise Busy(f"{collection.name!r} is being written faster than it can be sealed: try again")
+            await asyncio.sleep(0.1)

@@ -1,0 +1,50 @@
+"""Replicated bytes under logical names, such as a job's result."""
+
+from medoid.catalog.clock import Clock, floor_allows
+from medoid.catalog.data import BLOBS, File
+from medoid.catalog.etcd import Etcd
+from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import NotFound
+from medoid.node.file_calls import FileRef
+from medoid.storage.container import Bytes
+
+
+class Blobs:
+    def __init__(self, store: Etcd, clock: Clock, replicas: Replicas) -> None:
+        self._etcd = store
+        self._clock = clock
+        self._replicas = replicas
+
+    async def put(self, name: str, data: Bytes) -> FileRef:
+        """Store the bytes durably unless the name is taken, and return the file that has the name."""
+        while True:
+            async with self._clock.stamp() as stamp:
+                file = await self._replicas.write("blob", data, stamp)
+                outcome = await self._etcd.txn(
+                    [BLOBS.absent(name), floor_allows(stamp)], [BLOBS.put(name, file)], [BLOBS.read(name)]
+                )
+            if outcome.succeeded:
+                return self._replicas.ref(file)
+            if winner := BLOBS.one(outcome.reads[0]):
+                return await self._ref(winner.record)
+            await self._clock.refresh()
+
+    async def find(self, name: str) -> FileRef | None:
+        stored = await BLOBS.get(self._etcd, name)
+        return await self._ref(stored.record) if stored else None
+
+    async def read(self, name: str) -> memoryview:
+        stored = await BLOBS.get(self._etcd, name)
+        if stored is None:
+            raise NotFound(f"nothing is stored under {name!r}")
+        return await self._replicas.read(stored.record)
+
+    async def names(self, prefix: str) -> list[str]:
+        return [stored.key for stored in await BLOBS.scan(self._etcd, prefix)]
+
+    async def drop(self, prefix: str) -> None:
+        await self._etcd.txn((), [BLOBS.delete_under(prefix)])
+
+    async def _ref(self, file: File) -> FileRef:
+        await self._replicas.know([file])
+        return self._replicas.ref(file)

@@ -1,0 +1,54 @@
+"""Having a partition's next segment made by one of its homes."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import File
+from medoid.catalog.layout import Partition
+from medoid.coordinator.data.replicas import Replicas
+from medoid.net.peers import Peers
+from medoid.net.wire import Bytes, M, Rpc
+from medoid.node.fetching import deadline, first_answer, patience
+from medoid.node.file_calls import Built, Target
+
+_AT_ONCE_A_NODE = 4
+_AT_ONCE = 256
+_SPARES = 3
+_BUILDERS = 4
+
+
+class Builds:
+    """The builds of one seal or one round of compaction."""
+
+    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas) -> None:
+        self._peers = peers
+        self._clock = clock
+        self._replicas = replicas
+        self._turns = asyncio.Semaphore(_AT_ONCE)
+        self._node_turns = defaultdict[tuple[str, ...], asyncio.Semaphore](
+            lambda: asyncio.Semaphore(_AT_ONCE_A_NODE)
+        )
+
+    async def run(
+        self,
+        index: int,
+        partition: Partition,
+        rpc: Rpc[M, Built],
+        order: Callable[[str, list[Target]], M],
+        size: int,
+        bulk: Sequence[Bytes] = (),
+    ) -> tuple[File, Built]:
+        """Send `order(file name, targets)`, and again to another node if the first fails or is slow."""
+
+        async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
+            name = self._clock.new_name("segment")
+            built = await self._peers.call(builder.url, rpc, order(name, targets), bulk, 3 * deadline(size))
+            return File(name, built.size, built.digest, built.holders), built
+
+        async with self._node_turns[partition.homes[:1]], self._turns:
+            targets = self._replicas.targets(partition.homes, count=_SPARES)
+            attempts = (partial(attempt, builder, targets) for builder in targets[:_BUILDERS])
+            return await first_answer(attempts, 3 * patience(size), f"partition {index} cannot be written")

@@ -1,0 +1,84 @@
+"""Creating, finding and dropping collections."""
+
+import secrets
+import time
+
+from medoid.api.collections import CreateCollection
+from medoid.catalog.data import BY_UID, COLLECTIONS, DROPPED, HEADS, PINS, Collection, Head
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.layout import digest_of
+from medoid.catalog.tables import Stored
+from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.rows.checks import check_schema
+from medoid.rows.placement import check_partitions, default_partitions
+from medoid.rows.schema import Schema
+
+
+class Collections:
+    def __init__(self, store: Etcd) -> None:
+        self._etcd = store
+
+    async def get(self, name: str) -> Stored[Collection]:
+        stored = await COLLECTIONS.get(self._etcd, name)
+        if stored is None:
+            raise NotFound(f"there is no collection {name[:200]!r}")
+        return stored
+
+    async def all(self) -> list[Collection]:
+        return [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
+
+    async def create(self, request: CreateCollection, owner: str) -> Collection:
+        if request.placement_key >= 1 << 64:
+            raise BadRequest("the placement key must be below 2**64")
+        schema = Schema(
+            dim=request.dim,
+            id_type=request.id_type,
+            vector_type=request.vector_type,
+            attributes=dict(sorted(request.attributes.items())),
+        )
+        partitions = request.partitions
+        new = Collection(
+            name=request.name,
+            uid=secrets.token_hex(8),
+            owner=owner,
+            schema=check_schema(schema),
+            partitions=check_partitions(
+                default_partitions(request.expected_rows or 0) if partitions is None else partitions
+            ),
+            placement_key=request.placement_key,
+            created=time.time(),
+            request_id=request.request_id or secrets.token_hex(8),
+        )
+        head = Head(schema=schema, digest=digest_of(schema, new.partitions, str(new.placement_key)))
+        outcome = await self._etcd.txn(
+            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}")],
+            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head)],
+            [COLLECTIONS.read(new.name)],
+        )
+        if outcome.succeeded:
+            return new
+        known = COLLECTIONS.one(outcome.reads[0])
+        if known is None:
+            raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")
+        if (known.record.request_id, known.record.owner) != (new.request_id, owner):
+            raise Conflict(f"collection {new.name!r} exists already")
+        return known.record
+
+    async def drop(self, collection: Collection) -> None:
+        """Forget the collection. Its files are then garbage."""
+        name, under = collection.name, collection.uid + "/"
+        while (stored := await COLLECTIONS.get(self._etcd, name)) and stored.record.uid == collection.uid:
+            outcome = await self._etcd.txn(
+                [COLLECTIONS.unchanged(stored), PINS.none_under(under)],
+                [
+                    COLLECTIONS.delete(name),
+                    DROPPED.put(f"{name}/{collection.request_id}", collection.uid),
+                    HEADS.delete(collection.uid),
+                    *(table.delete_under(under) for table in BY_UID),
+                ],
+                [PINS.read_under(under, limit=1)],
+            )
+            if outcome.succeeded:
+                return
+            if pin := PINS.one(outcome.reads[0]):
+                raise Conflict(f"job {pin.record} is running on {name!r}: wait for it, or cancel it")

@@ -1,0 +1,155 @@
+"""The second step of a write: the waiting batches become one segment for each partition that they touch."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import Batch, Collection, File, Head
+from medoid.catalog.layout import Layout, Partition, Segment, digest_of
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.builds import Builds
+from medoid.coordinator.data.homes import deal
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.tiers import to_fold
+from medoid.errors import Unavailable
+from medoid.net.peers import Peers
+from medoid.node.fetching import all_of, fetch_many, lay_out
+from medoid.node.file_calls import SEAL, Built, BulkBatch, Seal, Target
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import gather, partition_offsets
+from medoid.rows.schema import HASH
+from medoid.storage import writes
+from medoid.storage.batch import read_piece
+
+
+class _Sealed(NamedTuple):
+    index: int
+    folded: tuple[Segment, ...]
+    file: File
+    built: Built
+
+
+class Epochs:
+    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+        self._peers = peers
+        self._clock = clock
+        self._replicas = replicas
+        self._layouts = layouts
+
+    async def seal(
+        self, collection: Collection, head: Head, batches: Sequence[Stored[Batch]], imports: set[int]
+    ) -> bool:
+        """Publish the epoch after `head`, unless another sealer does first.
+
+        `batches` are the next ones in commit order, `collection` was read after them, and `imports` are the
+        numbers of the unfinished imports.
+        """
+        await self._replicas.know(batch.record.file for batch in batches)
+        start = await self._layouts.load(collection.uid, head, collection.partitions)
+        if head.layout is None:
+            start = await self._first_layout(collection)
+        async with self._clock.stamp() as stamp:
+            sealed = await self._build(collection, head.epoch + 1, start, batches, stamp)
+
+            def publish(now: Head, layout: Layout) -> tuple[Head, Layout] | None:
+                new = _with_segments(layout if now.layout else start, sealed, head.epoch + 1)
+                if now.epoch != head.epoch or new is None:
+                    return None
+                replaced = Counter(now.replaced)
+                for item in sealed:
+                    replaced.update(item.built.replaced)
+                return Head(
+                    epoch=head.epoch + 1,
+                    sealed_through=batches[-1].created,
+                    schema=collection.schema,
+                    rows=sum(partition.rows for partition in new.partitions),
+                    digest=digest_of(head.digest, [batch.record.file.digest for batch in batches]),
+                    replaced={number: count for number, count in replaced.items() if number in imports},
+                ), new
+
+            return await self._layouts.update(collection, publish, stamp)
+
+    async def _first_layout(self, collection: Collection) -> Layout:
+        if not (nodes := self._replicas.open_nodes()):
+            raise Unavailable("the cluster has no node that takes files")
+        homes = await asyncio.to_thread(deal, [()] * collection.partitions, nodes, collection.uid)
+        return Layout(tuple(map(Partition, homes)))
+
+    async def _build(
+        self, collection: Collection, epoch: int, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
+    ) -> list[_Sealed]:
+        ref = self._replicas.ref
+        bulk = [BulkBatch(ref(b.record.file), b.created, b.record.origin) for b in batches if b.record.bulk]
+        pulled = sum(batch.file.size for batch in bulk) // collection.partitions
+        inline = await self._cut_small(collection, [batch for batch in batches if not batch.record.bulk])
+        builds = Builds(self._peers, self._clock, self._replicas)
+
+        async def build(index: int) -> _Sealed:
+            partition, tables = layout.partitions[index], inline.get(index, [])
+            size = pulled + sum(map(len, tables))
+            fold = to_fold(partition.segments, size)
+
+            def order(name: str, targets: list[Target]) -> Seal:
+                return Seal(
+                    partition=index,
+                    epoch=epoch,
+                    schema=collection.schema,
+                    batches=bulk,
+                    size=pulled,
+                    inline=[len(table) for table in tables],
+                    segments=[ref(segment.file) for segment in partition.segments],
+                    fold=fold,
+                    name=name,
+                    stamp=stamp,
+                    targets=targets,
+                )
+
+            file, built = await builds.run(index, partition, SEAL, order, size, lay_out(tables))
+            return _Sealed(index, partition.segments[len(partition.segments) - fold :], file, built)
+
+        return await all_of(map(build, range(collection.partitions) if bulk else inline))
+
+    async def _cut_small(
+        self, collection: Collection, batches: Sequence[Stored[Batch]]
+    ) -> dict[int, list[pa.Buffer]]:
+        """The small batches' writes by partition. Sending those along saves each node many tiny pulls."""
+        if not batches:
+            return {}
+        files = [self._replicas.ref(batch.record.file) for batch in batches]
+        sections = await fetch_many(self._peers, files, None, sum(file.size for file in files))
+
+        def cut() -> dict[int, list[pa.Buffer]]:
+            pieces = zip(map(read_piece, sections), batches, strict=True)
+            parts: dict[int, list[pa.Buffer]] = {}
+            for table in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
+                table = gather(table, np.argsort(table[HASH].to_numpy(), kind="stable"))
+                offsets = partition_offsets(table[HASH].to_numpy(), collection.partitions)
+                for index in np.flatnonzero(np.diff(offsets)).tolist():
+                    parts.setdefault(index, []).append(encode_table(table[offsets[index] : offsets[index + 1]]))
+            return parts
+
+        return await asyncio.to_thread(cut)
+
+
+def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Layout | None:
+    """None if compaction has meanwhile replaced a segment that the seal folded."""
+    partitions = list(layout.partitions)
+    for index, folded, file, built in sealed:
+        if not built.versions:
+            continue
+        old = partitions[index]
+        kept = len(old.segments) - len(folded)
+        if [s.file.name for s in old.segments[kept:]] != [s.file.name for s in folded]:
+            return None
+        segment = Segment(file, built.versions, folded[0].first_epoch if folded else epoch)
+        partitions[index] = msgspec.structs.replace(
+            old, segments=(*old.segments[:kept], segment), rows=old.rows + built.gained, changed=epoch
+        )
+    return msgspec.structs.replace(layout, partitions=tuple(partitions))

@@ -1,0 +1,176 @@
+"""The first step of a write: a whole batch goes to three nodes, and then into the catalog."""
+
+import asyncio
+import math
+import secrets
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+
+from medoid.api.collections import Write
+from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
+from medoid.catalog.data import (
+    BATCHES,
+    COLLECTIONS,
+    IMPORTS,
+    PARTS,
+    RECEIPTS,
+    UNTIMED_RECEIPTS,
+    Batch,
+    Collection,
+    File,
+    Receipt,
+)
+from medoid.catalog.etcd import Compare
+from medoid.catalog.tables import Stored, Table
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.backlog import Backlog
+from medoid.coordinator.data.imports import import_number, no_such_import
+from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
+from medoid.rows.attributes import attributes_of, merge_attributes
+from medoid.rows.placement import arrange
+from medoid.rows.schema import AttributeType, Schema
+from medoid.storage.batch import is_bulk, pack_batch
+from medoid.storage.container import Packed
+from medoid.storage.writes import origin_of
+
+Check = Callable[[Schema], pa.Table]
+"""Gives a request's rows, checked against a schema; or only its IDs, to delete them."""
+
+_CHECKED_INLINE = 16 << 10
+_ATTEMPTS = 20
+
+
+class _Prepared(NamedTuple):
+    rows: int
+    repeated: int
+    attributes: dict[str, AttributeType]
+    bulk: bool
+    file: Packed | None
+
+
+class _Once(NamedTuple):
+    """Where a write's receipt goes, and what must hold for its absence to prove that the write is new."""
+
+    table: Table[Receipt]
+    key: str
+    guard: Compare
+    lease: int = 0
+    origin: int = 0
+
+
+class Intake:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas, backlog: Backlog) -> None:
+        self._etcd = context.etcd
+        self._window = context.config.request_ttl
+        self._clock = clock
+        self._replicas = replicas
+        self._backlog = backlog
+
+    async def write(self, stored: Stored[Collection], write: Write, check: Check, size: int, body: str) -> int:
+        """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes."""
+        uid = stored.record.uid
+        await self._backlog.wait_for_room(stored.record, size)
+        once = await self._once(stored.record, write)
+        for _ in range(_ATTEMPTS):
+            collection = stored.record
+            if size <= _CHECKED_INLINE:
+                prepared = _prepare(collection, check)
+            else:
+                prepared = await asyncio.to_thread(_prepare, collection, check)
+            receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
+            async with self._clock.stamp() as stamp:
+                file = prepared.file and await self._replicas.write_batch(uid, prepared.file, stamp)
+                while True:
+                    earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
+                    if earlier and earlier.body != body and write.import_id is None:
+                        raise Conflict(f"request ID {write.request_id!r} was used for another write")
+                    if earlier:
+                        return earlier.rows
+                    if now is None or now.record.uid != uid:
+                        raise NotFound(f"collection {collection.name!r} has been dropped")
+                    moved, stored = now.revision != stored.revision, now
+                    if not moved or not _fits(prepared, now.record.schema):
+                        break
+            await self._check_guard(stored.record, write)
+            if write.ticket is None and write.import_id is None and not moved:
+                raise Unavailable("the write was held up for too long, and was not made")
+        raise Unavailable("the write could not be committed")
+
+    async def _commit(
+        self,
+        stored: Stored[Collection],
+        once: _Once,
+        receipt: Receipt,
+        prepared: _Prepared,
+        file: File | None,
+        stamp: int,
+    ) -> tuple[Receipt | None, Stored[Collection] | None]:
+        """The receipt that now stands for the write, if one does, and the collection."""
+        collection = stored.record
+        ops = [once.table.put(once.key, receipt, once.lease)]
+        if file:
+            batch = Batch(file=file, bulk=prepared.bulk, origin=once.origin, stamp=stamp)
+            ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
+            attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
+            if attributes != collection.schema.attributes:
+                schema = msgspec.structs.replace(collection.schema, attributes=attributes)
+                ops.append(COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema)))
+        outcome = await self._etcd.txn(
+            [once.table.absent(once.key), once.guard, floor_allows(stamp), COLLECTIONS.unchanged(stored)],
+            ops,
+            [once.table.read(once.key), COLLECTIONS.read(collection.name)],
+        )
+        if outcome.succeeded:
+            return receipt, stored
+        earlier = once.table.one(outcome.reads[0])
+        return earlier.record if earlier else None, COLLECTIONS.one(outcome.reads[1])
+
+    async def _once(self, collection: Collection, write: Write) -> _Once:
+        uid, now = collection.uid, await self._clock.now()
+        if (write.import_id is None) != (write.part is None):
+            raise BadRequest("import_id and part go together")
+        if write.import_id is not None and write.part is not None:
+            key, origin = f"{uid}/{write.import_id}", origin_of(import_number(collection, write.import_id), write.part)
+            return _Once(PARTS, f"{key}/{write.part}", IMPORTS.exists(key), origin=origin)
+        if write.request_id is not None and write.ticket is None:
+            lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
+            return _Once(UNTIMED_RECEIPTS, f"{uid}/{write.request_id}", horizon_allows(now), int(lease["ID"]))
+        # A write without a request ID gets one too: the commit itself may be sent twice.
+        ticket = now if write.ticket is None else write.ticket
+        if ticket > now + max(self._window, 60):
+            raise BadRequest(f"ticket {ticket} was not issued by this cluster")
+        key = f"{sortable(ticket)}/{uid}/{write.request_id or secrets.token_hex(12)}"
+        return _Once(RECEIPTS, key, horizon_allows(ticket))
+
+    async def _check_guard(self, collection: Collection, write: Write) -> None:
+        await self._clock.refresh()
+        if write.import_id is not None:
+            if await IMPORTS.get(self._etcd, f"{collection.uid}/{write.import_id}") is None:
+                raise no_such_import(collection, write.import_id)
+        elif write.ticket is not None and write.ticket < self._clock.time.horizon:
+            raise Conflict(
+                f"the write's ticket is over {self._window:g} s old, so it is no longer known whether an "
+                "earlier attempt took effect; this one did not"
+            )
+
+
+def _prepare(collection: Collection, check: Check) -> _Prepared:
+    rows = check(collection.schema)
+    attributes = attributes_of(rows.schema)
+    merge_attributes(collection.schema.attributes, attributes)
+    if not rows.num_rows:
+        return _Prepared(0, 0, {}, False, None)
+    untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
+    arranged, offsets = arrange(rows.drop_columns(untyped), collection.partitions, collection.placement_key)
+    bulk = is_bulk(arranged, collection.partitions)
+    file = pack_batch(arranged, offsets if bulk else None)
+    return _Prepared(rows.num_rows, rows.num_rows - arranged.num_rows, attributes, bulk, file)
+
+
+def _fits(prepared: _Prepared, schema: Schema) -> bool:
+    """False if another write has just given one of the new attributes another type."""
+    return all(schema.attributes.get(name, kind) == kind for name, kind in prepared.attributes.items())

@@ -1,0 +1,79 @@
+"""Reading a collection's layout, and replacing it by compare-and-swap."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from medoid.catalog import records
+from medoid.catalog.clock import floor_allows
+from medoid.catalog.data import BLOBS, HEADS, Collection, Head
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.layout import Layout, Manifest, empty_layout, manifest_name
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import NotFound
+from medoid.net.loops import SingleFlight
+from medoid.node.fetching import all_of
+
+Change = Callable[[Head, Layout], tuple[Head, Layout] | None]
+_ATTEMPTS = 8
+
+
+class Layouts:
+    def __init__(self, store: Etcd, replicas: Replicas) -> None:
+        self._etcd = store
+        self._replicas = replicas
+        self._latest: dict[str, tuple[str, Layout]] = {}
+        self._loading: SingleFlight[Layout] = SingleFlight()
+
+    async def head(self, collection: Collection) -> Stored[Head]:
+        head = await HEADS.get(self._etcd, collection.uid)
+        if head is None:
+            raise NotFound(f"collection {collection.name!r} has been dropped")
+        return head
+
+    async def load(self, uid: str, head: Head, partitions: int) -> Layout:
+        if (file := head.layout) is None:
+            return empty_layout(partitions)
+
+        async def read() -> Layout:
+            return records.decode(bytes(await self._replicas.read(file)), Layout)
+
+        name, layout = self._latest.get(uid, ("", None))
+        if layout is None or name != file.name:
+            layout = await self._loading.run(file.name, read)
+            self._latest[uid] = file.name, layout
+        return layout
+
+    def forget_all_but(self, uids: set[str]) -> None:
+        self._latest = {uid: latest for uid, latest in self._latest.items() if uid in uids}
+
+    async def update(self, collection: Collection, change: Change, stamp: int) -> bool:
+        """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
+
+        `stamp` is that of the files and copies that the change adds. False does not prove that nothing
+        happened, since a commit may lose to its own retry.
+        """
+        uid = collection.uid
+        for _ in range(_ATTEMPTS):
+            old = await self.head(collection)
+            changed = change(old.record, await self.load(uid, old.record, collection.partitions))
+            if changed is None:
+                return False
+            head, layout = changed
+            contents: dict[str, object] = {"layout": layout}
+            if head.epoch > old.record.epoch:
+                contents["manifest"] = Manifest.of(layout)
+            file, *manifest = await all_of(
+                self._replicas.write(kind, records.encode(record), stamp) for kind, record in contents.items()
+            )
+            ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
+            ops += [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
+            outcome = await self._etcd.txn([HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid)])
+            now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
+            if outcome.succeeded or (now and now.record.layout == file):
+                self._latest[uid] = file.name, layout
+                return True
+            if now and now.revision == old.revision:  # the floor has passed the stamp
+                return False
+        return False

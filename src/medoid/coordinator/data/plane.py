@@ -1,0 +1,57 @@
+"""The data plane's parts, wired together."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import pyarrow as pa
+
+from medoid.api.operations import Health
+from medoid.catalog.clock import Clock
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.backlog import Backlog
+from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.collections import Collections
+from medoid.coordinator.data.imports import Imports
+from medoid.coordinator.data.intake import Intake
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.snapshots import Snapshot, Snapshots
+from medoid.coordinator.steward.steward import Steward
+from medoid.net.loops import every
+
+Prepare = Callable[[Snapshot], Awaitable[object]]
+"""Does the work that all jobs on a new snapshot share."""
+Lookup = Callable[[Snapshot, pa.Array], Awaitable[int]]
+"""Counts the IDs that a snapshot holds."""
+
+
+class Data:
+    def __init__(self, context: Context, prepare: Prepare, lookup: Lookup) -> None:
+        self.context = context
+        self.prepare = prepare
+        self.lookup = lookup
+        self.clock = clock = Clock(context.etcd, context.lease)
+        replicas = Replicas(context, clock)
+        backlog = Backlog(context.etcd)
+        self.layouts = Layouts(context.etcd, replicas)
+        self._sealer = Sealer(context, clock, backlog, replicas, self.layouts)
+        self.collections = Collections(context.etcd)
+        self.intake = Intake(context, clock, replicas, backlog)
+        self.imports = Imports(context, self._sealer)
+        self.blobs = Blobs(context.etcd, clock, replicas)
+        self.snapshots = Snapshots(context, clock, replicas, self.layouts, self._sealer, self.blobs)
+        self._steward = Steward(context, clock, replicas, self.layouts)
+
+    @property
+    def is_steward(self) -> bool:
+        """Whether this coordinator should do the upkeep. For a moment two may think so."""
+        return self._steward.elected
+
+    async def health(self) -> Health:
+        return await self._steward.health()
+
+    async def background(self) -> None:
+        await asyncio.gather(
+            every(0.5, self.clock.refresh), every(0.5, self._sealer.seal_what_is_due), self._steward.run()
+        )

@@ -1,0 +1,120 @@
+"""Writing and reading replicated files from a coordinator, and choosing their nodes."""
+
+import asyncio
+import random
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from xxhash import xxh3_64_intdigest
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import File
+from medoid.coordinator.context import Context
+from medoid.errors import Unavailable
+from medoid.node.config import NodeInfo
+from medoid.node.copies import send_copy, write_copies
+from medoid.node.fetching import fetch
+from medoid.node.file_calls import FileRef, Put, Target
+from medoid.storage.container import Bytes, Packed, pack
+
+_INTAKE_NODES = 32  # every partition pulls from each of them at a seal
+_SPARES = 8
+_SHUNNED_FOR = 5.0
+_PACKED_INLINE = 1 << 20
+
+
+class Replicas:
+    def __init__(self, context: Context, clock: Clock) -> None:
+        self._members = context.members
+        self._peers = context.peers
+        self._clock = clock
+        self._known: dict[str, NodeInfo] | None = None
+        self._machines: list[list[Target]] = []
+        self._version = 0
+        self._shunned: dict[str, float] = {}
+
+    @property
+    def version(self) -> int:
+        """Changes whenever the members do."""
+        self._by_machine()
+        return self._version
+
+    def ref(self, file: File) -> FileRef:
+        nodes = self._members.nodes
+        return FileRef(file.name, file.size, file.digest, tuple(nodes[n].url for n in file.holders if n in nodes))
+
+    async def know(self, files: Iterable[File]) -> None:
+        """Learn of holders that joined a moment ago."""
+        if any(name not in self._members.nodes for file in files for name in file.holders):
+            await self._members.refresh()
+
+    def open_nodes(self) -> list[Target]:
+        """The nodes that may be given files, whether up or not."""
+        return [target for machine in self._by_machine() for target in machine]
+
+    def targets(self, first: Iterable[str] = (), key: str | None = None, count: int = _SPARES) -> list[Target]:
+        """The named nodes and `count` others on as many machines as can be, those that work first.
+
+        The others are the same for the same `key`, as far as they work.
+        """
+        nodes = self._members.nodes
+        named = [_target(nodes[name]) for name in first if name in nodes and not nodes[name].draining]
+        working = [target for target in named if self._works(target)]
+        failing = [target for target in named if target not in working]
+        others: list[Target] = []
+        for target in self._walk(random.getrandbits(64) if key is None else xxh3_64_intdigest(key.encode())):
+            if target not in named:
+                (others if self._works(target) else failing).append(target)
+            if len(others) == count:
+                break
+        random.shuffle(others)
+        return working + others + failing[:count]
+
+    async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
+        put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
+        return await self._write(put, file.data, self.targets(key=uid, count=_INTAKE_NODES))
+
+    async def write(self, kind: str, data: Bytes, stamp: int) -> File:
+        """Plain bytes as a file."""
+        file = pack([data]) if len(data) <= _PACKED_INLINE else await asyncio.to_thread(pack, [data])
+        return await self._write(Put(self._clock.new_name(kind), file.digest, stamp), file.data, self.targets())
+
+    async def read(self, file: File) -> memoryview:
+        await self.know([file])
+        return (await fetch(self._peers, self.ref(file)))[0]
+
+    async def _write(self, put: Put, data: memoryview, targets: list[Target]) -> File:
+        async def send(target: Target) -> None:
+            try:
+                await send_copy(self._peers, put, data, target)
+            except Unavailable:
+                self._shunned[target.name] = time.monotonic() + _SHUNNED_FOR
+                raise
+
+        return File(put.name, len(data), put.digest, await write_copies(send, len(data), targets))
+
+    def _works(self, target: Target) -> bool:
+        return self._peers.is_up(target.url) and self._shunned.get(target.name, 0) < time.monotonic()
+
+    def _walk(self, start: int) -> Iterator[Target]:
+        machines = self._by_machine()
+        for lap in range(max(map(len, machines), default=0)):
+            for step in range(len(machines)):
+                machine = machines[(start + step) % len(machines)]
+                if lap < len(machine):
+                    yield machine[((start >> 32) + lap) % len(machine)]
+
+    def _by_machine(self) -> list[list[Target]]:
+        if self._known is not self._members.nodes:
+            machines = defaultdict(list)
+            for node in self._members.nodes.values():
+                if not node.draining:
+                    machines[node.machine].append(_target(node))
+            self._known, self._machines = self._members.nodes, list(machines.values())
+            self._version += 1
+        return self._machines
+
+
+def _target(node: NodeInfo) -> Target:
+    return Target(node.name, node.machine, node.url)

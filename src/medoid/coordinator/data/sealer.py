@@ -1,0 +1,130 @@
+"""When to seal, and who does it: whichever coordinator first needs it, while the others wait for the result."""
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+from collections.abc import Sequence
+
+from medoid.catalog import etcd
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BATCHES, COLLECTIONS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.backlog import Backlog, next_epoch
+from medoid.coordinator.data.epochs import Epochs
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import Error, Unavailable
+from medoid.node.file_calls import REMOVE, Remove
+
+log = logging.getLogger(__name__)
+
+_POLL = 0.01
+_LONGEST_POLL = 0.1
+_ATTEMPTS = 3
+_ANY_STAMP = 1 << 62
+
+
+class Sealer:
+    def __init__(self, context: Context, clock: Clock, backlog: Backlog, replicas: Replicas, layouts: Layouts) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._clock = clock
+        self._backlog = backlog
+        self._layouts = layouts
+        self._epochs = Epochs(context.peers, clock, replicas, layouts)
+        self._steps: dict[str, asyncio.Task[None]] = {}
+        self._removals: set[asyncio.Task[None]] = set()
+
+    async def seal(self, collection: Collection) -> Stored[Head]:
+        """A head that holds every write acknowledged before this call."""
+        # Batches first: one that is gone by then is in the head that is read afterwards.
+        last = max((batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")), default=0)
+        head, failures = await self._layouts.head(collection), 0
+        while head.record.sealed_through < last:
+            try:
+                await asyncio.shield(self._start(collection))
+            except Unavailable:
+                if (failures := failures + 1) == _ATTEMPTS:
+                    raise
+            head = await self._layouts.head(collection)
+        return head
+
+    async def seal_what_is_due(self) -> None:
+        await self._backlog.refresh()
+        if self._backlog.batches:
+            now = await self._clock.now()
+            for stored in await COLLECTIONS.scan(self._etcd):
+                if self._backlog.is_due(stored.record, now):
+                    self._start(stored.record)
+
+    def _start(self, collection: Collection) -> asyncio.Task[None]:
+        """The step in progress, which outlives a caller that gives up."""
+
+        def finished(task: asyncio.Task[None]) -> None:
+            if self._steps.get(collection.uid) is task:
+                del self._steps[collection.uid]
+            if not task.cancelled() and (error := task.exception()):
+                trace = None if isinstance(error, Error) else error
+                log.warning("%s is not sealed: %s", collection.name, error, exc_info=trace)
+
+        step = self._steps.get(collection.uid)
+        if step is None or step.done():
+            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection))
+            step.add_done_callback(finished)
+        return step
+
+    async def _step(self, collection: Collection) -> None:
+        """Seal one epoch, or wait while another coordinator does. The lock only saves work."""
+        uid, lease = collection.uid, self._context.lease.id
+        take = SEALERS.put(uid, self._context.config.name, lease)
+        try:
+            if not lease:
+                raise etcd.Refused
+            outcome = await self._etcd.txn([SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)])
+        except etcd.Refused:  # the lease has run out, and a new one is on its way
+            return await asyncio.sleep(_LONGEST_POLL)
+        (lock,) = outcome.reads[0]
+        if lock.lease != lease:
+            poll = _POLL
+            while (now := await self._etcd.get(lock.key)) and now.revision == lock.revision:
+                await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
+            return
+        try:
+            await self._seal_epoch(collection)
+        finally:
+            await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
+
+    async def _seal_epoch(self, collection: Collection) -> None:
+        uid = collection.uid
+        head = (await self._layouts.head(collection)).record
+        batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
+        sealed = [batch for batch in batches if batch.created <= head.sealed_through]
+        if waiting := next_epoch(collection, batches[len(sealed) :]):
+            reads = (await self._etcd.txn((), [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")])).reads
+            latest = COLLECTIONS.one(reads[0])
+            imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
+            if latest and latest.record.uid == uid:
+                if await self._epochs.seal(latest.record, head, waiting, imports):
+                    sealed += waiting
+                else:
+                    await self._clock.refresh()
+        await self._retire(sealed)
+
+    async def _retire(self, sealed: Sequence[Stored[Batch]]) -> None:
+        """Drop sealed batches. Their receipts keep them from being committed again."""
+        chunks = (sealed[start : start + etcd.MAX_OPS] for start in range(0, len(sealed), etcd.MAX_OPS))
+        await asyncio.gather(*(self._etcd.txn((), [BATCHES.delete(b.key) for b in chunk]) for chunk in chunks))
+        by_node = defaultdict(list)
+        for batch in sealed:
+            for holder in batch.record.file.holders:
+                by_node[holder].append(batch.record.file.name)
+        for holder, names in by_node.items():
+            self._removals.add(task := asyncio.create_task(self._remove(holder, names)))
+            task.add_done_callback(self._removals.discard)
+
+    async def _remove(self, holder: str, names: list[str]) -> None:
+        if node := self._context.members.nodes.get(holder):
+            with contextlib.suppress(Error):  # garbage collection finds what is left
+                await self._context.peers.call(node.url, REMOVE, Remove(names, _ANY_STAMP))

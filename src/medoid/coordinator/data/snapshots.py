@@ -1,0 +1,233 @@
+"""Snapshots: names for epochs, and the files that hold their rows today."""
+
+import secrets
+import time
+
+import msgspec
+
+from medoid.api.collections import AUTOMATIC
+from medoid.catalog import records
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import HEADS, IMPORTS, PINS, RETIRED, SNAPSHOTS, Collection, Head, SnapshotRecord
+from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
+from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.cache import Cache
+from medoid.coordinator.data.collections import Collections
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.sealer import Sealer
+from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.node.file_calls import PartitionRef
+from medoid.rows.schema import Schema
+
+
+class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
+    collection: str
+    uid: str
+    """The collection's, which is never reused."""
+    name: str
+    epoch: int
+    digest: str
+    schema: Schema
+    rows: tuple[int, ...]
+    """Live rows in each partition."""
+    placement_key: int
+
+
+class Snapshots:
+    def __init__(
+        self,
+        context: Context,
+        clock: Clock,
+        replicas: Replicas,
+        layouts: Layouts,
+        sealer: Sealer,
+        blobs: Blobs,
+    ) -> None:
+        self._etcd = context.etcd
+        self._members = context.members
+        self._renew_after = min(context.config.snapshot_ttl / 10, 60)
+        self._clock = clock
+        self._replicas = replicas
+        self._layouts = layouts
+        self._sealer = sealer
+        self._blobs = blobs
+        self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
+        self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
+
+    async def take(self, collection: str, name: str | None, partial: bool = False) -> Snapshot:
+        """The named snapshot or, without a name, one that holds every write acknowledged so far."""
+        found = (await Collections(self._etcd).get(collection)).record
+        record = await self.create(found, None, partial) if name is None else await self.get(found, name)
+        return await self.open(found, record)
+
+    async def get(self, collection: Collection, name: str) -> SnapshotRecord:
+        stored = await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
+        if stored is None:
+            raise _missing(collection.name, name)
+        return stored.record
+
+    async def all(self, collection: Collection) -> list[SnapshotRecord]:
+        found = await SNAPSHOTS.scan(self._etcd, collection.uid + "/")
+        return [stored.record for stored in sorted(found, key=lambda stored: stored.created)]
+
+    async def open(self, collection: Collection, record: SnapshotRecord) -> Snapshot:
+        return Snapshot(
+            collection=collection.name,
+            uid=collection.uid,
+            name=record.name,
+            epoch=record.epoch,
+            digest=record.digest,
+            schema=record.schema,
+            rows=(await self._manifest(collection.uid, record.epoch, collection.partitions)).rows,
+            placement_key=collection.placement_key,
+        )
+
+    async def create(
+        self, collection: Collection, name: str | None, partial: bool, request_id: str | None = None
+    ) -> SnapshotRecord:
+        """Name the present. Automatic snapshots of one epoch are one snapshot."""
+        if name is not None and name.startswith(AUTOMATIC):
+            raise BadRequest(f"names that start with {AUTOMATIC!r} are kept for automatic snapshots")
+        uid, request_id = collection.uid, request_id or secrets.token_hex(8)
+        if earlier := await self._refuse_or_find(collection, name, partial, request_id):
+            return earlier
+        head = await self._sealer.seal(collection)
+        while True:
+            record = _record(collection, name, head.record, await self._clock.now(), request_id)
+            key = f"{uid}/{record.name}"
+            # Only the current epoch may get a name: compaction drops what the older ones alone could see.
+            when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
+            when += [RETIRED.absent(key)] if name else []
+            when += [] if partial else [IMPORTS.none_under(uid + "/")]
+            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], [SNAPSHOTS.read(key)])
+            if outcome.succeeded:
+                return record
+            if earlier := await self._refuse_or_find(collection, name, partial, request_id):
+                return earlier
+            if not name and (known := SNAPSHOTS.one(outcome.reads[0])) and await self._renew(known, record.used):
+                return known.record
+            head = await self._layouts.head(collection)
+
+    async def delete(self, collection: Collection, name: str) -> None:
+        key = f"{collection.uid}/{name}"
+        outcome = await self._etcd.txn(
+            [SNAPSHOTS.exists(key), PINS.none_under(key + "/")],
+            [SNAPSHOTS.delete(key), RETIRED.put(key, name)],
+            [PINS.read_under(key + "/", limit=1), RETIRED.read(key)],
+        )
+        if outcome.succeeded:
+            return
+        if pin := PINS.one(outcome.reads[0]):
+            raise Conflict(f"job {pin.record} is running on snapshot {name!r}: wait for it, or cancel it")
+        if not outcome.reads[1]:
+            raise _missing(collection.name, name)
+
+    async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
+        """Where the snapshot's rows are now. Files that are later replaced stay for half a minute."""
+        uid, count = snapshot.uid, len(snapshot.rows)
+        reads = (await self._etcd.txn((), [HEADS.read(uid), SNAPSHOTS.read(f"{uid}/{snapshot.name}")])).reads
+        head = HEADS.one(reads[0])
+        if head is None or not reads[1]:
+            raise _missing(snapshot.collection, snapshot.name)
+
+        async def build() -> list[PartitionRef]:
+            manifest = await self._manifest(uid, snapshot.epoch, count)
+            layout = await self._layouts.load(uid, head.record, count)
+            await self._replicas.know(s.file for partition in layout.partitions for s in partition.segments)
+            return self._describe(snapshot, manifest, layout)
+
+        return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
+
+    @staticmethod
+    def pin(snapshot: Snapshot, job: str) -> tuple[list[Compare], list[Op]]:
+        """For the transaction that records a job: the snapshot cannot go until it is unpinned."""
+        key = f"{snapshot.uid}/{snapshot.name}"
+        return [SNAPSHOTS.exists(key)], [PINS.put(f"{key}/{job}", job)]
+
+    @staticmethod
+    def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
+        return [PINS.delete(f"{uid}/{snapshot}/{job}")]
+
+    async def _refuse_or_find(
+        self, collection: Collection, name: str | None, partial: bool, request_id: str
+    ) -> SnapshotRecord | None:
+        """Refuse a snapshot that cannot be made, or return it if this request has made it already."""
+        key = f"{collection.uid}/{name or ''}"
+        ops = [SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(collection.uid + "/", limit=1)]
+        existing, retired, imports = (await self._etcd.txn((), ops)).reads
+        if (known := SNAPSHOTS.one(existing)) and known.record.request_id == request_id:
+            return known.record
+        if known or retired:
+            state = "exists already" if known else "was deleted, and a snapshot's name is never used again"
+            raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
+        if (unfinished := IMPORTS.one(imports)) and not partial:
+            raise Conflict(
+                f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: run it "
+                "again to finish it, abandon it, or ask for a partial snapshot (--partial)"
+            )
+        return None
+
+    async def _renew(self, stored: Stored[SnapshotRecord], now: int) -> bool:
+        if now - stored.record.used <= self._renew_after:
+            return True
+        renewed = SNAPSHOTS.put(stored.key, msgspec.structs.replace(stored.record, used=now))
+        return (await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [renewed])).succeeded
+
+    async def _manifest(self, uid: str, epoch: int, partitions: int) -> Manifest:
+        async def read() -> Manifest:
+            if not epoch:
+                return Manifest.of(empty_layout(partitions))
+            return records.decode(bytes(await self._blobs.read(manifest_name(uid, epoch))), Manifest)
+
+        return await self._manifests.get((uid, epoch), read)
+
+    def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
+        prefix, refs = f"{snapshot.uid}-{digest_of(snapshot.schema)[:16]}", []
+        anywhere = tuple(target.name for target in self._replicas.targets(key=snapshot.uid, count=3))
+        for index, partition in enumerate(layout.partitions):
+            files = [s.file for s in partition.segments if s.first_epoch <= snapshot.epoch]
+            refs.append(
+                PartitionRef(
+                    index=index,
+                    key=f"{prefix}-{index}-{manifest.changed[index]}",
+                    rows=manifest.rows[index],
+                    size=sum(file.size for file in files),
+                    holders=tuple(name for name in _readers(partition) if name in self._members.nodes) or anywhere,
+                    epoch=snapshot.epoch,
+                    schema=snapshot.schema,
+                    segments=tuple(map(self._replicas.ref, files)),
+                )
+            )
+        return refs
+
+
+def _readers(partition: Partition) -> tuple[str, ...]:
+    """The nodes with most of the partition on their disks: its homes, unless it is on its way to them."""
+    if not partition.segments:
+        return partition.homes
+    holders = max(partition.segments, key=lambda segment: segment.file.size).file.holders
+    if holders == partition.homes:
+        return holders
+    return tuple(dict.fromkeys([*(name for name in partition.homes if name in holders), *holders]))
+
+
+def _record(collection: Collection, name: str | None, head: Head, now: int, request_id: str) -> SnapshotRecord:
+    return SnapshotRecord(
+        name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
+        epoch=head.epoch,
+        schema=head.schema,
+        rows=head.rows,
+        digest=head.digest,
+        created=time.time(),
+        used=now,
+        request_id=request_id,
+    )
+
+
+def _missing(collection: str, name: str) -> NotFound:
+    hint = " (automatic snapshots expire)" if name.startswith(AUTOMATIC) else ""
+    return NotFound(f"{collection!r} has no snapshot {name[:200]!r}{hint}")

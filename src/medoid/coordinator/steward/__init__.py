@@ -1,0 +1,1 @@
+"""Upkeep that one coordinator at a time does for all: repair, compaction and garbage collection."""

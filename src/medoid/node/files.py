@@ -1,0 +1,121 @@
+"""The node as a store: what its tasks read, and the calls that it answers about files."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+from collections.abc import AsyncIterator
+
+import pyarrow as pa
+from aiohttp import web
+
+from medoid.errors import Error, Unavailable
+from medoid.net.peers import Peers
+from medoid.net.server import serve
+from medoid.net.wire import WithBulk
+from medoid.node import file_calls as calls
+from medoid.node.config import NodeConfig
+from medoid.node.fetching import fetch, lay_out
+from medoid.node.file_calls import FileRef, Inventory, PartitionRef
+from medoid.node.segments import Segments
+from medoid.node.shelf import Shelf
+from medoid.storage.container import Container, pack
+from medoid.storage.segment import read_segment, share_of
+
+log = logging.getLogger(__name__)
+
+_SCRUB_RATE = 4e6  # bytes a second; faster only if a pass would otherwise take over a day
+_SCRUB_REST = 20.0
+_REMEMBERED = 4  # inventories, so that each coordinator gets only the changes since it last asked
+
+
+class Files:
+    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+        self._shelf = Shelf(config, peers)
+        self._disk = self._shelf.disk
+        self._inventories: dict[str, frozenset[str]] = {}
+
+    def add_routes(self, app: web.Application) -> None:
+        segments = Segments(self._shelf)
+        serve(app, calls.PUT, self._shelf.put)
+        serve(app, calls.READ, self._read)
+        serve(app, calls.COPY, self._copy)
+        serve(app, calls.REMOVE, self._remove)
+        serve(app, calls.INVENTORY, self._inventory)
+        serve(app, calls.SEAL, segments.seal)
+        serve(app, calls.COMPACT, segments.compact)
+
+    async def background(self) -> None:
+        """Scrub: read every file now and then, so that rot is found while other copies are sound."""
+        total = 0
+        while True:
+            await asyncio.sleep(random.uniform(0.5, 1) * min(_SCRUB_REST + 20 * total / _SCRUB_RATE, 86_400))
+            sizes = self._disk.sizes()
+            total = sum(sizes.values())
+            for name, size in sizes.items():
+                try:
+                    if self._disk.has(name):
+                        await self._shelf.work(self._disk.verify, name)
+                except Error as error:
+                    log.warning("%s", error)
+                await asyncio.sleep(0.01 + size / max(_SCRUB_RATE, total / 86_400))
+
+    async def read(self, file: FileRef) -> pa.Buffer:
+        """The bytes of a blob."""
+        ((data,),) = await self._shelf.read([file])
+        return pa.py_buffer(data)
+
+    @contextlib.asynccontextmanager
+    async def share(self, partition: PartitionRef) -> AsyncIterator[pa.Table]:
+        """A partition's rows at a snapshot, or Unavailable.
+
+        The table may be backed by files, so they are verified again at the end of the block: nothing that
+        was computed from it may be used unless the block ends without an error.
+        """
+        sections, mapped = await self._shelf.map(partition.segments)
+
+        def load() -> pa.Table:
+            return share_of([read_segment(of_file) for of_file in sections], partition.epoch, partition.schema)
+
+        try:
+            share = await self._shelf.work(load)
+            if share.num_rows != partition.rows:
+                raise Unavailable(f"partition {partition.index} no longer has the rows of that snapshot")
+            yield share
+        except Exception:
+            await self._verify(mapped)  # changed bytes may be the true cause
+            raise
+        await self._verify(mapped)
+
+    async def _verify(self, mapped: list[Container]) -> None:
+        await self._shelf.work(lambda: [container.verify() for container in mapped])
+
+    async def _read(self, read: calls.Read, _: memoryview) -> WithBulk[list[list[int]]]:
+        files = await self._shelf.work(lambda: [self._disk.read(*file, read.sections) for file in read.files])
+        sizes = [[len(section) for section in sections] for sections in files]
+        return WithBulk(sizes, lay_out(section for sections in files for section in sections))
+
+    async def _copy(self, copy: calls.Copy, _: memoryview) -> None:
+        file = copy.file
+        if not await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
+            packed = await self._shelf.work(pack, await fetch(self._shelf.peers, file))
+            await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
+
+    async def _remove(self, remove: calls.Remove, _: memoryview) -> None:
+        await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)
+
+    async def _inventory(self, since: str, _: memoryview) -> Inventory:
+        await self._shelf.work(self._disk.rescan)
+        names, before = frozenset(self._disk.sizes()), self._inventories.pop(since, None)
+        self._inventories[version := secrets.token_hex(8)] = names
+        if len(self._inventories) > _REMEMBERED:
+            del self._inventories[next(iter(self._inventories))]
+        return Inventory(
+            version=version,
+            whole=before is None,
+            added=list(names.difference(before or ())),
+            removed=list(before - names) if before else [],
+            damaged=self._disk.damaged(),
+            full=self._disk.is_full(),
+        )

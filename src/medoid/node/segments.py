@@ -1,0 +1,67 @@
+"""The node's part in sealing and compaction: making one partition's next segment."""
+
+import msgspec
+import pyarrow as pa
+
+from medoid.node.fetching import all_of, cut, fetch_many
+from medoid.node.file_calls import Built, Compact, Seal
+from medoid.node.shelf import Shelf
+from medoid.rows.ipc import decode_table
+from medoid.storage import batch, segment, writes
+from medoid.storage.container import Packed
+
+
+class Segments:
+    def __init__(self, shelf: Shelf) -> None:
+        self._shelf = shelf
+
+    async def seal(self, order: Seal, bulk: memoryview) -> Built:
+        kept = len(order.segments) - order.fold
+        files = [item.file for item in order.batches]
+        pulled, older, folded = await all_of(
+            [
+                fetch_many(self._shelf.peers, files, batch.sections_for(order.partition), order.size),
+                self._shelf.read(order.segments[:kept], (segment.KEYS_SECTION,)),
+                self._shelf.read(order.segments[kept:]),
+            ]
+        )
+
+        def build() -> tuple[Built, Packed | None]:
+            pieces = zip(map(batch.read_piece, pulled), order.batches, strict=True)
+            tables = writes.label([(rows, item.order, item.origin) for rows, item in pieces if rows])
+            tables += map(decode_table, cut(bulk, order.inline))
+            if not tables:
+                return Built(versions=0), None
+            newest = [segment.read_segment(sections) for sections in folded]
+            keys = [decode_table(section) for (section,) in older] + newest
+            applied = writes.apply(tables, keys, order.epoch, order.schema)
+            built, file = _pack(segment.merge([*newest, applied.versions]) if applied.versions else None)
+            return msgspec.structs.replace(built, gained=applied.gained, replaced=applied.replaced), file
+
+        return await self._write(order, *await self._shelf.work(build))
+
+    async def compact(self, order: Compact, _: memoryview) -> Built:
+        sections, mapped = await self._shelf.map(order.segments)
+
+        def build() -> tuple[Built, Packed | None]:
+            tables = [segment.read_segment(of_file) for of_file in sections]
+            pruned = order.epochs is not None
+            made = _pack(segment.merge_and_prune(tables, order.epochs or ()) if pruned else segment.merge(tables))
+            for container in mapped:
+                container.verify()
+            return made
+
+        return await self._write(order, *await self._shelf.work(build))
+
+    async def _write(self, order: Seal | Compact, built: Built, file: Packed | None) -> Built:
+        if file is None:
+            return built
+        holders = await self._shelf.spread(order.name, order.stamp, file, order.targets)
+        return msgspec.structs.replace(built, holders=holders)
+
+
+def _pack(versions: pa.Table | None) -> tuple[Built, Packed | None]:
+    if not versions:
+        return Built(versions=0), None
+    file = segment.pack_segment(versions)
+    return Built(versions=versions.num_rows, size=len(file.data), digest=file.digest), file

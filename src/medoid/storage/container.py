@@ -1,0 +1,108 @@
+"""The one file format: a table of contents, then sections that can each be read and verified alone.
+
+    "medoid", format (u16), section count (u64)
+    for each section: offset (u64), size (u64), digest of the section and its padding
+    padding, then the digest of all the above, which is the file's digest
+    the sections, each padded with zeros to a multiple of 64 bytes
+
+Integers are little-endian, and digests are XXH3-128.
+"""
+
+import struct
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from xxhash import xxh3_128, xxh3_128_digest
+
+from medoid.errors import Error, Unavailable
+
+FORMAT = 1
+_MAGIC = b"medoid"
+_LEAD = struct.Struct("<6sHQ")
+_ENTRY = struct.Struct("<QQ16s")
+_DIGEST = 16
+_ALIGN = 64
+_BLOCK = 1 << 20
+
+Bytes = bytes | memoryview | pa.Buffer
+
+
+class Damaged(Unavailable):
+    """A file's bytes are not the ones that were written."""
+
+
+class Packed(NamedTuple):
+    data: memoryview
+    digest: str
+
+
+def _padded(size: int) -> int:
+    return size + -size % _ALIGN
+
+
+def _header_size(count: int) -> int:
+    return _padded(_LEAD.size + count * _ENTRY.size + _DIGEST)
+
+
+def pack(sections: Sequence[Bytes]) -> Packed:
+    header = offset = _header_size(len(sections))
+    array = np.zeros(header + sum(_padded(len(section)) for section in sections), np.uint8)
+    data = array.data
+    _LEAD.pack_into(data, 0, _MAGIC, FORMAT, len(sections))
+    for index, section in enumerate(sections):
+        size = len(section)
+        array[offset : offset + size] = np.frombuffer(section, np.uint8)  # NumPy copies without the GIL
+        digest = xxh3_128_digest(data[offset : offset + _padded(size)])
+        _ENTRY.pack_into(data, _LEAD.size + index * _ENTRY.size, offset, size, digest)
+        offset += _padded(size)
+    digest = xxh3_128_digest(data[: header - _DIGEST])
+    data[header - _DIGEST : header] = digest
+    return Packed(data, digest.hex())
+
+
+class Container:
+    """A file of `size` bytes that `read(offset, size)` reads. Without `digest` it is checked against itself."""
+
+    def __init__(self, read: Callable[[int, int], memoryview], size: int, digest: str | None) -> None:
+        self._read, self._size = read, size
+        _, version, self.count = _LEAD.unpack(self._exactly(0, _LEAD.size))
+        self._header = bytes(self._exactly(0, _header_size(self.count)))
+        found = xxh3_128_digest(self._header[:-_DIGEST])
+        if found != self._header[-_DIGEST:] or digest not in (None, found.hex()):
+            raise Damaged("its header has the wrong digest")
+        if version > FORMAT:
+            raise Error(f"a file has format {version}; this release reads up to {FORMAT}")
+
+    @classmethod
+    def over(cls, data: memoryview, digest: str) -> "Container":
+        return cls(lambda offset, size: data[offset : offset + size], len(data), digest)
+
+    def sections(self, wanted: Sequence[int] | None = None) -> list[memoryview]:
+        """The wanted sections, or all, verified."""
+        return [self.section(index) for index in (range(self.count) if wanted is None else wanted)]
+
+    def section(self, index: int) -> memoryview:
+        offset, size, digest = self._entry(index)
+        data = self._exactly(offset, _padded(size))
+        if xxh3_128_digest(data) != digest:
+            raise Damaged(f"section {index} has the wrong digest")
+        return data[:size]
+
+    def verify(self) -> None:
+        for index in range(self.count):
+            offset, size, digest = self._entry(index)
+            hasher, end = xxh3_128(), offset + _padded(size)
+            for start in range(offset, end, _BLOCK):
+                hasher.update(self._exactly(start, min(_BLOCK, end - start)))
+            if hasher.digest() != digest:
+                raise Damaged(f"section {index} has the wrong digest")
+
+    def _entry(self, index: int) -> tuple[int, int, bytes]:
+        return _ENTRY.unpack_from(self._header, _LEAD.size + index * _ENTRY.size)
+
+    def _exactly(self, offset: int, size: int) -> memoryview:
+        if offset + size > self._size:
+            raise Damaged("it is cut short")
+        return self._read(offset, size)

@@ -1,0 +1,211 @@
+"""A node's folder of immutable files. Every method may block, and may be called from any thread.
+
+A copy is stored as `<name>.<stamp>`. The stamp is the cluster's clock when the copy was ordered, and a delete
+only takes copies stamped before the time it names. So a delayed delete misses a copy that was written again.
+"""
+
+import contextlib
+import mmap
+import os
+import re
+import secrets
+import shutil
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from medoid.errors import BadRequest, Unavailable
+from medoid.storage.container import Container, Damaged
+
+_NAME = re.compile(r"[a-z0-9-]{1,64}")
+_COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
+_UNFINISHED = ".tmp"
+_MOST_RESERVED = 1 << 30
+
+
+@dataclass
+class _Copy:
+    stamp: int
+    size: int
+    modified: int
+    damaged: bool = False
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._lock = threading.Lock()  # keeps the folder and `_copies` in step
+        self._copies: dict[str, _Copy] = {}
+        self._write_failed = False
+        self._make_folder()
+        for leftover in folder.glob("*" + _UNFINISHED):
+            leftover.unlink()
+        self.rescan()
+
+    def has(self, name: str) -> bool:
+        copy = self._copies.get(name)
+        return copy is not None and not copy.damaged
+
+    def sizes(self) -> dict[str, int]:
+        """The size of every copy that is not known to be damaged."""
+        return {name: copy.size for name, copy in self._copies.copy().items() if not copy.damaged}
+
+    def damaged(self) -> list[str]:
+        return [name for name, copy in self._copies.copy().items() if copy.damaged]
+
+    def is_full(self) -> bool:
+        """Whether the last write failed or only the reserve is left."""
+        return self._write_failed or self._spare() < 0
+
+    def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
+        """Return once the copy is durable. The reserve is kept for the writes that free space later."""
+        if not _NAME.fullmatch(name):
+            raise BadRequest(f"{name!r} cannot name a file")
+        unfinished = self._folder / (secrets.token_hex(8) + _UNFINISHED)
+        try:
+            self._make_folder()
+            if not use_reserve and self._spare() < len(data):
+                raise Unavailable("its disk is full")
+            with unfinished.open("xb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+                copy = _Copy(stamp, len(data), os.fstat(file.fileno()).st_mtime_ns)
+            with self._lock:
+                if old := self._copies.get(name):
+                    copy.stamp = self._restamp(name, old, stamp)
+                unfinished.rename(self._path(name, copy))
+                self._copies[name] = copy
+            _sync_folder(self._folder)
+        except OSError as error:
+            self._write_failed = True
+            with contextlib.suppress(OSError):
+                unfinished.unlink()
+            raise Unavailable(f"its disk refused a write: {error.strerror}") from None
+        self._write_failed = False
+
+    def keep(self, name: str, stamp: int, digest: str) -> bool:
+        """If a sound copy is here, make it as safe from deletes as one written at `stamp`."""
+        try:
+            self.verify(name, digest)
+            with self._lock:
+                self._copies[name].damaged = False
+                self._restamp(name, self._copies[name], stamp)
+            _sync_folder(self._folder)
+        except (Unavailable, KeyError, OSError):
+            return False
+        return True
+
+    def delete(self, names: Iterable[str], stamped_before: int) -> None:
+        for name in names:
+            with self._lock:
+                copy = self._copies.get(name)
+                if copy and copy.stamp < stamped_before:
+                    self._path(name, copy).unlink(missing_ok=True)
+                    del self._copies[name]
+                    self._write_failed = False
+
+    def read(self, name: str, digest: str | None, sections: Sequence[int] | None = None) -> list[memoryview]:
+        """Verified sections, in memory of their own."""
+        with self._open(name) as (descriptor, size):
+            return _reader(descriptor, size, digest).sections(sections)
+
+    def verify(self, name: str, digest: str | None = None) -> None:
+        """Check every byte, in little memory."""
+        with self._open(name) as (descriptor, size):
+            _reader(descriptor, size, digest).verify()
+
+    def map(self, name: str, digest: str) -> tuple[Container, list[memoryview]]:
+        """Verified sections that stay backed by the file, and the means to verify them again."""
+        with self._open(name) as (descriptor, size):
+            _reader(descriptor, size, digest)  # an empty file cannot be mapped
+            flags = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
+            data = memoryview(mmap.mmap(descriptor, size, flags, mmap.PROT_READ))
+            container = Container.over(data, digest)
+            return container, container.sections()
+
+    def rescan(self) -> None:
+        """Notice files that were removed, added or changed behind this process's back."""
+        touched = []
+        with self._lock:
+            self._make_folder()
+            found: dict[str, _Copy] = {}
+            for entry in list(os.scandir(self._folder)):
+                if not (match := _COPY.fullmatch(entry.name)):
+                    continue
+                name, status = match[1], entry.stat()
+                copy = _Copy(int(match[2]), status.st_size, status.st_mtime_ns)
+                if (known := self._copies.get(name)) and known.stamp == copy.stamp:
+                    if (known.size, known.modified) == (copy.size, copy.modified):
+                        copy = known
+                    else:
+                        touched.append(name)
+                if name not in found or found[name].stamp < copy.stamp:
+                    found[name] = copy
+            self._copies = found
+        for name in touched:
+            with contextlib.suppress(Unavailable):
+                self.verify(name)
+
+    @contextlib.contextmanager
+    def _open(self, name: str) -> Iterator[tuple[int, int]]:
+        copy = None
+        try:
+            with self._lock:
+                copy = self._copies.get(name)
+                if copy is None:
+                    raise Unavailable(f"file {name} is not here")
+                descriptor = os.open(self._path(name, copy), os.O_RDONLY)
+            try:
+                yield descriptor, os.fstat(descriptor).st_size
+            finally:
+                os.close(descriptor)
+        except (Damaged, OSError) as error:
+            if copy:
+                copy.damaged = True
+            raise Damaged(f"file {name} is damaged: {error}") from None
+
+    def _restamp(self, name: str, copy: _Copy, stamp: int) -> int:
+        if stamp > copy.stamp:
+            with contextlib.suppress(FileNotFoundError):
+                self._path(name, copy).rename(self._folder / f"{name}.{stamp}")
+            copy.stamp = stamp
+        return copy.stamp
+
+    def _path(self, name: str, copy: _Copy) -> Path:
+        return self._folder / f"{name}.{copy.stamp}"
+
+    def _spare(self) -> int:
+        usage = shutil.disk_usage(self._folder)
+        return usage.free - min(usage.total // 20, _MOST_RESERVED)
+
+    def _make_folder(self) -> None:
+        if not self._folder.is_dir():
+            made = [folder for folder in (self._folder, *self._folder.parents) if not folder.exists()]
+            self._folder.mkdir(parents=True, exist_ok=True)
+            for folder in (*made, self._folder.parent):
+                _sync_folder(folder.parent)
+
+
+def _reader(descriptor: int, size: int, digest: str | None) -> Container:
+    def read(offset: int, count: int) -> memoryview:
+        data = np.empty(count, np.uint8).data
+        filled = 0
+        while filled < count:
+            if not (more := os.preadv(descriptor, [data[filled:]], offset + filled)):
+                raise Damaged("it is cut short")
+            filled += more
+        return data
+
+    return Container(read, size, digest)
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
