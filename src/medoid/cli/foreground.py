@@ -20,7 +20,6 @@ from medoid.catalog.member.config import (
     MemberConfig,
     client_url,
     find_etcd,
-    keeper_address,
     name_of,
 )
 from medoid.cli.launcher import box
@@ -111,7 +110,7 @@ def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> Non
     from medoid.cli.launcher.certificates import issue
 
     issue(folder, [host.lower() for host in hosts], aliases)
-    click.echo(f"Copy {folder}/HOST to each machine. Users need only {folder / AUTHORITY}.")
+    click.echo(f"Copy {folder}/HOST to each host. Users need only {folder / AUTHORITY}.")
 
 
 @click.command()
@@ -155,7 +154,7 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
     find_etcd()
     make_private_folder(config.data_dir)
     start_logging(name_of(config.address))
-    asyncio.run(run_member(config, keeper_address(place.bind).listen()))
+    asyncio.run(run_member(config))
 
 
 @click.command()

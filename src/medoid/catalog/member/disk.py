@@ -4,15 +4,21 @@ etcd cannot be asked: it answers no one until it has taken part in a quorum, and
 A log file is a run of frames: 8 bytes of length and padding, then protobuf {1: type, 2: crc, 3: data}.
 """
 
+import functools
 import os
 import shutil
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
 _LEARNING = "learning"
+_ONES = 0xFFFFFFFF
+_CRC_TABLE = [
+    functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
+]
 
 
 class Position(NamedTuple):
@@ -69,28 +75,45 @@ class Disk:
 
 
 def _read_log(log: bytes) -> Contents | None:
-    last: dict[int, slice] = {}  # the last whole record of each type
-    snapshots = []
-    offset = 0
-    while offset + 8 < len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
-        start = offset + 8
-        end = start + (header & (1 << 56) - 1)
-        if end > len(log) or end < start + 2:
-            break
-        last[log[start + 1]] = slice(start, end)
-        if log[start + 1] == _SNAPSHOT:
-            snapshots.append(slice(start, end))
-        offset = end + (header >> 56 & 7)
+    records = list(_records(log))
 
-    def numbers(record: slice) -> dict[int, int]:
-        return _fields(_fields(log[record])[1])[0]
-
-    if _ENTRY not in last:
+    def last(kind: int) -> dict[int, int] | None:
+        for at in reversed(range(1, len(records))):
+            if log[records[at].start + 1] == kind and (
+                data := _checked(log[records[at - 1]], log[records[at]])
+            ):
+                return _fields(data)[0]
         return None
-    entry = numbers(last[_ENTRY])
+
+    entry, snapshot, metadata = last(_ENTRY), last(_SNAPSHOT), last(_METADATA)
+    if not entry or not metadata:
+        return None
     # A member that was sent a snapshot is further on than its last entry.
-    ends = [Position(entry[2], entry[3]), *(Position(each[2], each[1]) for each in map(numbers, snapshots))]
-    return Contents(numbers(last[_METADATA])[1], max(ends))
+    sent = Position(snapshot[2], snapshot[1]) if snapshot else NOWHERE
+    return Contents(metadata[1], max(Position(entry[2], entry[3]), sent))
+
+
+def _records(log: bytes) -> Iterator[slice]:
+    offset = 0
+    while offset + 8 < len(log):
+        (header,) = struct.unpack_from("<Q", log, offset)
+        start, size = offset + 8, header & (1 << 56) - 1
+        if not 2 <= size <= len(log) - start:
+            return
+        yield slice(start, start + size)
+        offset = start + size + (header >> 56 & 7)
+
+
+def _checked(previous: bytes, record: bytes) -> bytes | None:
+    """A record's data, or None if a power cut tore it. Its CRC-32C carries on from the previous record's."""
+    try:
+        numbers, data = _fields(record)
+        crc = _fields(previous)[0][2] ^ _ONES
+        for byte in data:
+            crc = _CRC_TABLE[(crc ^ byte) & 0xFF] ^ crc >> 8
+        return data if crc ^ _ONES == numbers[2] else None
+    except LookupError:
+        return None
 
 
 def _fields(message: bytes) -> tuple[dict[int, int], bytes]:

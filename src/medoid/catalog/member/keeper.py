@@ -2,13 +2,13 @@
 
 import asyncio
 import logging
-import socket
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any, Literal, TypeVar
 
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.admission import STANCE, Stance, next_step
-from medoid.catalog.member.config import MemberConfig, client_url, keeper_address, name_of, raft_url
+from medoid.catalog.member.config import PORTS, MemberConfig, client_url, keeper_address, name_of, raft_url
 from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import etcd_process
 from medoid.catalog.member.seats import Seat
@@ -24,14 +24,16 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 Way = Literal["found", "start", "learn"]
 
-_MOST_FAILURES = 3
+_LONGEST_REST = 30.0
+_DISTRUST_FOR = 5.0
 
 
-async def run_member(
-    config: MemberConfig, listener: socket.socket, on_pid: Callable[[int | None], None] = lambda _: None
-) -> None:
+async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] = lambda _: None) -> None:
     """Run until signalled, or until etcd is. `on_pid` hears of each etcd process, and of its end."""
     security = load_security(config.credentials, tls=True)
+    listener = keeper_address(config.bind).listen()
+    for port in range(PORTS - 1):  # or a port that is taken would look like a bad disk
+        config.bind.plus(port).listen().close()
     async with Peers(security) as peers, open_session(security) as session:
         keeper = _Keeper(config, peers, Etcd([client_url(other) for other in config.others], session), on_pid)
         app = make_app(security)
@@ -56,13 +58,29 @@ class _Keeper:
         return self._stance
 
     async def run(self) -> None:
-        for _ in range(_MOST_FAILURES):
-            code = await self._run_etcd(await self._admission())
+        way, rest = await self._admission(), 0.0
+        while True:
+            began = time.monotonic()
+            code = await self._run_etcd(way)
+            lasted = time.monotonic() - began
             if code < 0:
                 raise Unavailable(f"etcd was ended by signal {-code}")
+            if way == "found" and lasted < _LONGEST_REST / 10:
+                raise Error(f"etcd ended with code {code}: the lines before this one say why")
             log.error("etcd ended with code %d, so its disk is no longer trusted", code)
             self._wait_with(UNUSABLE)
-        raise Error(f"etcd failed {_MOST_FAILURES} times: its log says why")
+            rest = 0.0 if lasted > _LONGEST_REST else rest
+            await asyncio.sleep(rest)
+            rest = min(2 * rest + 0.5, _LONGEST_REST)
+            way = await self._readmission()
+
+    async def _readmission(self) -> Way:
+        try:
+            return await asyncio.wait_for(self._admission(), _DISTRUST_FOR)
+        except TimeoutError:
+            # The cause may have hit the others too, as a full disk does on one box. Try this disk again.
+            self._wait_with(self._disk.read())
+            return await self._admission()
 
     def _wait_with(self, contents: Contents | None) -> None:
         self._contents = contents

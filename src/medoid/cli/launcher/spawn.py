@@ -45,7 +45,7 @@ def main(folder: str, role: str, *names: str) -> None:
 
 
 def _members(home: Home, layout: Layout) -> Runner:
-    from medoid.catalog.member.config import MemberConfig, keeper_address
+    from medoid.catalog.member.config import MemberConfig
     from medoid.catalog.member.keeper import run_member
 
     def run(slot: Slot, claim: Claim) -> None:
@@ -56,7 +56,7 @@ def _members(home: Home, layout: Layout) -> Runner:
             data_dir=home.data_dir(slot),
             credentials=home.credentials,
         )
-        asyncio.run(run_member(config, keeper_address(slot.address).listen(), claim.set_child))
+        asyncio.run(run_member(config, claim.set_child))
 
     return run
 

@@ -1,0 +1,210 @@
+"""Real etcd members lose their disks, under `up` and in the foreground, and no acknowledged write is lost."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import ssl
+
+import aiohttp
+import pytest
+
+from medoid.catalog import etcd, records
+from medoid.catalog.member.config import name_of
+from medoid.catalog.member.disk import Disk
+from medoid.catalog.member.seats import PROGRESS
+from medoid.errors import Error, Unavailable
+from medoid.net.loops import running
+from tests.support.foreground import Machines
+
+KEYS = itertools.count()
+
+
+async def until(condition):
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(Error):
+                if value := await condition():
+                    return value
+            await asyncio.sleep(0.1)
+
+
+async def member_ids(store):
+    """Once all three vote."""
+
+    async def voting():
+        replies = [await store.call_member(url, "maintenance/status", {}, 2) for url in store.urls]
+        ready = all(reply.get("leader") and not reply.get("isLearner") for reply in replies)
+        return ready and [reply["header"]["member_id"] for reply in replies]
+
+    return await until(voting)
+
+
+async def write(store, written, count):
+    for key in (f"test/{next(KEYS)}" for _ in range(count)):
+        await store.txn([], [etcd.put(key, b"x")])
+        written.add(key)
+
+
+@contextlib.asynccontextmanager
+async def under_writes(store):
+    """Keep writing, and afterwards find every acknowledged write on each member by itself."""
+    written = set()
+
+    async def keep_writing():
+        while True:
+            with contextlib.suppress(Unavailable):
+                await write(store, written, 1)
+            await asyncio.sleep(0.01)
+
+    async with running(keep_writing()):
+        yield
+    assert written
+    await assert_all_hold(store, written)
+
+
+async def assert_all_hold(store, written):
+    await member_ids(store)
+    for url in store.urls:
+        held = await etcd.Etcd([url], store._session).scan("test/")
+        assert written <= {entry.key for entry in held}
+
+
+def copy_disk(source, target):
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.tmp"))
+
+
+@pytest.fixture(scope="module")
+def local(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path) as machines:
+        yield machines
+
+
+async def test_a_plain_restart_keeps_the_seat(local):
+    async with local.etcd() as store, under_writes(store):
+        before = await member_ids(store)
+        for name in ("etcd-0", "etcd-1", "etcd-2"):
+            await asyncio.to_thread(local.restart, name)
+            await asyncio.to_thread(local.up)
+        await asyncio.to_thread(local.kill, "etcd")
+        await asyncio.to_thread(local.up)
+        # A member killed between a commit and its own write of it looks old, and may have a new seat.
+        assert len(set(before) & set(await member_ids(store))) >= 2
+
+
+@pytest.mark.parametrize("whole_cluster", [False, True])
+@pytest.mark.parametrize("fault", ["empty", "old", "damaged log", "damaged database"])
+async def test_a_bad_disk_rejoins_as_a_learner(local, tmp_path, fault, whole_cluster):
+    disk = local.data_dir("etcd-1")
+    async with local.etcd() as store, under_writes(store):
+        before = await member_ids(store)
+        local.pause("etcd-1")
+        copy_disk(disk, tmp_path / "old")
+        local.resume("etcd-1")
+        await until(lambda: progress_passes(store, *local.slots("etcd-1"), tmp_path / "old"))
+        local.kill("etcd" if whole_cluster else "etcd-1")
+        if fault == "empty":
+            shutil.rmtree(disk)
+        elif fault == "old":
+            copy_disk(tmp_path / "old", disk)
+        else:
+            (path,) = disk.glob("member/wal/*.wal" if fault == "damaged log" else "member/snap/db")
+            with path.open("r+b") as file:
+                file.write(b"\xff" * 10_000)
+        await asyncio.to_thread(local.up)
+        assert (await member_ids(store))[1] != before[1]
+    shutil.rmtree(tmp_path / "old")
+
+
+async def progress_passes(store, slot, disk):
+    seen = await store.get(PROGRESS + name_of(slot.address))
+    return seen and records.decode(seen.value, int) > Disk(disk).read().position.entry
+
+
+@pytest.mark.parametrize("disk", ["empty", "old", "old but trusted"])
+async def test_a_forgetful_member_and_a_lagging_one_elect_no_one(machines, tmp_path, disk):
+    """Members 0 and 1 commit alone. Then 0 is down, 1 has forgotten, and 2 never knew."""
+    for i in range(3):
+        machines.start("etcd", i)
+    written = set()
+    async with machines.etcd() as store:
+        await member_ids(store)
+        await write(store, set(), 5)
+        machines.kill("etcd", 2)
+        copy_disk(machines.data_dir("etcd", 1), tmp_path / "data/old")
+        await write(store, written, 50)
+        machines.kill("etcd", 0)
+        machines.kill("etcd", 1)
+        shutil.rmtree(machines.data_dir("etcd", 1))
+        if disk != "empty":
+            copy_disk(tmp_path / "data/old", machines.data_dir("etcd", 1))
+        for i in (1, 2):
+            machines.start("etcd", i, *["--trust-disk"] * (disk == "old but trusted"))
+        newcomer = etcd.Etcd(store.urls, store._session)
+
+        if disk == "old but trusted":  # what etcd does unguarded, which shows that this test can fail
+            held = await until(lambda: newcomer.scan("test/"))
+            assert written.isdisjoint(entry.key for entry in held)
+            return
+        with pytest.raises(Unavailable):
+            await newcomer.scan("test/")
+        machines.start("etcd", 0)
+        await assert_all_hold(store, written)
+
+
+async def test_a_new_machine_takes_the_seat_of_a_destroyed_one(machines):
+    for i in range(3):
+        machines.start("etcd", i)
+    async with machines.etcd() as store:
+        await member_ids(store)
+        async with under_writes(store):
+            machines.kill("etcd", 2)
+            machines.members = [0, 1, 3]
+            assert await asyncio.to_thread(machines.start("etcd", 3).wait, 60) == 2
+            assert "--replaces" in machines.log("etcd", 3)
+            machines.start("etcd", 3, "--replaces", machines.address("etcd", 2))
+            store.urls[2] = f"https://{machines.address('etcd', 3)}"
+            await member_ids(store)
+
+            machines.members = [0, 1, 2]  # the old machine turns up after all
+            assert await asyncio.to_thread(machines.start("etcd", 2).wait, 60) == 2
+        assert len((await store.call("cluster/member/list", {}))["members"]) == 3
+
+
+async def test_a_catalog_that_fills_its_quota_takes_writes_again(machines):
+    for i in range(3):
+        machines.start("etcd", i, "--quota", "8M")
+    async with machines.etcd() as store:
+        await member_ids(store)
+        written = set()
+        await write(store, written, 5)
+        for _ in range(200):  # 50 MB of history
+            await until(lambda: store.txn([], [etcd.put("ballast", bytes(250_000))]))
+        await assert_all_hold(store, written)
+    assert any("the catalog was full" in machines.log("etcd", i) for i in range(3))
+
+
+async def test_etcd_admits_only_the_clusters_certificates(local, machines):
+    anonymous = ssl.create_default_context(cafile=local.home.credentials / "ca.pem")
+    stranger = ssl.create_default_context(cafile=local.home.credentials / "ca.pem")
+    stranger.load_cert_chain(machines.credentials / "cert.pem", machines.credentials / "key.pem")
+    (slot,) = local.slots("etcd-0")
+
+    async def answers(url, tls):
+        try:
+            async with aiohttp.ClientSession() as session, session.get(f"{url}/version", ssl=tls) as reply:
+                return reply.status == 200
+        except aiohttp.ClientError:
+            return False
+
+    for address in (slot.address, slot.address.plus(1)):
+        assert await answers(address.url(tls=True), local.security.client_tls)
+        assert not await answers(address.url(tls=True), anonymous)
+        assert not await answers(address.url(tls=True), stranger)
+        assert not await answers(address.url(tls=False), True)
