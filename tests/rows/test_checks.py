@@ -17,6 +17,7 @@ from medoid.rows.ids import cast_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
+from tests.support.memory import memory_cap
 
 MATRIX = np.arange(1, 13, dtype=np.float32).reshape(4, 3)
 
@@ -166,6 +167,8 @@ def test_ipc_that_claims_more_than_it_holds_is_refused(compression):
         from_ipc(sink.getvalue())
 
 
+@pytest.mark.timeout(300)
+@memory_cap()
 def test_damaged_ipc_is_refused_or_sound():
     table = pa.table({"id": list("abcd"), "v": MATRIX.tolist(), "s": pa.array("xyxy").dictionary_encode()})
     good = encode_table(table).to_pybytes()

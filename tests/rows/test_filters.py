@@ -10,6 +10,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows, infer_schema
 from medoid.rows.filters import check_filter, filter_mask
+from tests.support.memory import memory_cap
 
 DAYS = [datetime.date(2024, 1, day) for day in (1, 2, 31)]
 VALUES = {
@@ -71,6 +72,8 @@ def test_filters_agree_with_sqlite(rows):
             assert np.flatnonzero(filter_mask(where, rows)).tolist() == expected, where
 
 
+@pytest.mark.timeout(300)
+@memory_cap()
 def test_garbled_filters_are_refused_without_data_or_run(rows):
     generator = random.Random(3)
     schema = infer_schema(rows)
@@ -124,3 +127,12 @@ def test_limits(rows):
             filter_mask(where, rows)
     assert filter_mask("(" * 30_000 + "id < 5" + ")" * 30_000, rows).sum() == 5
     assert filter_mask(f"id in {tuple(range(100, 9000))}", rows).sum() == 200
+
+
+@pytest.mark.parametrize("spelling", ["31/01/2024", "1/31/24", "31.01.2024", "2024/01/31", "31 Jan 2024"])
+def test_text_that_does_not_sort_by_date_is_not_ordered_as_dates(spelling):
+    batch = from_arrays(None, np.ones((3, 1)), {"day": ["2024-01-31", None, spelling]})
+    rows = check_rows(batch, infer_schema(batch))
+    assert filter_mask("day >= '2024-01-15'", rows[:2]).tolist() == [True, False]
+    with pytest.raises(BadRequest, match=spelling):
+        filter_mask("day between '2024-01-15' and '2024-02-15'", rows)

@@ -1,6 +1,7 @@
 """Which rows pass a filter, by SQL's rules: a comparison with null is unknown, and only true passes."""
 
 import math
+import re
 from datetime import UTC, datetime
 from functools import reduce
 from typing import Any, NamedTuple
@@ -27,11 +28,16 @@ _COMPARISONS = {
     ">": "greater",
     ">=": "greater_equal",
 }
+_DATE_LITERAL = r"[0-9]{4}-[0-9]{2}|[0-9]{1,2}[/.-][0-9]{1,2}[/.-][0-9]{4}"
+_OTHER_DATE = (
+    r"^([0-9]{4}[/.][0-9]{1,2}[/.][0-9]"
+    r"|[0-9]{1,2}[-/. ]\w{1,9}[-/. ][0-9]{2}|\pL{3,9} [0-9]{1,2},? [0-9]{4})"
+)
 _UNKNOWN = pa.scalar(None, pa.bool_())
 
 
 def check_filter(where: str, schema: Schema) -> None:
-    """Refuse a filter that cannot run on rows of this schema. One that passes runs on any such rows."""
+    """Refuse a filter that cannot run on rows of this schema."""
     filter_mask(where, schema.arrow().empty_table())
 
 
@@ -95,7 +101,21 @@ def _compare(left: _Operand, operator: str, right: _Operand) -> Any:
     if left.kind is None or right.kind is None:
         return _UNKNOWN
     left, right, common = _comparable(left, right)
+    if left.kind == "string" and operator in ("<", "<=", ">", ">="):
+        _check_text_dates(left, right)
+        _check_text_dates(right, left)
     return pc.call_function(_COMPARISONS[operator], [_cast(left.values, common), _cast(right.values, common)])
+
+
+def _check_text_dates(column: _Operand, literal: _Operand) -> None:
+    """Text such as 31/01/2024 does not sort by date, so ordering it against a date would pass wrong rows."""
+    if literal.is_literal and not column.is_literal and re.match(_DATE_LITERAL, literal.values.as_py()):
+        unsortable = column.values.filter(pc.match_substring_regex(column.values, _OTHER_DATE))
+        if len(unsortable):
+            raise BadRequest(
+                f"the filter orders {column.label} by date, but it holds text such as "
+                f"{unsortable[0].as_py()[:50]!r}; import it with dates written as 2024-01-31"
+            )
 
 
 def _is_in(subject: _Operand, literals: list[_Operand]) -> Any:

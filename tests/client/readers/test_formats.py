@@ -14,6 +14,7 @@ from medoid.client.readers import source as source_module
 from medoid.client.readers.spreadsheet import escape_text
 from medoid.errors import BadRequest
 from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
+from tests.support.memory import memory_cap
 
 MATRIX = np.random.default_rng(0).integers(1, 100, (50, 4)).astype(np.float32)
 ODD_IDS = ["000000020", "20", "a/b.jpg", "图像", "0123456789abcdef0123456789abcdef"]
@@ -89,6 +90,8 @@ def test_every_format_gives_the_same_rows(tmp_path, name, remote):
 
 
 @pytest.mark.parametrize("name", WRITERS)
+@pytest.mark.timeout(300)
+@memory_cap()
 def test_damaged_files_are_refused_by_name_or_read_soundly(tmp_path, name):
     path = tmp_path / name
     WRITERS[name](path)
@@ -197,6 +200,7 @@ def test_csv_as_people_save_it(tmp_path, text):
         ("a.csv", b'id,e0,e1,t\n1,1,1,"a\n2,1,1,b\n', "quote is never closed"),
         ("a.csv", b'id,v\n1,"[0.1 0.2 ... 0.9]"\n', "'...', not a number"),
         ("a.csv", b"id,e0,e1\n", "no rows"),
+        ("a.csv", b"id,e0,e1\n1.23457E+18,1,1\n", "rounded IDs"),
         ("a.jsonl", b'{"id": 1, "v": [1.5]}\n{"id": 2, "v": [1', "line 2 is not JSON"),
         (
             "a.jsonl",
@@ -264,3 +268,9 @@ def test_ids_that_do_not_fit_are_refused(tmp_path):
     (tmp_path / "a.csv").write_text("1\n2\n")
     with pytest.raises(BadRequest, match="named 'id'"):
         read_ids(tmp_path / "a.csv", "int64")
+
+
+@pytest.mark.parametrize("row", ["0,5;1;1.250", "0.5;1;1,250"])
+def test_a_number_that_may_have_a_thousands_mark_stays_text(tmp_path, row):
+    (tmp_path / "a.csv").write_text(f"e0;e1;n\n{row}\n")
+    assert read(tmp_path).to_pylist() == [{ID: 0, VECTOR: [0.5, 1], "n": row[-5:]}]

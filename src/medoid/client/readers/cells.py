@@ -72,7 +72,8 @@ def numbers(cells: pa.Array, decimal_comma: bool = False) -> tuple[np.ndarray, d
 
 def _values(cells: pa.Array, decimal_comma: bool) -> pa.Array:
     values = pc.ascii_lower(pc.ascii_trim_whitespace(cells))
-    if decimal_comma:
+    if decimal_comma:  # then 1.250 may mean 1250, so it stays text
+        values = pc.replace_substring_regex(values, r"^([+-]?[0-9]+)\.([0-9]{3})$", r"\1 \2")
         values = pc.replace_substring(values, ",", ".")
     return pc.if_else(pc.is_in(values, _MISSING), None, values)
 

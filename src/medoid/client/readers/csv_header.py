@@ -16,9 +16,11 @@ _SAMPLE_CHARACTERS = 1 << 20
 _SAMPLE_ROWS = 20
 _DELIMITERS = ",;\t|"
 _NUMBER = re.compile(NUMBER)
+_DECIMAL_COMMA = re.compile(r"(?![+-]?[1-9][0-9]{0,2},[0-9]{3}$)[+-]?[0-9]+,[0-9]+([eE][+-]?[0-9]+)?")
 _NUMBERED = re.compile(r"(.*?)([0-9]{1,6})")
 _ONE_CELL = re.compile(
-    rf"[\[({{]\s*{NUMBER}[\s,\])}}]|{NUMBER}(?:\s*,\s*|\s+){NUMBER}(?:\s*,\s*|\s+){NUMBER}"
+    rf"[\[{{]\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,"
+    rf"|{NUMBER}(?:\s*,\s*|\s+){NUMBER}(?:\s*,\s*|\s+){NUMBER}"
 )
 
 
@@ -29,6 +31,11 @@ class Header(NamedTuple):
     padded: bool  # whether spaces follow the delimiters
     sample: list[list[str]]
     has_rows: bool
+
+    @property
+    def decimal_comma(self) -> bool:
+        """Whether some cell, such as 0,25, shows that the comma is the decimal mark. 1,250 does not."""
+        return any(_DECIMAL_COMMA.fullmatch(cell.strip()) for row in self.sample for cell in row)
 
 
 def read_header(file: File) -> Header:

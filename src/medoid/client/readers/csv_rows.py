@@ -27,8 +27,7 @@ class CsvReader(Reader):
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
         self._header = header = read_header(file)
-        # Spreadsheets separate with semicolons exactly where the comma is the decimal mark.
-        self._decimal_comma = header.delimiter == ";"
+        self._decimal_comma = header.delimiter != "," and header.decimal_comma
         self._vector = find_vector_cells(header, vector_column) if has_vectors and header.has_rows else []
         if len(self._vector) > 1:
             self.dim = check_dim(len(self._vector))
@@ -36,9 +35,15 @@ class CsvReader(Reader):
         self._positions = {name: n for n, name in enumerate(header.names) if name and n not in taken}
         self.names = list(self._positions)
         self._not_integers: set[str] = set()
+        self._rounded: dict[str, str] = {}
         self._survey(has_vectors)
 
     def id_type(self, name: str) -> IdType:
+        if name in self._rounded:
+            raise BadRequest(
+                f"{self.file.name}: a spreadsheet has rounded IDs, such as {self._rounded[name]}, so that "
+                f"different ones may now be equal; save column {name!r} as text"
+            )
         return "string" if name in self._not_integers else "int64"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
@@ -74,6 +79,10 @@ class CsvReader(Reader):
             and integers_in_text(column.filter(pc.not_equal(column, ""))).null_count
         ):
             self._not_integers.add(name)
+        if name in self._not_integers and name not in self._rounded:
+            rounded = column.filter(pc.match_substring_regex(column, r"^[1-9]([.,][0-9]+)?E\+[0-9]+$"))
+            if len(rounded):
+                self._rounded[name] = rounded[0].as_py()
 
     def _vectors(self, block: pa.RecordBatch) -> tuple[pa.Array, dict[int, str]]:
         """The vectors, and for each row that has one, a value that is not a number."""

@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from itertools import islice
@@ -20,6 +21,7 @@ from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType, IdType
 MAX_DOCUMENT_BYTES = 1 << 28  # a line, or a whole file that is not one row a line
 
 _BLOCK_ROWS = 1024
+_DOCUMENT_START = re.compile(rb'\s*(\[|\{\s*$|\{\s*"rows"\s*:\s*\[\s*(\{|$))')
 _KINDS: dict[type, AttributeType] = {bool: "bool", int: "int64", float: "float64", str: "string"}
 _VECTORS = pa.large_list(pa.float64())
 
@@ -93,7 +95,7 @@ class JsonReader(Reader):
                     first = False
                     if b"\0" in line:
                         raise UnicodeError
-                    if line.strip() == b"{" or line.lstrip().startswith((b"[", b'{"rows":')):
+                    if _DOCUMENT_START.match(line):
                         yield from _document(line + source.read(MAX_DOCUMENT_BYTES + 1))
                         return
                 try:
