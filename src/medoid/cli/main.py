@@ -65,7 +65,16 @@ def medoid() -> None:
     """
 
 
+class _WithoutPandas:
+    """Arrow loads pandas, if it can, at its first conversion. That is slow, and no command needs it."""
+
+    def find_spec(self, name: str, path: object, target: object = None, /) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError("the command line does not load pandas", name=name)
+
+
 def main() -> None:
+    sys.meta_path.insert(0, _WithoutPandas())
     sys.exit(run(sys.argv[1:]))
 
 

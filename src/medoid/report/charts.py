@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 WIDTH, HEIGHT = 520, 300
-LEFT, RIGHT, TOP, BOTTOM = 70, 496, 14, 254
+LEFT, RIGHT, TOP, BOTTOM = 70, 496, 28, 260
 _SAMPLES = 300  # per curve, so that a page stays small whatever k is
 
 
@@ -33,10 +33,15 @@ class Axis:
     def ticks(self) -> list[tuple[float, str]]:
         if self.high <= self.low:
             return [(float(self.at(self.low)), number(self.low))]
-        if self.log and self.high >= 100 * self.low:
-            first, last = math.ceil(math.log10(self.low)), math.floor(math.log10(self.high))
-            values = [10.0**power for power in range(first, last + 1, 1 + (last - first) // 7)]
-            return [(float(self.at(value)), number(value)) for value in values]
+        if self.log and self.high >= 5 * self.low:
+            first, last = math.floor(math.log10(self.low)), math.floor(math.log10(self.high))
+            powers = range(first, last + 1, 1 + (last - first) // 7)
+            values = [
+                times * 10.0**power for power in powers for times in ((1, 2, 5) if len(powers) < 4 else (1,))
+            ]
+            return [
+                (float(self.at(value)), number(value)) for value in values if self.low <= value <= self.high
+            ]
         rough = max((self.high - self.low) / 5, 1.0 if self.whole else 0.0)
         unit = 10.0 ** math.floor(math.log10(rough))
         step = next(unit * times for times in (1, 2, 5, 10) if unit * times >= rough)
