@@ -104,7 +104,9 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class Deleted(Written, frozen=True, kw_only=True):
     snapshots: dict[str, int] = {}
-    """The snapshots that still hold some of the IDs, and how many."""
+    """The snapshots that still hold some of the IDs, and how many: all named ones, and the newest 100 others."""
+    more_automatic: int = 0
+    """How many older automatic snapshots hold some too."""
     unchecked: list[str] = []
     """Snapshots that could not be searched just now, and may hold some too."""
 

@@ -120,4 +120,6 @@ class Clock:
         floor = max(old.floor, min([int(now) - _FLOOR_LAG, *marks]))
         horizon = max(old.horizon, int(now - request_window))
         expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))
-        await self._etcd.txn([_TIME.unchanged(stored)], [*_write(Time(old.catalog, now, floor, horizon)), expired])
+        await self._etcd.txn(
+            [_TIME.unchanged(stored)], [*_write(Time(old.catalog, now, floor, horizon)), expired]
+        )

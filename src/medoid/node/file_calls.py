@@ -132,5 +132,7 @@ READ = Rpc("read", Read, list[list[int]])
 COPY = Rpc("copy", Copy, type(None))
 REMOVE = Rpc("remove", Remove, type(None))
 INVENTORY = Rpc("inventory", str, Inventory)
+LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
+"""`segment.lifetimes`, for the table of IDs in the bulk."""
 SEAL = Rpc("seal", Seal, Built)
 COMPACT = Rpc("compact", Compact, Built)

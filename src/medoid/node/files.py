@@ -43,6 +43,7 @@ class Files:
         serve(app, calls.COPY, self._copy)
         serve(app, calls.REMOVE, self._remove)
         serve(app, calls.INVENTORY, self._inventory)
+        serve(app, calls.LIFETIMES, segments.lifetimes)
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
 
@@ -76,7 +77,9 @@ class Files:
         sections, mapped = await self._shelf.map(partition.segments)
 
         def load() -> pa.Table:
-            return share_of([read_segment(of_file) for of_file in sections], partition.epoch, partition.schema)
+            return share_of(
+                [read_segment(of_file) for of_file in sections], partition.epoch, partition.schema
+            )
 
         try:
             share = await self._shelf.work(load)

@@ -1,10 +1,10 @@
-"""The node's part in sealing and compaction: making one partition's next segment."""
+"""The node's work on one partition's segments: sealing, compacting and searching them."""
 
 import msgspec
 import pyarrow as pa
 
 from medoid.node.fetching import all_of, cut, fetch_many
-from medoid.node.file_calls import Built, Compact, Seal
+from medoid.node.file_calls import Built, Compact, FileRef, Seal
 from medoid.node.shelf import Shelf
 from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
@@ -46,12 +46,18 @@ class Segments:
         def build() -> tuple[Built, Packed | None]:
             tables = [segment.read_segment(of_file) for of_file in sections]
             pruned = order.epochs is not None
-            made = _pack(segment.merge_and_prune(tables, order.epochs or ()) if pruned else segment.merge(tables))
+            made = _pack(
+                segment.merge_and_prune(tables, order.epochs or ()) if pruned else segment.merge(tables)
+            )
             for container in mapped:
                 container.verify()
             return made
 
         return await self._write(order, *await self._shelf.work(build))
+
+    async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
+        keys = [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
+        return await self._shelf.work(segment.lifetimes, keys, decode_table(bulk))
 
     async def _write(self, order: Seal | Compact, built: Built, file: Packed | None) -> Built:
         if file is None:

@@ -54,7 +54,9 @@ class Shelf:
 
     async def read(self, files: Sequence[FileRef], sections: Sections = None) -> list[list[memoryview]]:
         """Verified sections of each file, in memory of their own."""
-        return await self._load(files, sections, lambda file: self.disk.read(file.name, file.digest, sections))
+        return await self._load(
+            files, sections, lambda file: self.disk.read(file.name, file.digest, sections)
+        )
 
     async def map(self, files: Sequence[FileRef]) -> tuple[list[list[memoryview]], list[Container]]:
         """Verified sections of each file, and the containers of those that the disk could still change."""

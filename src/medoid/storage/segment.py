@@ -82,6 +82,33 @@ def merge_and_prune(segments: Sequence[pa.Table], epochs: Sequence[int]) -> pa.T
     return gather(versions, order[~deleted | hides_a_row])
 
 
+def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> list[pa.Table]:
+    """Each segment's versions that have one of the hashes, for those segments that have any."""
+    found = []
+    for keys in segments:
+        hashes = keys[HASH].to_numpy()
+        starts = np.searchsorted(hashes, sorted_hashes)
+        starts = np.unique(starts[hashes[np.minimum(starts, len(hashes) - 1)] == sorted_hashes])
+        if len(starts):
+            counts = np.searchsorted(hashes, hashes[starts], "right") - starts
+            firsts = np.repeat(starts - np.cumsum(counts) + counts, counts)
+            found.append(keys.take(firsts + np.arange(len(firsts))))
+    return found
+
+
+def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table) -> dict[int, int]:
+    """By how much each epoch changed the number of live rows among the wanted (HASH, ID), which are sorted."""
+    if not (found := versions_with(segments, wanted[HASH].to_numpy())):
+        return {}
+    versions = join(found)
+    versions = versions.filter(pc.is_in(versions[ID], wanted[ID].combine_chunks()))
+    order, followed = group_by_id(versions)
+    live = ~versions[DELETED].to_numpy()[order]
+    change = live.astype(np.int64) - np.roll(live & followed, 1)
+    epochs, which = np.unique(versions[EPOCH].to_numpy()[order], return_inverse=True)
+    return dict(zip(epochs.tolist(), np.bincount(which, change).astype(np.int64).tolist(), strict=True))
+
+
 def share_of(segments: Sequence[pa.Table], epoch: int, schema: Schema) -> pa.Table:
     """The rows that were live at `epoch`. One segment that holds just those is not copied."""
     columns = schema.arrow()
@@ -95,5 +122,7 @@ def share_of(segments: Sequence[pa.Table], epoch: int, schema: Schema) -> pa.Tab
     share = versions.select([name for name in columns.names if name in known])
     if len(segments) > 1 or len(live) < len(order):
         share = gather(share, live)
-    arrays = [share[field.name] if field.name in known else pa.nulls(len(live), field.type) for field in columns]
+    arrays = [
+        share[field.name] if field.name in known else pa.nulls(len(live), field.type) for field in columns
+    ]
     return pa.Table.from_arrays(arrays, schema=columns)

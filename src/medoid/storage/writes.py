@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from medoid.rows.placement import gather
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
-from medoid.storage.segment import DELETED, EPOCH, ORIGIN, group_by_id, join
+from medoid.storage.segment import DELETED, EPOCH, ORIGIN, group_by_id, join, versions_with
 
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
@@ -47,7 +47,7 @@ def apply(writes: Sequence[pa.Table], older_keys: Sequence[pa.Table], epoch: int
     new = join([table.select([ID, HASH, ORIGIN, DELETED, ORDER]) for table in writes])
     by_commit = np.argsort(new[ORDER].to_numpy(), kind="stable")
     new = new.drop_columns(ORDER).take(by_commit)
-    old = _versions_with(older_keys, np.sort(new[HASH].to_numpy()))
+    old = versions_with(older_keys, np.sort(new[HASH].to_numpy()))
     history = join([*(table.select(new.column_names) for table in old), new])
     order, followed = group_by_id(history)
     place = order - (history.num_rows - new.num_rows)  # among the new rows; negative for old ones
@@ -65,18 +65,6 @@ def apply(writes: Sequence[pa.Table], older_keys: Sequence[pa.Table], epoch: int
     versions = _take(writes, by_commit[place[winners[changes]]], schema).drop_columns(ORDER)
     versions = versions.append_column(EPOCH, pa.array(np.full(versions.num_rows, epoch, np.uint32)))
     return Applied(versions, gained, {int(n): int(c) for n, c in zip(imports, counts, strict=True) if n})
-
-
-def _versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> list[pa.Table]:
-    found = []
-    for keys in segments:
-        hashes = keys[HASH].to_numpy()
-        starts = np.searchsorted(hashes, sorted_hashes)
-        starts = np.unique(starts[hashes[np.minimum(starts, len(hashes) - 1)] == sorted_hashes])
-        if len(starts):
-            counts = np.searchsorted(hashes, hashes[starts], "right") - starts
-            found.append(keys.take(np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())))
-    return found
 
 
 def _winners(origins: np.ndarray, follows: np.ndarray) -> np.ndarray:

@@ -132,7 +132,9 @@ class Epochs:
                 table = gather(table, np.argsort(table[HASH].to_numpy(), kind="stable"))
                 offsets = partition_offsets(table[HASH].to_numpy(), collection.partitions)
                 for index in np.flatnonzero(np.diff(offsets)).tolist():
-                    parts.setdefault(index, []).append(encode_table(table[offsets[index] : offsets[index + 1]]))
+                    parts.setdefault(index, []).append(
+                        encode_table(table[offsets[index] : offsets[index + 1]])
+                    )
             return parts
 
         return await asyncio.to_thread(cut)

@@ -47,7 +47,9 @@ class Imports:
             if len(unfinished) >= MAX_UNFINISHED:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             number = stored.record.imports + 1
-            new = Import(number=number, fingerprint=request.fingerprint, source=request.source, started=time.time())
+            new = Import(
+                number=number, fingerprint=request.fingerprint, source=request.source, started=time.time()
+            )
             ops = [
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
                 IMPORTS.put(_key(collection, number), new),
@@ -68,7 +70,8 @@ class Imports:
             done = msgspec.structs.replace(
                 stored.record,
                 rows=sum(part.record.rows for part in parts),
-                replaced=head.replaced.get(stored.record.number, 0) + sum(part.record.repeated for part in parts),
+                replaced=head.replaced.get(stored.record.number, 0)
+                + sum(part.record.repeated for part in parts),
             )
             lease = int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
             last = max((part.revision for part in parts), default=0)

@@ -70,7 +70,9 @@ class Intake:
         self._replicas = replicas
         self._backlog = backlog
 
-    async def write(self, stored: Stored[Collection], write: Write, check: Check, size: int, body: str) -> int:
+    async def write(
+        self, stored: Stored[Collection], write: Write, check: Check, size: int, body: str
+    ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes."""
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size)
@@ -118,7 +120,9 @@ class Intake:
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             if attributes != collection.schema.attributes:
                 schema = msgspec.structs.replace(collection.schema, attributes=attributes)
-                ops.append(COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema)))
+                ops.append(
+                    COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
+                )
         outcome = await self._etcd.txn(
             [once.table.absent(once.key), once.guard, floor_allows(stamp), COLLECTIONS.unchanged(stored)],
             ops,
@@ -134,7 +138,10 @@ class Intake:
         if (write.import_id is None) != (write.part is None):
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
-            key, origin = f"{uid}/{write.import_id}", origin_of(import_number(collection, write.import_id), write.part)
+            key, origin = (
+                f"{uid}/{write.import_id}",
+                origin_of(import_number(collection, write.import_id), write.part),
+            )
             return _Once(PARTS, f"{key}/{write.part}", IMPORTS.exists(key), origin=origin)
         if write.request_id is not None and write.ticket is None:
             lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})

@@ -69,7 +69,9 @@ class Layouts:
             )
             ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
             ops += [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
-            outcome = await self._etcd.txn([HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid)])
+            outcome = await self._etcd.txn(
+                [HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid)]
+            )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
             if outcome.succeeded or (now and now.record.layout == file):
                 self._latest[uid] = file.name, layout

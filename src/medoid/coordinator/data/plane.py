@@ -3,8 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-import pyarrow as pa
-
 from medoid.api.operations import Health
 from medoid.catalog.clock import Clock
 from medoid.coordinator.context import Context
@@ -16,21 +14,19 @@ from medoid.coordinator.data.intake import Intake
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.coordinator.steward.steward import Steward
 from medoid.net.loops import every
 
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
-Lookup = Callable[[Snapshot, pa.Array], Awaitable[int]]
-"""Counts the IDs that a snapshot holds."""
 
 
 class Data:
-    def __init__(self, context: Context, prepare: Prepare, lookup: Lookup) -> None:
+    def __init__(self, context: Context, prepare: Prepare) -> None:
         self.context = context
         self.prepare = prepare
-        self.lookup = lookup
         self.clock = clock = Clock(context.etcd, context.lease)
         replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
@@ -41,6 +37,7 @@ class Data:
         self.imports = Imports(context, self._sealer)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(context, clock, replicas, self.layouts, self._sealer, self.blobs)
+        self.search = Search(context.peers, replicas, self.layouts)
         self._steward = Steward(context, clock, replicas, self.layouts)
 
     @property

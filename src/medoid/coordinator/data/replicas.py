@@ -42,7 +42,9 @@ class Replicas:
 
     def ref(self, file: File) -> FileRef:
         nodes = self._members.nodes
-        return FileRef(file.name, file.size, file.digest, tuple(nodes[n].url for n in file.holders if n in nodes))
+        return FileRef(
+            file.name, file.size, file.digest, tuple(nodes[n].url for n in file.holders if n in nodes)
+        )
 
     async def know(self, files: Iterable[File]) -> None:
         """Learn of holders that joined a moment ago."""
@@ -53,7 +55,9 @@ class Replicas:
         """The nodes that may be given files, whether up or not."""
         return [target for machine in self._by_machine() for target in machine]
 
-    def targets(self, first: Iterable[str] = (), key: str | None = None, count: int = _SPARES) -> list[Target]:
+    def targets(
+        self, first: Iterable[str] = (), key: str | None = None, count: int = _SPARES
+    ) -> list[Target]:
         """The named nodes and `count` others on as many machines as can be, those that work first.
 
         The others are the same for the same `key`, as far as they work.
@@ -78,7 +82,9 @@ class Replicas:
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""
         file = pack([data]) if len(data) <= _PACKED_INLINE else await asyncio.to_thread(pack, [data])
-        return await self._write(Put(self._clock.new_name(kind), file.digest, stamp), file.data, self.targets())
+        return await self._write(
+            Put(self._clock.new_name(kind), file.digest, stamp), file.data, self.targets()
+        )
 
     async def read(self, file: File) -> memoryview:
         await self.know([file])

@@ -27,7 +27,9 @@ _ANY_STAMP = 1 << 62
 
 
 class Sealer:
-    def __init__(self, context: Context, clock: Clock, backlog: Backlog, replicas: Replicas, layouts: Layouts) -> None:
+    def __init__(
+        self, context: Context, clock: Clock, backlog: Backlog, replicas: Replicas, layouts: Layouts
+    ) -> None:
         self._context = context
         self._etcd = context.etcd
         self._clock = clock
@@ -40,7 +42,10 @@ class Sealer:
     async def seal(self, collection: Collection) -> Stored[Head]:
         """A head that holds every write acknowledged before this call."""
         # Batches first: one that is gone by then is in the head that is read afterwards.
-        last = max((batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")), default=0)
+        last = max(
+            (batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")),
+            default=0,
+        )
         head, failures = await self._layouts.head(collection), 0
         while head.record.sealed_through < last:
             try:
@@ -82,7 +87,9 @@ class Sealer:
         try:
             if not lease:
                 raise etcd.Refused
-            outcome = await self._etcd.txn([SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)])
+            outcome = await self._etcd.txn(
+                [SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)]
+            )
         except etcd.Refused:  # the lease has run out, and a new one is on its way
             return await asyncio.sleep(_LONGEST_POLL)
         (lock,) = outcome.reads[0]
@@ -102,7 +109,9 @@ class Sealer:
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         sealed = [batch for batch in batches if batch.created <= head.sealed_through]
         if waiting := next_epoch(collection, batches[len(sealed) :]):
-            reads = (await self._etcd.txn((), [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")])).reads
+            reads = (
+                await self._etcd.txn((), [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")])
+            ).reads
             latest = COLLECTIONS.one(reads[0])
             imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
             if latest and latest.record.uid == uid:
@@ -115,7 +124,9 @@ class Sealer:
     async def _retire(self, sealed: Sequence[Stored[Batch]]) -> None:
         """Drop sealed batches. Their receipts keep them from being committed again."""
         chunks = (sealed[start : start + etcd.MAX_OPS] for start in range(0, len(sealed), etcd.MAX_OPS))
-        await asyncio.gather(*(self._etcd.txn((), [BATCHES.delete(b.key) for b in chunk]) for chunk in chunks))
+        await asyncio.gather(
+            *(self._etcd.txn((), [BATCHES.delete(b.key) for b in chunk]) for chunk in chunks)
+        )
         by_node = defaultdict(list)
         for batch in sealed:
             for holder in batch.record.file.holders:

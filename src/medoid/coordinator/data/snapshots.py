@@ -108,7 +108,11 @@ class Snapshots:
                 return record
             if earlier := await self._refuse_or_find(collection, name, partial, request_id):
                 return earlier
-            if not name and (known := SNAPSHOTS.one(outcome.reads[0])) and await self._renew(known, record.used):
+            if (
+                not name
+                and (known := SNAPSHOTS.one(outcome.reads[0]))
+                and await self._renew(known, record.used)
+            ):
                 return known.record
             head = await self._layouts.head(collection)
 
@@ -196,7 +200,8 @@ class Snapshots:
                     key=f"{prefix}-{index}-{manifest.changed[index]}",
                     rows=manifest.rows[index],
                     size=sum(file.size for file in files),
-                    holders=tuple(name for name in _readers(partition) if name in self._members.nodes) or anywhere,
+                    holders=tuple(name for name in _readers(partition) if name in self._members.nodes)
+                    or anywhere,
                     epoch=snapshot.epoch,
                     schema=snapshot.schema,
                     segments=tuple(map(self._replicas.ref, files)),
@@ -215,7 +220,9 @@ def _readers(partition: Partition) -> tuple[str, ...]:
     return tuple(dict.fromkeys([*(name for name in partition.homes if name in holders), *holders]))
 
 
-def _record(collection: Collection, name: str | None, head: Head, now: int, request_id: str) -> SnapshotRecord:
+def _record(
+    collection: Collection, name: str | None, head: Head, now: int, request_id: str
+) -> SnapshotRecord:
     return SnapshotRecord(
         name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
         epoch=head.epoch,

@@ -1,0 +1,29 @@
+"""A snapshot's rows, one partition after another."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+
+import pyarrow as pa
+
+from medoid.coordinator.data.snapshots import Snapshot, Snapshots
+from medoid.net.peers import Peers
+from medoid.node.fetching import all_of, fetch
+from medoid.rows.schema import HASH
+from medoid.storage.segment import read_segment, share_of
+
+_TABLE_BYTES = 16 << 20
+
+
+async def export_rows(
+    peers: Peers, snapshots: Snapshots, snapshot: Snapshot, partitions: Iterable[int]
+) -> AsyncIterator[pa.Table]:
+    """At least one table for each partition, even if it is empty."""
+    for index in partitions:
+        partition = (await snapshots.partitions(snapshot))[index]  # a slow reader outlasts replaced files
+        segments = [read_segment(read) for read in await all_of(fetch(peers, f) for f in partition.segments)]
+        share = (await asyncio.to_thread(share_of, segments, snapshot.epoch, snapshot.schema)).drop_columns(
+            HASH
+        )
+        step = max(1, share.num_rows * _TABLE_BYTES // max(share.nbytes, 1))
+        for start in range(0, max(share.num_rows, 1), step):
+            yield share[start : start + step]

@@ -1,0 +1,253 @@
+"""The routes about collections, their rows, snapshots and imports."""
+
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import pyarrow as pa
+from aiohttp import web
+from xxhash import xxh3_64_hexdigest
+
+from medoid.api import collections as api
+from medoid.api.jobs import ARROW
+from medoid.catalog.data import Collection, SnapshotRecord
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.export import export_rows
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.http.tables import stream_tables
+from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
+from medoid.rows.batches import from_ipc, from_json_rows, from_table
+from medoid.rows.checks import check_rows
+from medoid.rows.ids import cast_ids
+from medoid.rows.schema import ID, Schema
+
+log = logging.getLogger(__name__)
+
+Handler = Callable[[Call], Awaitable[object]]
+
+MAX_JSON_ROWS = 16 << 20  # bytes; decoding more would hold up the event loop
+_AUTOMATIC_NAMED = 100
+
+
+def collection_routes(data: Data) -> list[Route]:
+    on, every = _Handlers(data), "/v1/collections"
+    one = every + "/{collection}"
+    snapshots, imports = one + "/snapshots", one + "/imports"
+
+    def get(path: str, handler: Handler, reply: object, query: object = None) -> Route:
+        return Route(method="GET", path=path, handler=handler, role="read", reply=reply, query=query)
+
+    def post(path: str, handler: Handler, body: object, reply: object, query: object = None) -> Route:
+        return Route(
+            method="POST",
+            path=path,
+            handler=handler,
+            role="write",
+            body=body,
+            reply=reply,
+            query=query,
+            bulk=body is api.Rows,
+        )
+
+    def delete(path: str, handler: Handler, query: object = None) -> Route:
+        return Route(method="DELETE", path=path, handler=handler, role="write", query=query)
+
+    return [
+        post(every, on.create_collection, api.CreateCollection, api.CollectionInfo),
+        get(every, on.list_collections, list[api.CollectionInfo]),
+        get(one, on.get_collection, api.CollectionInfo),
+        delete(one, on.drop_collection, api.Drop),
+        post(one + "/rows", on.insert_rows, api.Rows, api.Written, api.Write),
+        post(one + "/deletes", on.delete_rows, api.Delete, api.Deleted, api.Write),
+        post(snapshots, on.create_snapshot, api.CreateSnapshot, api.SnapshotInfo),
+        get(snapshots, on.list_snapshots, list[api.SnapshotInfo]),
+        delete(snapshots + "/{snapshot}", on.delete_snapshot),
+        get(snapshots + "/{snapshot}/rows", on.export_snapshot, None, api.Export),
+        post(imports, on.begin_import, api.BeginImport, api.ImportInfo),
+        get(imports, on.list_imports, list[api.ImportInfo]),
+        post(imports + "/{import_id}/finish", on.finish_import, None, api.ImportInfo),
+        delete(imports + "/{import_id}", on.abandon_import),
+    ]
+
+
+class _Handlers:
+    def __init__(self, data: Data) -> None:
+        self._data = data
+
+    async def create_collection(self, call: Call) -> api.CollectionInfo:
+        """Create a collection, which the caller's team then owns."""
+        return await self._info(await self._data.collections.create(call.body, call.caller.team))
+
+    async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
+        """List every team's collections."""
+        found = []
+        for collection in await self._data.collections.all():
+            with contextlib.suppress(NotFound):
+                found.append(await self._info(collection))
+        return found
+
+    async def get_collection(self, call: Call) -> api.CollectionInfo:
+        """Describe a collection."""
+        return await self._info(await self._find(call))
+
+    async def drop_collection(self, call: Call) -> None:
+        """Drop a collection with all its snapshots. This is refused while a job runs on it."""
+        try:
+            stored = await self._data.collections.get(call.path["collection"])
+        except NotFound:
+            if call.query.uid is None:
+                raise
+            return
+        if call.query.uid in (None, stored.record.uid):
+            await self._data.collections.drop(_owned(stored, call).record)
+
+    async def insert_rows(self, call: Call) -> api.Written:
+        """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""
+        stored, write, body = await self._find_own(call), call.query, call.body
+        is_arrow = call.request.content_type == ARROW
+        if not is_arrow and len(body) > MAX_JSON_ROWS:
+            raise TooLarge(
+                f"JSON rows may take {MAX_JSON_ROWS:,} bytes: send fewer at a time, or send {ARROW}"
+            )
+
+        def check(schema: Schema) -> pa.Table:
+            if is_arrow:
+                return check_rows(from_table(from_ipc(body), write.id_column, write.vector_column), schema)
+            try:
+                rows = msgspec.json.decode(body, type=api.Rows).rows
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise BadRequest(
+                    f"the body is not valid JSON rows (nor marked as {ARROW}): {error}"
+                ) from None
+            return check_rows(from_json_rows(rows), schema)
+
+        rows = await self._data.intake.write(stored, write, check, len(body), xxh3_64_hexdigest(body))
+        return api.Written(rows=rows, ticket=await self._data.clock.now())
+
+    async def delete_rows(self, call: Call) -> api.Deleted:
+        """Delete rows by ID. Snapshots keep them, and the reply names those that do."""
+        stored = await self._find_own(call)
+        if call.query.import_id is not None:
+            raise BadRequest("an import cannot delete rows")
+        ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
+        rows = await self._data.intake.write(
+            stored, call.query, lambda _: pa.table({ID: ids}), len(body), xxh3_64_hexdigest(body)
+        )
+        deleted = api.Deleted(rows=rows, ticket=await self._data.clock.now())
+        if not (call.body.find_snapshots and rows):
+            return deleted
+        return await self._with_snapshots(deleted, stored.record, ids)
+
+    async def create_snapshot(self, call: Call) -> api.SnapshotInfo:
+        """Name the collection as it is now, with every write that has been acknowledged."""
+        request: api.CreateSnapshot = call.body
+        collection = (await self._find_own(call)).record if request.name else await self._find(call)
+        record = await self._data.snapshots.create(
+            collection, request.name, request.partial, request.request_id
+        )
+        if request.name and record.rows:
+            try:
+                await self._data.prepare(await self._data.snapshots.open(collection, record))
+            except Unavailable as error:
+                log.warning(
+                    "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error
+                )
+        return _snapshot_info(collection, record)
+
+    async def list_snapshots(self, call: Call) -> list[api.SnapshotInfo]:
+        """List a collection's snapshots, oldest first."""
+        collection = await self._find(call)
+        return [_snapshot_info(collection, record) for record in await self._data.snapshots.all(collection)]
+
+    async def delete_snapshot(self, call: Call) -> None:
+        """Delete a snapshot. Its name is never used again. This is refused while a job runs on it."""
+        await self._data.snapshots.delete((await self._find_own(call)).record, call.path["snapshot"])
+
+    async def export_snapshot(self, call: Call) -> web.StreamResponse:
+        """Stream a snapshot's rows, or one partition's."""
+        snapshot = await self._data.snapshots.take(call.path["collection"], call.path["snapshot"])
+        partitions, only = range(len(snapshot.rows)), call.query.partition
+        if only is not None and only not in partitions:
+            raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
+        wanted = partitions if only is None else [only]
+        return await stream_tables(
+            call.request, export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
+        )
+
+    async def begin_import(self, call: Call) -> api.ImportInfo:
+        """Begin an import, or resume the unfinished one with the same fingerprint."""
+        return await self._data.imports.begin((await self._find_own(call)).record, call.body)
+
+    async def list_imports(self, call: Call) -> list[api.ImportInfo]:
+        """List a collection's unfinished imports."""
+        return await self._data.imports.unfinished(await self._find(call))
+
+    async def finish_import(self, call: Call) -> api.ImportInfo:
+        """Finish an import, and count the rows that it replaced."""
+        return await self._data.imports.finish((await self._find_own(call)).record, call.path["import_id"])
+
+    async def abandon_import(self, call: Call) -> None:
+        """Give up an import. The rows that it has written stay."""
+        await self._data.imports.abandon((await self._find_own(call)).record, call.path["import_id"])
+
+    async def _find(self, call: Call) -> Collection:
+        return (await self._data.collections.get(call.path["collection"])).record
+
+    async def _find_own(self, call: Call) -> Stored[Collection]:
+        return _owned(await self._data.collections.get(call.path["collection"]), call)
+
+    async def _info(self, collection: Collection) -> api.CollectionInfo:
+        return api.CollectionInfo(
+            name=collection.name,
+            uid=collection.uid,
+            owner=collection.owner,
+            schema=collection.schema,
+            partitions=collection.partitions,
+            placement_key=collection.placement_key,
+            created=collection.created,
+            rows=(await self._data.layouts.head(collection)).record.rows,
+            ticket=await self._data.clock.now(),
+            request_window=self._data.context.config.request_ttl,
+        )
+
+    async def _with_snapshots(
+        self, deleted: api.Deleted, collection: Collection, ids: pa.Array
+    ) -> api.Deleted:
+        if not (snapshots := await self._data.snapshots.all(collection)):
+            return deleted
+        try:
+            counts = await self._data.search.count_at(collection, ids, [record.epoch for record in snapshots])
+        except Unavailable:
+            return msgspec.structs.replace(deleted, unchecked=_newest([record.name for record in snapshots]))
+        holding = {record.name: count for record, count in zip(snapshots, counts, strict=True) if count}
+        named = {name: holding[name] for name in _newest(list(holding))}
+        return msgspec.structs.replace(deleted, snapshots=named, more_automatic=len(holding) - len(named))
+
+
+def _newest(names: list[str]) -> list[str]:
+    """The names, less all but the newest automatic ones."""
+    older = set([name for name in names if name.startswith(api.AUTOMATIC)][:-_AUTOMATIC_NAMED])
+    return [name for name in names if name not in older]
+
+
+def _owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
+    collection = stored.record
+    if call.caller.role != "admin" and call.caller.team != collection.owner:
+        raise Forbidden(f"only team {collection.owner!r} or an admin may change {collection.name!r}")
+    return stored
+
+
+def _snapshot_info(collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
+    return api.SnapshotInfo(
+        name=record.name,
+        collection=collection.name,
+        epoch=record.epoch,
+        rows=record.rows,
+        digest=record.digest,
+        schema=record.schema,
+        partitions=collection.partitions,
+        automatic=record.name.startswith(api.AUTOMATIC),
+        created=record.created,
+    )
