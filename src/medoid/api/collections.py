@@ -104,7 +104,7 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class Deleted(Written, frozen=True, kw_only=True):
     snapshots: dict[str, int] = {}
-    """The snapshots that still hold some of the IDs, and how many: all named ones, and the newest 100 others."""
+    """How many of the IDs each snapshot still holds: all named ones, and the newest 100 others."""
     more_automatic: int = 0
     """How many older automatic snapshots hold some too."""
     unchecked: list[str] = []

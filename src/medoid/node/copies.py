@@ -28,7 +28,7 @@ async def write_copies(send: Send, size: int, targets: Sequence[Target]) -> tupl
     file it gets as long again as the first two took, so that unsent copies never pile up in memory.
     """
     unused, wanted, start = list(targets), COPIES, time.monotonic()
-    running: dict[asyncio.Future[None], Target] = {}
+    running: dict[asyncio.Task[None], Target] = {}
     written: list[Target] = []
     failures: list[str] = []
     give_up = None

@@ -41,7 +41,7 @@ async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], wait: float, what: str) -> T:
     """Start each attempt when the last has failed or has run for `wait` seconds, until one succeeds."""
     waiting = iter(attempts)
-    running: set[asyncio.Future[T]] = set()
+    running: set[asyncio.Task[T]] = set()
     failures: list[str] = []
     try:
         while True:
@@ -100,7 +100,7 @@ async def fetch_many(
         singly = partial(all_of, (fetch(peers, file, sections) for file in group))
         return await first_answer([together, singly] if url else [singly], patience(size), "a read failed")
 
-    found = {}
+    found: dict[FileRef, list[memoryview]] = {}
     for group, parts in zip(groups.values(), await all_of(map(read, groups, groups.values())), strict=True):
         found.update(zip(group, parts, strict=True))
     return [found[file] for file in files]

@@ -20,7 +20,7 @@ from medoid.node.fetching import fetch, lay_out
 from medoid.node.file_calls import FileRef, Inventory, PartitionRef
 from medoid.node.segments import Segments
 from medoid.node.shelf import Shelf
-from medoid.storage.container import Container, pack
+from medoid.storage.container import pack, verify_all
 from medoid.storage.segment import read_segment, share_of
 
 log = logging.getLogger(__name__)
@@ -87,12 +87,9 @@ class Files:
                 raise Unavailable(f"partition {partition.index} no longer has the rows of that snapshot")
             yield share
         except Exception:
-            await self._verify(mapped)  # changed bytes may be the true cause
+            await self._shelf.work(verify_all, mapped)  # changed bytes may be the true cause
             raise
-        await self._verify(mapped)
-
-    async def _verify(self, mapped: list[Container]) -> None:
-        await self._shelf.work(lambda: [container.verify() for container in mapped])
+        await self._shelf.work(verify_all, mapped)
 
     async def _read(self, read: calls.Read, _: memoryview) -> WithBulk[list[list[int]]]:
         files = await self._shelf.work(lambda: [self._disk.read(*file, read.sections) for file in read.files])

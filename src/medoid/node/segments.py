@@ -8,7 +8,7 @@ from medoid.node.file_calls import Built, Compact, FileRef, Seal
 from medoid.node.shelf import Shelf
 from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
-from medoid.storage.container import Packed
+from medoid.storage.container import Packed, verify_all
 
 
 class Segments:
@@ -49,8 +49,7 @@ class Segments:
             made = _pack(
                 segment.merge_and_prune(tables, order.epochs or ()) if pruned else segment.merge(tables)
             )
-            for container in mapped:
-                container.verify()
+            verify_all(mapped)
             return made
 
         return await self._write(order, *await self._shelf.work(build))

@@ -10,7 +10,7 @@ Integers are little-endian, and digests are XXH3-128.
 
 import struct
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -26,7 +26,7 @@ _DIGEST = 16
 _ALIGN = 64
 _BLOCK = 1 << 20
 
-Bytes = bytes | memoryview | pa.Buffer
+Bytes: TypeAlias = bytes | memoryview | pa.Buffer
 
 
 class Damaged(Unavailable):
@@ -63,7 +63,7 @@ def pack(sections: Sequence[Bytes]) -> Packed:
 
 
 class Container:
-    """A file of `size` bytes that `read(offset, size)` reads. Without `digest` it is checked against itself."""
+    """A file that `read(offset, size)` reads. Without `digest` it is checked only against itself."""
 
     def __init__(self, read: Callable[[int, int], memoryview], size: int, digest: str | None) -> None:
         self._read, self._size = read, size
@@ -106,3 +106,8 @@ class Container:
         if offset + size > self._size:
             raise Damaged("it is cut short")
         return self._read(offset, size)
+
+
+def verify_all(containers: Sequence[Container]) -> None:
+    for container in containers:
+        container.verify()

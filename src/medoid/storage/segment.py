@@ -97,7 +97,7 @@ def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> li
 
 
 def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table) -> dict[int, int]:
-    """By how much each epoch changed the number of live rows among the wanted (HASH, ID), which are sorted."""
+    """By how much each epoch changed the number of live rows among the wanted, sorted (HASH, ID)."""
     if not (found := versions_with(segments, wanted[HASH].to_numpy())):
         return {}
     versions = join(found)

@@ -30,7 +30,7 @@ from medoid.storage.batch import read_piece
 
 
 class _Sealed(NamedTuple):
-    index: int
+    partition: int
     folded: tuple[Segment, ...]
     file: File
     built: Built

@@ -1,4 +1,4 @@
-"""Which nodes should hold each partition: even first choices, even copies, and as few moves as that allows."""
+"""Which nodes should hold each partition: even first choices and even copies, with few moves."""
 
 import random
 from collections import Counter

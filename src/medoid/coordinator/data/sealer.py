@@ -1,4 +1,4 @@
-"""When to seal, and who does it: whichever coordinator first needs it, while the others wait for the result."""
+"""When to seal, and who does it: whichever coordinator first needs it, while the others wait."""
 
 import asyncio
 import contextlib

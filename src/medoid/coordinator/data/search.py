@@ -28,7 +28,7 @@ class Search:
         self._layouts = layouts
 
     async def count_at(self, collection: Collection, ids: pa.Array, epochs: Sequence[int]) -> list[int]:
-        """How many of the IDs are live at each of the snapshots' epochs, from one pass over their versions."""
+        """How many of the IDs are live at each snapshot's epoch, from one pass over their versions."""
         head = await self._layouts.head(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
         wanted, offsets = await asyncio.to_thread(
