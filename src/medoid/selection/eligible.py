@@ -56,9 +56,17 @@ def weights(job: Job, share: pa.Table, keep: np.ndarray) -> np.ndarray | None:
     return values
 
 
+def has_id(share: pa.Table, ids: pa.ChunkedArray) -> np.ndarray:
+    """Marks the rows that `ids` names. The shorter side is hashed, so a long list costs one read."""
+    marks = np.zeros(len(share), bool)
+    if len(ids) >= len(share):
+        marks[pc.index_in(ids, share[ID]).drop_null().to_numpy()] = True
+    elif len(ids):
+        marks |= pc.is_in(share[ID], ids).to_numpy()
+    return marks
+
+
 def _listed(inputs: Inputs, attachment: str) -> np.ndarray:
     assert inputs.share is not None
     ids = inputs.attachments.get(attachment)
-    if ids is None or not len(inputs.share):
-        return np.zeros(len(inputs.share), bool)
-    return pc.is_in(inputs.share[ID], ids.column(0).combine_chunks()).to_numpy()
+    return np.zeros(len(inputs.share), bool) if ids is None else has_id(inputs.share, ids.column(0))

@@ -12,11 +12,12 @@ from medoid.selection.parts import Parts
 from medoid.selection.request import Request
 
 PROBES = 4096
-"""Points on which a random subset is tried."""
+"""Points on which random subsets are tried."""
 
 ALL_PAIRS_WORK = 2**30
 """The most candidates squared times dimensions for which the certificate compares all pairs."""
 
+_MOST_DRAWS = 32
 _SHUFFLE = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -71,14 +72,22 @@ class Survey:
 
 
 def random_value(request: Request, survey: Survey, given: np.ndarray, picks: int, threads: int) -> float:
-    """Draws one random subset, and scales up its score on some of the other points."""
-    probes, weights = survey.sample[picks:][:PROBES], survey.sample_weights[picks:][:PROBES]
-    drawn_weight, probe_weight = _total(survey.sample_weights[:picks]), _total(weights)
-    value = survey.given_weight + drawn_weight  # these points cover themselves
-    if probe_weight > 0:
-        result = cover(request, probes, np.concatenate([given, survey.sample[:picks]]), weights, threads)
-        value += max(survey.open_weight - drawn_weight, 0) * (_total(result.gains) / probe_weight)
-    return value
+    """Draws random subsets, and scales up their scores on some of the other points."""
+    size = len(survey.sample)
+    if size == 0:
+        return survey.given_weight
+    # Small subsets differ a lot from one another, so several share the probes.
+    draws = min(max(PROBES // (8 * max(picks + len(given), 1)), 1), _MOST_DRAWS)
+    drawn_weight = probe_weight = probe_value = 0.0
+    for draw in range(draws):
+        rows = (np.arange(min(size, picks + PROBES // draws)) + draw * size // draws) % size
+        subset, probes = rows[:picks], rows[picks:]
+        centres, weights = np.concatenate([given, survey.sample[subset]]), survey.sample_weights[probes]
+        drawn_weight += _total(survey.sample_weights[subset]) / draws  # these points cover themselves
+        probe_weight += _total(weights)
+        probe_value += _total(cover(request, survey.sample[probes], centres, weights, threads).gains)
+    others = max(survey.open_weight - drawn_weight, 0) * (probe_value / probe_weight if probe_weight else 0)
+    return survey.given_weight + drawn_weight + others
 
 
 def certified_share(

@@ -5,6 +5,7 @@ exist, and gets its stored vector: the last task's output has a part for each li
 """
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -58,7 +59,7 @@ def found(reports: Reports) -> Found:
 
 
 def rows_with_ids(table: pa.Table, ids: pa.ChunkedArray) -> pa.Table:
-    return table.filter(pc.is_in(table[ID], ids.combine_chunks()))
+    return table.take(np.flatnonzero(eligible.has_id(table, ids)))
 
 
 def positions(ids: pa.Array | pa.ChunkedArray, table: pa.Table) -> pa.Array | pa.ChunkedArray:
