@@ -99,11 +99,20 @@ def _entry(store: dict, name: str, mark: list[float]) -> dict:
     return store[name]["values"]
 
 
-def stored(name: str, mark: list[float]) -> dict[str, dict[str, float]]:
-    """Each method's value, by the case's label."""
+def _read() -> dict:
     with STORE.open() as file:
         fcntl.flock(file, fcntl.LOCK_SH)
-        return _entry(json.load(file), name, mark)
+        return json.load(file)
+
+
+def stored(name: str, mark: list[float]) -> dict[str, dict[str, float]]:
+    """Each method's value, by the case's label."""
+    return _entry(_read(), name, mark)
+
+
+def has_yardstick(case: Case) -> bool:
+    values = _read().get(case.data.name, {}).get("values", {})
+    return {"greedy", "random"} <= values.get(case.label, {}).keys()
 
 
 def record(case: Case, mark: list[float], method: str, value: float) -> None:

@@ -34,7 +34,7 @@ def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
     vectors = case.data.load()
     values = peers.stored(case.data.name, peers.fingerprint(vectors)).get(case.label, {})
     if not {"greedy", "random"} <= values.keys():
-        raise SystemExit(f"no reference for {case.label}: run python -m bench.peers --data {case.data.name}")
+        raise SystemExit(f"the data has changed: run python -m bench.peers --data {case.data.name}")
     partitions = case.partitions(len(vectors))
     points = medoid.Points(vectors, partitions=partitions, threads=cores)
     runs = {}
@@ -68,12 +68,12 @@ def measure_all(cases: list[Case], variants: list[str], seed: int, cores: int) -
 
 
 def line(start: str, cells: list[str]) -> str:
-    return f"{start:<46}" + "".join(f"{cell:>{max(8, len(cell) + 1)}}" for cell in cells)
+    return f"{start:<49}" + "".join(f"{cell:>{max(8, len(cell) + 1)}}" for cell in cells)
 
 
 def job_line(row: dict, variants: list[str]) -> str:
     gaps = row["gap_closed"]
-    start = f"{row['data']:<13}{row['objective']:<9}{row['k']:>6}"
+    start = f"{row['data']:<16}{row['objective']:<9}{row['k']:>6}"
     start += f"{row['partitions']:>7}{row['random_share']:>11.3f}"
     cells = [f"{gaps[peer]:.3f}" if peer in gaps else "-" for peer in PEERS]
     cells += [
@@ -105,16 +105,18 @@ def main() -> None:
     parser.add_argument("--json", type=Path, help="also write every figure to this file")
     parser.add_argument("--plot", type=Path, help="also draw the figures to this image")
     options = parser.parse_args()
-    chosen = suite.chosen(options)
-    if not chosen:
-        sys.exit("no job passes the filters")
-    for data in chosen:
+    wanted = [case for found in suite.chosen(options).values() for case in found]
+    cases = [case for case in wanted if peers.has_yardstick(case)]
+    if len(cases) < len(wanted):
+        print(f"Left out: {len(wanted) - len(cases)} jobs with no stored greedy value (see bench.peers)")
+    if not cases:
+        sys.exit("no job to run")
+    for data in {case.data for case in cases}:
         data.source()  # real data is built once, before the workers all ask for it
 
-    heading = f"{'data':<13}{'objective':<9}{'k':>6}{'parts':>7}{'random/gr.':>11}"
+    heading = f"{'data':<16}{'objective':<9}{'k':>6}{'parts':>7}{'random/gr.':>11}"
     print(line(heading, [*PEERS, *(f"{variant:>15}" for variant in options.variant)]))
     rows = []
-    cases = [case for found in chosen.values() for case in found]
     for row in measure_all(cases, options.variant, options.seed, options.cores):
         print(job_line(row, options.variant), flush=True)
         rows.append(row)

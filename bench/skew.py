@@ -3,6 +3,8 @@
     python -m bench.skew
 
 medoid has no way to place by source. This gives each row an ID that hashes to its source's partition.
+By default a leaf sends more than k picks, which can hide a bad placement. "k a leaf" is the hash tree with a
+merge capacity that leaves no room for that.
 """
 
 import numpy as np
@@ -13,7 +15,7 @@ from bench.planted import plant
 from medoid.rows.placement import hash_ids, partition_of
 
 # (family, k, sources), with one partition for each source
-INSTANCES = (("axes-8", 4, 31), ("topics-1", 50, 32), ("topics-1", 200, 1000), ("topics-8", 50, 1000))
+INSTANCES = (("axes-8", 4, 31), ("topics-1", 50, 32), ("topics-1", 50, 1000))
 
 
 def ids_placed_in(wanted: np.ndarray, partitions: int) -> np.ndarray:
@@ -29,21 +31,22 @@ def ids_placed_in(wanted: np.ndarray, partitions: int) -> np.ndarray:
 
 def main() -> None:
     print("share of the optimum")
-    print(
-        f"{'family':<10}{'k':>5}{'sources':>9}{'routing':>9}{'by source':>11}{'hashed':>8}  same if shuffled"
-    )
+    print("family        k  sources  settings  by source  hashed  same if shuffled")
     for family, k, sources in INSTANCES:
         data = plant(family, k, sources)
         rows = np.arange(len(data))
         vectors, order = data[:], np.random.default_rng(0).permutation(rows)
         placed = ids_placed_in(data.attributes(rows)["source"], sources)
-        for routing in "hash", "region":
+        for name, settings in {
+            "k a leaf": {"routing": "hash", "merge_capacity": k * sources},
+            "default": {},
+        }.items():
             by_source, hashed, shuffled = (
-                medoid.select(points, k, ids=ids, partitions=sources, routing=routing, **data.objective)
+                medoid.select(points, k, ids=ids, partitions=sources, **settings, **data.objective)
                 for points, ids in ((vectors, placed), (vectors, rows), (vectors[order], order))
             )
             print(
-                f"{family:<10}{k:>5}{sources:>9}{routing:>9}{by_source.value / data.optimum:>11.3f}"
+                f"{family:<10}{k:>5}{sources:>9}{name:>10}{by_source.value / data.optimum:>11.3f}"
                 f"{hashed.value / data.optimum:>8.3f}  {'yes' if hashed.ids == shuffled.ids else 'NO'}",
                 flush=True,
             )

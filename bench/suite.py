@@ -4,7 +4,7 @@ import argparse
 import itertools
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -25,17 +25,18 @@ class DataSet:
     threshold: float
     held_out: bool = False  # never used for tuning
     objectives: tuple[str, ...] = OBJECTIVES
+    step: int = 1  # between the source's rows that are used
 
     @property
     def large(self) -> bool:
-        return len(self.source()) > 1_000_000
+        return len(self.source()) > 1_000_000 * self.step
 
     def load(self) -> np.ndarray:
         """Rounded to float16, so that the GPU's greedy and medoid see the very same numbers."""
-        return self.source()[:].astype(np.float16)
+        return self.source()[:: self.step].astype(np.float16)
 
 
-DATA_SETS = (
+FULL = (
     DataSet("text64", lambda: real.load("text64"), (10, 167, 2600, 20_000), 1.3, 0.63),
     DataSet("pixels784", lambda: real.load("pixels784"), (17, 270, 2000), 0.054, 0.955),
     DataSet("corpus4m", lambda: Corpus(4_000_000), (1000, 5000, 20_000), 1.1, 0.56),
@@ -57,6 +58,29 @@ DATA_SETS = (
     ),
     DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (500, 8000), 25, 0.984, held_out=True),
 )
+
+# Thinned copies, (step, ks), for a quick run. Exact greedy on them takes only minutes on a CPU.
+THINNED = {
+    "text64": (5, (10, 33, 520, 4000)),
+    "pixels784": (2, (10, 130, 800)),
+    "corpus4m": (50, (20, 300, 2000)),
+    "blobs": (5, (20, 300, 2000)),
+    "rare": (5, (20, 300, 2000)),
+    "duplicates": (5, (20, 300, 2000)),
+    "uncentred768": (4, (10, 115)),
+    "uniform": (5, (20, 300, 2000)),
+    "text384": (4, (10, 160, 1000)),
+    "images512": (2, (10, 130, 800)),
+    "unnormalised": (5, (20, 300, 2000)),
+    "sheets2m": (25, (20, 300, 2000)),
+}
+SMALL = tuple(
+    replace(data, name=f"{data.name}/{step}", step=step, ks=ks)
+    for name, (step, ks) in THINNED.items()
+    for data in FULL
+    if data.name == name
+)
+DATA_SETS = SMALL + FULL
 
 
 @dataclass(frozen=True)
@@ -86,6 +110,9 @@ class Case:
 def add_filters(parser: argparse.ArgumentParser) -> None:
     names = [data.name for data in DATA_SETS]
     parser.add_argument("--data", nargs="+", choices=[*names, "tuning", "held-out"], default=names)
+    parser.add_argument(
+        "--size", choices=("small", "full"), help="only the thinned data sets, or only the rest"
+    )
     parser.add_argument("--objective", nargs="+", choices=OBJECTIVES, default=OBJECTIVES)
     parser.add_argument("--min-k", type=int, default=1)
     parser.add_argument("--max-k", type=int, default=math.inf)
@@ -93,7 +120,7 @@ def add_filters(parser: argparse.ArgumentParser) -> None:
 
 def chosen(options: argparse.Namespace) -> dict[DataSet, list[Case]]:
     cases: dict[DataSet, list[Case]] = {}
-    for data in DATA_SETS:
+    for data in {"small": SMALL, "full": FULL, None: DATA_SETS}[options.size]:
         if {data.name, "held-out" if data.held_out else "tuning"} & set(options.data):
             for name, k in itertools.product(data.objectives, data.ks):
                 if name in options.objective and options.min_k <= k <= options.max_k:
