@@ -1,11 +1,18 @@
-"""The operator's messages: status, tokens and nodes."""
+"""The operator's messages: status, tokens, nodes and backups."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
 
 Role = Literal["read", "write", "admin"]
-Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$(?!\n)", max_length=64)]
+Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]
+
+
+def some_of(names: Sequence[str], most: int = 8) -> str:
+    """A list for a sentence, which stays short in a large cluster."""
+    return ", ".join(names[:most]) + (f" and {len(names) - most:,} more" if len(names) > most else "")
 
 
 class Process(msgspec.Struct, kw_only=True):
@@ -53,7 +60,7 @@ class Status(msgspec.Struct, kw_only=True):
 class CreateToken(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     team: Team
     role: Role
-    request_id: Annotated[str, msgspec.Meta(min_length=1, max_length=128)] | None = None
+    request_id: RequestId | None = None
     """Makes a retry return the same token."""
 
 
@@ -74,3 +81,34 @@ class NewToken(msgspec.Struct, kw_only=True):
 class NodeNames(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     names: Annotated[list[str], msgspec.Meta(min_length=1, max_length=10_000)]
     """Nodes, or machines for all their nodes."""
+
+
+class NodeState(msgspec.Struct, kw_only=True):
+    name: str
+    machine: str
+    url: str
+    up: bool
+    draining: bool
+    copies_to_move: int
+    """Of a draining node: it may be removed at 0."""
+
+
+class MakeBackup(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    keep: Annotated[int, msgspec.Meta(ge=1, le=100)] = 2
+    """How many backups, this one included, the nodes go on keeping files for."""
+    request_id: RequestId | None = None
+
+
+class RestoreOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    with_tokens: bool = False
+    """Bring back the tokens too, and so any that were revoked after the backup."""
+    skip_lost: bool = False
+    """Leave out collections whose files are gone, instead of refusing."""
+    request_id: RequestId | None = None
+
+
+class Restored(msgspec.Struct, kw_only=True):
+    created: float
+    """When the backup was made, in Unix time."""
+    collections: list[str]
+    lost: list[str]

@@ -13,6 +13,13 @@ _TOKENS = "tokens/"
 _CHANGED = "tokens-changed"  # written with every change, so that a refresh is one small read
 
 
+PREFIX = "medoid_"
+
+
+def id_of(token: str) -> str:
+    return digest(token)[:12]
+
+
 def digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
@@ -35,9 +42,9 @@ class Tokens:
                     for entry in entries
                 }
 
-    async def add(self, token: str, info: TokenInfo) -> None:
-        """Store a token unless it is there. A revoked one stays, so that a late retry cannot revive it."""
-        key = _TOKENS + digest(token)
+    async def add(self, hashed: str, info: TokenInfo) -> None:
+        """Store a token's digest unless it is there. A revoked one stays, or a retry could revive it."""
+        key = _TOKENS + hashed
         await self._etcd.txn([etcd.at_revision(key, 0)], self._write(key, info))
 
     async def revoke(self, token_id: str) -> TokenInfo:

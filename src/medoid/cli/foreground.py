@@ -104,8 +104,8 @@ def _label(text: str) -> str:
 def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> None:
     """Make a credentials folder, FOLDER/HOST, for each machine.
 
-    The first run also makes the cluster's secret and its certificate authority. Keep FOLDER safe, and run this
-    again to add machines.
+    The first run also makes the cluster's secret and its certificate authority. Keep FOLDER safe, and run
+    this again to add machines.
     """
     from medoid.cli.launcher.certificates import issue
 

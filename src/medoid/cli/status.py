@@ -7,13 +7,12 @@ from collections import defaultdict
 import click
 import msgspec
 
-from medoid.api.operations import Process, Status
+from medoid.api.operations import Process, Status, some_of
 from medoid.cli.launcher import pids
 from medoid.client.discovery import connect
 from medoid.client.layout import Home, Layout
 from medoid.errors import Unavailable
 
-_MOST_NAMED = 8
 _PLURALS = {"etcd": "etcd members", "coordinator": "coordinators", "node": "nodes"}
 
 
@@ -73,7 +72,7 @@ def describe(found: Status) -> str:
     draining = [process.name for process in found.processes if process.draining]
     sections = {
         "Problems": [*_outages(found.processes), *found.problems],
-        "Notes": [*([f"draining: {_some(draining)}"] if draining else []), *found.notes],
+        "Notes": [*([f"draining: {some_of(draining)}"] if draining else []), *found.notes],
     }
     for title, sentences in sections.items():
         if sentences:
@@ -91,12 +90,7 @@ def _outages(processes: list[Process]) -> list[str]:
         f"{each.name} ({each.machine})" for each in processes if not each.up and each.machine not in dark
     ]
     return [
-        f"{what}: {_some(names)}"
+        f"{what}: {some_of(names)}"
         for what, names in (("machines on which nothing answers", dark), ("not answering", others))
         if names
     ]
-
-
-def _some(names: list[str]) -> str:
-    rest = len(names) - _MOST_NAMED
-    return ", ".join(names[:_MOST_NAMED]) + (f" and {rest:,} more" if rest > 0 else "")

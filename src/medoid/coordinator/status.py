@@ -1,18 +1,22 @@
 """Find out what is up and what is wrong."""
 
 import asyncio
+import statistics
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
-from medoid.api.operations import Gauge, Health, Process, Status
+from medoid.api.operations import Gauge, Health, Process, Status, some_of
 from medoid.catalog import coordinators
 from medoid.catalog.member.config import name_of
 from medoid.coordinator.context import Context
 from medoid.errors import Error
 from medoid.net.addresses import Address
+from medoid.selection.plan import ALGORITHM_VERSION
 
 Check = Callable[[], Awaitable[Health]]
 
+_SLOW = 0.4  # seconds beyond the median ping
 _ETCD_PATIENCE = 1.5
 _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
@@ -63,10 +67,26 @@ class Surveyor:
             )
             for node in context.members.nodes.values()
         ]
-        answers = await asyncio.gather(*(context.peers.probe(process.url) for process in processes))
-        for process, up in zip(processes, answers, strict=True):
-            process.up = up
+        delays = await asyncio.gather(*map(self._probe, processes))
+        usual = statistics.median(delays or [0])
+        slow = [
+            f"{process.name} ({delay:.1f} s)"
+            for delay, process in sorted(zip(delays, processes, strict=True), key=lambda pair: -pair[0])
+            if process.up and delay > usual + _SLOW
+        ]
+        other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
+        remarks = {
+            "slow to answer": slow,
+            f"running another algorithm than version {ALGORITHM_VERSION}, so left out of jobs": other,
+        }
+        health.notes += [f"{remark}: {some_of(names)}" for remark, names in remarks.items() if names]
+        health.gauges.append(Gauge("slow_processes", len(slow)))
         return processes, health
+
+    async def _probe(self, process: Process) -> float:
+        began = time.monotonic()
+        process.up = await self._context.peers.probe(process.url)
+        return time.monotonic() - began
 
     async def _etcd(self) -> tuple[list[Process], Health]:
         urls = self._context.etcd.urls

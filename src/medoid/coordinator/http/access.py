@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
-from medoid.catalog.tokens import Tokens, digest
+from medoid.catalog.tokens import PREFIX, Tokens, digest, id_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Caller, Route
 from medoid.errors import Forbidden, Unauthorized
@@ -72,9 +72,9 @@ class Access:
         """Create a token for a team."""
         asked: CreateToken = call.body
         seed = msgspec.json.encode([asked.team, asked.role, asked.request_id or secrets.token_hex()])
-        token = "medoid_" + hmac.digest(self._security.secret.encode(), seed, "sha256").hex()
-        info = TokenInfo(id=digest(token)[:12], team=asked.team, role=asked.role, created=time.time())
-        await self._tokens.add(token, info)
+        token = PREFIX + hmac.digest(self._security.secret.encode(), seed, "sha256").hex()
+        info = TokenInfo(id=id_of(token), team=asked.team, role=asked.role, created=time.time())
+        await self._tokens.add(digest(token), info)
         return NewToken(id=info.id, token=token)
 
     async def _list(self, _: Call) -> list[TokenInfo]:

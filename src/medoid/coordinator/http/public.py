@@ -1,14 +1,21 @@
 """The public API as a whole: everyone's routes behind one door, and the operator's beside them."""
 
+import functools
 from collections.abc import Sequence
 
+import msgspec
 from aiohttp import web
 
 from medoid.api.operations import Status, StatusQuery
 from medoid.catalog import coordinators
+from medoid.coordinator.backups import Backups
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
-from medoid.coordinator.http.routes import Call, Route, add_routes
+from medoid.coordinator.http.backups import BackupRoutes
+from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Surveyor
 from medoid.net.loops import every
 
@@ -23,15 +30,29 @@ class PublicApi:
         self._checks = checks
         self._surveyor = Surveyor(context)
         access = Access(context)
-        status = Route(
-            method="GET",
-            path="/v1/status",
-            handler=self._status,
-            role="read",
-            query=StatusQuery,
-            reply=Status,
+        self._router = Router(app, access.authorize)
+        self._router.add(
+            *routes,
+            *access.routes,
+            Route(
+                method="GET",
+                path="/v1/status",
+                handler=self._status,
+                role="read",
+                query=StatusQuery,
+                reply=Status,
+            ),
+            Route(method="GET", path="/metrics", handler=self._metrics, role="read"),
         )
-        add_routes(app, [*routes, *access.routes, status], access.authorize)
+        # These two need no token: they say nothing about this cluster.
+        app.router.add_get("/openapi.json", self._describe)
+        app.router.add_get("/ping", _ping)
+
+    def manage(self, data: Data) -> None:
+        """Add the operator's routes that act on the stored data."""
+        self._router.add(
+            *NodeRoutes(self._context, data.health).routes(), *BackupRoutes(Backups(data)).routes()
+        )
 
     async def run(self) -> None:
         await every(_ANNOUNCE_EVERY, self._announce)
@@ -44,3 +65,18 @@ class PublicApi:
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""
         return await self._surveyor.survey(() if call.query.brief else self._checks)
+
+    async def _metrics(self, _: Call) -> web.Response:
+        """This coordinator's requests and the cluster's state, for Prometheus."""
+        return metrics.exposition(await self._surveyor.survey(self._checks))
+
+    async def _describe(self, _: web.Request) -> web.Response:
+        return web.Response(body=self._description, content_type="application/json")
+
+    @functools.cached_property
+    def _description(self) -> bytes:
+        return msgspec.json.encode(openapi.describe(self._router.routes))
+
+
+async def _ping(_: web.Request) -> web.Response:
+    return web.Response(text="ok\n")

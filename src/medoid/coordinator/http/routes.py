@@ -1,6 +1,9 @@
 """One table of routes serves the API and describes it."""
 
-from collections.abc import Awaitable, Callable, Iterable
+import contextlib
+import functools
+import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,10 +11,12 @@ import msgspec
 from aiohttp import web
 
 from medoid.api.operations import Role
-from medoid.errors import BadRequest, TooLarge
-from medoid.net.wire import read_exactly
+from medoid.coordinator.http.bodies import Bodies
+from medoid.coordinator.http.metrics import REQUESTS, SECONDS
+from medoid.errors import BadRequest, Error
 
-MAX_BODY = 256 << 20
+_HUNG_UP = 499
+_LONGEST_CAUSE = 500
 
 
 @dataclass(frozen=True)
@@ -47,32 +52,47 @@ class Route:
 Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
 
 
-def add_routes(app: web.Application, routes: Iterable[Route], authorize: Authorize) -> None:
-    for route in routes:
-        app.router.add_route(route.method, route.path, _handler(route, authorize))
+class Router:
+    """Every route goes through here: the token first, then the limits, then the checks of its messages."""
 
+    def __init__(self, app: web.Application, authorize: Authorize) -> None:
+        self.routes: list[Route] = []
+        self._app = app
+        self._authorize = authorize
+        self._bodies = Bodies()
 
-def _handler(route: Route, authorize: Authorize) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
-    async def handle(request: web.Request) -> web.StreamResponse:
-        caller = await authorize(request, route.role)
-        body: Any = await _read(request) if route.body else None
+    def add(self, *routes: Route) -> None:
+        self.routes += routes
+        for route in routes:
+            self._app.router.add_route(route.method, route.path, functools.partial(self._count, route))
+
+    async def _count(self, route: Route, request: web.Request) -> web.StreamResponse:
+        status, began = _HUNG_UP, time.monotonic()
         try:
-            query = route.query and msgspec.convert(dict(request.query), route.query, strict=False)
-            if route.body and not route.bulk:
-                body = msgspec.json.decode(body, type=route.body)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise BadRequest(f"the request is not valid: {error}") from None
-        reply = await route.handler(Call(request, caller, dict(request.match_info), query, body))
+            response = await self._serve(route, request)
+            status = response.status
+            return response
+        except Exception as error:
+            status = error.status if isinstance(error, Error) else Error.status
+            raise
+        finally:
+            REQUESTS.labels(route.method, route.path, status).inc()
+            SECONDS.labels(route.method, route.path).observe(time.monotonic() - began)
+
+    async def _serve(self, route: Route, request: web.Request) -> web.StreamResponse:
+        caller = await self._authorize(request, route.role)
+        if not request.raw_path.isascii():
+            raise BadRequest("the URL must be ASCII: percent-encode the rest")
+        async with (
+            self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext() as body
+        ):
+            try:
+                query = route.query and msgspec.convert(dict(request.query), route.query, strict=False)
+                if body is not None and not route.bulk:
+                    body = msgspec.json.decode(body, type=route.body)
+            except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+                raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
+            reply = await route.handler(Call(request, caller, dict(request.match_info), query, body))
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
-
-    return handle
-
-
-async def _read(request: web.Request) -> memoryview:
-    if request.content_length is None or "Content-Encoding" in request.headers:
-        raise BadRequest("the request needs a plain body with a Content-Length")
-    if request.content_length > MAX_BODY:
-        raise TooLarge(f"the body has {request.content_length:,} bytes; the limit is {MAX_BODY:,}")
-    return await read_exactly(request.content, request.content_length)

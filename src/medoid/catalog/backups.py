@@ -1,0 +1,143 @@
+"""A backup of the catalog: the records that say which files make up each collection and snapshot.
+
+It holds records and not etcd's own snapshot, so it does not depend on etcd's version, and it leaves out what
+would be wrong later: leases, running jobs, nodes, and writes that are not sealed.
+"""
+
+import msgspec
+
+from medoid.api.operations import TokenInfo
+from medoid.catalog import records
+from medoid.catalog.clock import Time
+from medoid.catalog.data import (
+    BLOBS,
+    COLLECTIONS,
+    HEADS,
+    IMPORTS,
+    RETIRED,
+    SNAPSHOTS,
+    Collection,
+    File,
+    Head,
+    Import,
+    SnapshotRecord,
+)
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.layout import digest_of
+from medoid.catalog.tables import Stored, Table
+from medoid.errors import BadRequest, Conflict, Error
+
+LEAP = 10**8
+"""Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
+_EPOCHS = "epochs/"
+
+
+class Saved(msgspec.Struct, kw_only=True):
+    """One collection. The dicts are by key, in the order in which their records were created."""
+
+    collection: Collection
+    head: Head
+    snapshots: dict[str, SnapshotRecord] = {}
+    retired: dict[str, str] = {}
+    imports: dict[str, Import] = {}
+    blobs: dict[str, File] = {}
+
+
+class Backup(msgspec.Struct, kw_only=True):
+    id: str
+    created: float
+    time: Time
+    collections: list[Saved]
+    tokens: dict[str, TokenInfo]
+
+
+class _Sealed(msgspec.Struct):
+    digest: str
+    backup: msgspec.Raw
+
+
+class Progress(msgspec.Struct, frozen=True):
+    backup: str
+    finished_by: str | None = None
+    """The ID of the request that finished it."""
+
+
+RESTORE = Table("restore", Progress)
+
+
+def encode(backup: Backup) -> bytes:
+    content = msgspec.Raw(msgspec.json.encode(backup))
+    return records.encode(_Sealed(digest_of(content), content))
+
+
+def decode(file: bytes) -> Backup:
+    try:
+        sealed = records.decode(file, _Sealed)
+        if digest_of(sealed.backup) == sealed.digest:
+            return msgspec.json.decode(sealed.backup, type=Backup)
+        cause = "it has been changed or damaged"
+    except (Error, ValueError, RecursionError) as error:
+        cause = str(error)
+    raise BadRequest(f"this is not a whole backup of a catalog: {cause}")
+
+
+async def read_collections(store: Etcd) -> list[Saved]:
+    """All of them as they are at one moment."""
+    tables: list[Table] = [COLLECTIONS, HEADS, SNAPSHOTS, RETIRED, IMPORTS]
+    reads = (
+        await store.txn((), [*(table.read_under("") for table in tables), BLOBS.read_under(_EPOCHS)])
+    ).reads
+    collections, heads, *parts = (
+        sorted(map(table.decode, entries), key=lambda stored: stored.created)
+        for table, entries in zip([*tables, BLOBS], reads, strict=True)
+    )
+    head_of = {head.key: head.record for head in heads}
+    saved = {
+        each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
+    }
+    for field, part in zip(("snapshots", "retired", "imports", "blobs"), parts, strict=True):
+        for stored in part:
+            if owner := saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0]):
+                getattr(owner, field)[stored.key] = stored.record
+    return list(saved.values())
+
+
+async def begin_restore(store: Etcd, backup: Backup, catalog: str) -> Stored[Progress]:
+    """Claim an unused catalog for this backup, or find the claim of an earlier attempt."""
+    claim = [RESTORE.put("", Progress(backup.id))] if catalog != backup.time.catalog else []
+    outcome = await store.txn(
+        [RESTORE.absent(""), COLLECTIONS.none_under("")], [*claim, RESTORE.read("")], [RESTORE.read("")]
+    )
+    progress = RESTORE.one(outcome.reads[0])
+    if progress is None or progress.record.backup != backup.id:
+        raise in_use()
+    return progress
+
+
+def in_use() -> Conflict:
+    return Conflict("a backup is restored only into a new catalog, and this one has been used")
+
+
+async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
+    """Write what is not there yet, so that an interrupted restore can simply run again."""
+
+    async def add(table: Table, key: str, record: object, *also: Op) -> None:
+        await store.txn([guard, table.absent(key)], [table.put(key, record), *also])
+
+    # Snapshots come before the head, or compaction would drop the rows that only they can see.
+    snapshots = {
+        key: msgspec.structs.replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()
+    }
+    parts: list[tuple[Table, dict]] = [
+        (SNAPSHOTS, snapshots),
+        (RETIRED, saved.retired),
+        (IMPORTS, saved.imports),
+    ]
+    for table, part in parts:
+        for key, record in part.items():
+            await add(table, key, record)
+    collection = saved.collection
+    head = msgspec.structs.replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
+    await add(COLLECTIONS, collection.name, collection, HEADS.put(collection.uid, head))
+    for key, file in saved.blobs.items():
+        await add(BLOBS, key, file)

@@ -1,0 +1,103 @@
+"""The routes that take nodes out of service. A node is added just by starting it."""
+
+import asyncio
+
+from medoid.api.operations import NodeNames, NodeState
+from medoid.catalog import coordinators
+from medoid.coordinator.context import Context
+from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.status import Check
+from medoid.errors import Conflict, NotFound
+from medoid.node.config import NodeInfo
+from medoid.node.copies import COPIES
+
+
+class NodeRoutes:
+    def __init__(self, context: Context, data_health: Check) -> None:
+        self._context = context
+        self._members = context.members
+        self._data_health = data_health
+
+    def routes(self) -> list[Route]:
+        changes = {"drain": self._drain, "undrain": self._undrain, "remove": self._remove}
+        return [
+            Route(method="GET", path="/v1/nodes", handler=self._list, role="admin", reply=list[NodeState]),
+            *(
+                Route(
+                    method="POST",
+                    path=f"/v1/nodes/{verb}",
+                    handler=handler,
+                    role="admin",
+                    body=NodeNames,
+                    reply=list[str],
+                )
+                for verb, handler in changes.items()
+            ),
+        ]
+
+    async def _list(self, _: Call | None = None) -> list[NodeState]:
+        """List the nodes, and how much each draining one has yet to hand over."""
+        await self._members.refresh()
+        nodes = list(self._members.nodes.values())
+        answers = await asyncio.gather(*(self._context.peers.probe(node.url) for node in nodes))
+        gauges = (await self._data_health()).gauges if any(node.draining for node in nodes) else []
+        left = {
+            gauge.labels["node"]: gauge.value for gauge in gauges if gauge.name == "copies_on_draining_node"
+        }
+        return [
+            NodeState(
+                name=node.name,
+                machine=node.machine,
+                url=node.url,
+                up=up,
+                draining=node.draining,
+                copies_to_move=int(left.get(node.name, 0)),
+            )
+            for node, up in zip(nodes, answers, strict=True)
+        ]
+
+    async def _drain(self, call: Call) -> list[str]:
+        """Start moving all copies off these nodes or machines. Returns the nodes' names."""
+        leaving = await self._named(call.body.names)
+        staying = [
+            node for node in self._members.nodes.values() if node.name not in leaving and not node.draining
+        ]
+        if len({node.machine for node in staying}) < COPIES:
+            raise Conflict(f"that would leave fewer than {COPIES} machines to hold copies: add nodes first")
+        for name in leaving:
+            await self._members.set_draining(name, True)
+        return list(leaving)
+
+    async def _undrain(self, call: Call) -> list[str]:
+        """Let draining nodes or machines take copies again. Returns the nodes' names."""
+        returning = await self._named(call.body.names)
+        for name in returning:
+            await self._members.set_draining(name, False)
+        return list(returning)
+
+    async def _remove(self, call: Call) -> list[str]:
+        """Forget nodes that are drained or dead, and dead coordinators. Returns their names."""
+        names = set(call.body.names)
+        nodes = [node for node in await self._list() if names & {node.name, node.machine}]
+        if busy := next(
+            (node for node in nodes if node.up and (node.copies_to_move or not node.draining)), None
+        ):
+            raise Conflict(f"{busy.name} is up and not yet drained: run `medoid nodes drain` first")
+        dead = []
+        for known in await coordinators.list_all(self._context.etcd):
+            if names & {known.name, known.machine} and not await self._context.peers.probe(known.url):
+                dead.append(known.name)
+            elif known.name in names:
+                raise Conflict(f"{known.name} is up: stop it first")
+        for node in nodes:
+            await self._members.remove(node.name)
+        for name in dead:
+            await coordinators.forget(self._context.etcd, name)
+        return [*(node.name for node in nodes), *dead]
+
+    async def _named(self, names: list[str]) -> dict[str, NodeInfo]:
+        await self._members.refresh()
+        nodes, wanted = self._members.nodes.values(), set(names)
+        if unknown := wanted - {node.name for node in nodes} - {node.machine for node in nodes}:
+            raise NotFound(f"there is no node or machine {min(unknown)[:200]!r}")
+        return {node.name: node for node in nodes if wanted & {node.name, node.machine}}
