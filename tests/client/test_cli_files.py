@@ -198,3 +198,33 @@ def test_ctrl_c_gives_one_plain_message(tmp_path):
     assert rest.endswith("medoid: interrupted\n")
     assert "Traceback" not in rest
     assert [path.name for path in tmp_path.iterdir()] == ["x.npy"]
+
+
+def test_npy_holds_integer_ids_or_a_datacomp_subset(rows, tmp_path):
+    out = tmp_path / "picks.npy"
+    assert cli_json("select", "--from", rows, "-k", 5, "--out", out)["ids"] == np.load(out).tolist()
+    uids = [np.random.default_rng(seed).bytes(16).hex() for seed in range(50)]
+    write_parquet(rows, DATA[:50], uids)
+    picked = sorted(cli_json("select", "--from", rows, "-k", 5, "--out", out)["ids"])
+    assert np.load(out).dtype == "u8,u8"
+    assert np.load(out).tolist() == [(int(uid[:16], 16), int(uid[16:], 16)) for uid in picked]
+    assert cli_json("score", "--from", rows, "--ids", out)["ids"] == picked
+    assert "'a.jpg'" in refusal(
+        "select", "--from", write_parquet(rows, DATA[:1], ["a.jpg"]), "-k", 1, "--out", out
+    )
+
+
+@pytest.mark.parametrize(
+    "where", ["tag != 'caf\xe9'", "tag not in ('cafe\u0301', 'x')", "tag not like '%f\xe9'"]
+)
+def test_both_spellings_of_an_accent_match(tmp_path, where):
+    rows = write_parquet(tmp_path / "rows.parquet", DATA[:3], tag=["caf\xe9", "cafe\u0301", "cafe"])
+    assert cli_json("select", "--from", rows, "-k", 3, "--where", where)["ids"] == [2]
+
+
+@pytest.mark.parametrize(("written", "read"), [(["7.0", "80.0"], [7, 80]), (["7", "7.0"], ["7", "7.0"])])
+def test_integer_ids_that_pandas_wrote_as_floats(tmp_path, written, read):
+    rows = tmp_path / "rows.csv"
+    rows.write_text(f"id,e0,e1\n{written[0]},1,0\n{written[1]},0,1\n")
+    assert sorted(cli_json("select", "--from", rows, "-k", 2)["ids"]) == read
+    assert cli_json("score", "--from", rows, "--ids", rows)["ids"] == read

@@ -70,7 +70,7 @@ request = _together(
 )
 
 results = _together(
-    click.option("--out", metavar="FILE", help="Write the picks: .parquet, .csv, .jsonl or .txt (IDs only)."),
+    click.option("--out", metavar="FILE", help="Write the picks: .parquet, .csv, .jsonl; .txt, .npy (IDs)."),
     click.option("--assignments", metavar="FILE", help="Write each point's representative and similarity."),
     click.option("--report", metavar="FILE", help="Write the result as one HTML page."),
     as_json,

@@ -28,8 +28,8 @@ class Destinations:
         self = cls(**{field.name: values.pop(field.name) for field in fields(cls)})
         if len({os.path.realpath(path) for path in self.files}) < len(self.files):
             raise BadRequest("--out, --assignments and --report must name different files")
-        if self.assignments and self.assignments.lower().endswith(".txt"):
-            raise BadRequest("a .txt file holds only IDs; write the assignments as .parquet, .csv or .jsonl")
+        if self.assignments and self.assignments.lower().endswith((".txt", ".npy")):
+            raise BadRequest(".txt and .npy hold only IDs; write the assignments as .parquet, .csv or .jsonl")
         read = {os.path.realpath(path) for path in inputs}
         for path in self.files:
             if os.path.realpath(path) in read:

@@ -31,7 +31,7 @@ class Result(jobs.Result, dict=True):
         return msgspec.json.encode(fields).decode()
 
     def write(self, path: PathLike) -> None:
-        """Save the table as .parquet, .csv, .jsonl or .txt (IDs only)."""
+        """Save the table as .parquet, .csv, or .jsonl, or only the IDs as .txt or .npy."""
         write_tables(path, [self.to_arrow()])
 
     def write_report(self, path: PathLike) -> None:

@@ -8,10 +8,12 @@ from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.results import json_lines
+from medoid.client.readers.datacomp import to_subset
 from medoid.client.readers.spreadsheet import escape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
@@ -120,7 +122,12 @@ def _txt(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
         file.write("".join(f"{text}\n" for text in ids.to_numpy()).encode())
 
 
-_WRITERS = {".parquet": _parquet, ".csv": _csv, ".jsonl": _jsonl, ".txt": _txt}
+def _npy(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
+    ids = pa.concat_tables(tables)["id"]
+    np.save(file, to_subset(ids) if is_text(ids.type) else ids.to_numpy())
+
+
+_WRITERS = {".parquet": _parquet, ".csv": _csv, ".jsonl": _jsonl, ".txt": _txt, ".npy": _npy}
 
 
 def _ending(path: PathLike) -> str:

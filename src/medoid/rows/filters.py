@@ -33,7 +33,7 @@ _OTHER_DATE = (
     r"^([0-9]{4}[/.][0-9]{1,2}[/.][0-9]"
     r"|[0-9]{1,2}[-/. ]\w{1,9}[-/. ][0-9]{2}|\pL{3,9} [0-9]{1,2},? [0-9]{4})"
 )
-_UNKNOWN = pa.scalar(None, pa.bool_())
+_UNKNOWN = pa.nulls(1, pa.bool_())[0]  # pa.scalar would load pandas as this module is imported
 
 
 def check_filter(where: str, schema: Schema) -> None:
@@ -104,7 +104,21 @@ def _compare(left: _Operand, operator: str, right: _Operand) -> Any:
     if left.kind == "string" and operator in ("<", "<=", ">", ">="):
         _check_text_dates(left, right)
         _check_text_dates(right, left)
+    else:
+        left, right = _spelled_alike(left, right)
     return pc.call_function(_COMPARISONS[operator], [_cast(left.values, common), _cast(right.values, common)])
+
+
+def _spelled_alike(*operands: _Operand) -> list[_Operand]:
+    """Unicode has two spellings of "é", which look the same. They match, at no cost to ASCII literals."""
+    if all(text.values.as_py().isascii() for text in operands if text.is_literal and text.kind == "string"):
+        return list(operands)
+    return [
+        operand._replace(values=pc.utf8_normalize(operand.values, "NFC"))
+        if operand.kind == "string"
+        else operand
+        for operand in operands
+    ]
 
 
 def _check_text_dates(column: _Operand, literal: _Operand) -> None:
@@ -121,6 +135,7 @@ def _check_text_dates(column: _Operand, literal: _Operand) -> None:
 def _is_in(subject: _Operand, literals: list[_Operand]) -> Any:
     if subject.kind is None:
         return _UNKNOWN
+    subject, *literals = _spelled_alike(subject, *literals)
     wanted: dict[pa.DataType, list[pa.Scalar]] = {}
     for literal in literals:
         if literal.kind is not None:
@@ -140,7 +155,8 @@ def _like(subject: _Operand, pattern: str) -> Any:
         raise BadRequest(f"in the filter, `like` needs text, not {subject}")
     if len(pattern) > MAX_PATTERN_LENGTH:
         raise BadRequest(f"in the filter, a `like` pattern has more than {MAX_PATTERN_LENGTH} characters")
-    return pc.match_like(subject.values, pattern)
+    subject, literal = _spelled_alike(subject, _Operand(pa.scalar(pattern), pattern))
+    return pc.match_like(subject.values, literal.values.as_py())
 
 
 def _comparable(left: _Operand, right: _Operand) -> tuple[_Operand, _Operand, pa.DataType]:

@@ -12,6 +12,7 @@ from medoid.rows.attributes import Column, decoded, is_text
 from medoid.rows.schema import ARROW_TYPES, IdType
 
 MAX_ID_BYTES = 4096
+WHOLE_FLOAT = r"^(0|-?[1-9][0-9]{0,14})\.0+$"  # how pandas writes integers once one is missing
 
 
 def id_type_of(arrow_type: pa.DataType) -> IdType:
@@ -53,7 +54,7 @@ def usable_ids(ids: Column, id_type: IdType) -> Column:
     if id_type_of(ids.type) == "int64":
         return _whole_numbers(ids).cast(ARROW_TYPES[id_type])
     if id_type == "int64":
-        return integers_in_text(ids)
+        return integers_in_text(pc.replace_substring_regex(ids, WHOLE_FLOAT, r"\1"))
     size = pc.binary_length(ids)
     return _only(ids, pc.and_(pc.greater(size, 0), pc.less_equal(size, MAX_ID_BYTES)))
 

@@ -14,7 +14,7 @@ from medoid.client.readers.csv_header import find_vector_cells, read_header
 from medoid.client.readers.files import File
 from medoid.client.readers.reader import FAULT, Reader, widest
 from medoid.errors import BadRequest
-from medoid.rows.ids import integers_in_text
+from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
 from medoid.rows.schema import VECTOR, AttributeType, IdType, from_matrix
 from medoid.rows.vectors import check_dim, usual_length
 
@@ -35,6 +35,7 @@ class CsvReader(Reader):
         self._positions = {name: n for n, name in enumerate(header.names) if name and n not in taken}
         self.names = list(self._positions)
         self._not_integers: set[str] = set()
+        self._not_whole_floats: set[str] = set()
         self._rounded: dict[str, str] = {}
         self._survey(has_vectors)
 
@@ -44,7 +45,7 @@ class CsvReader(Reader):
                 f"{self.file.name}: a spreadsheet has rounded IDs, such as {self._rounded[name]}, so that "
                 f"different ones may now be equal; save column {name!r} as text"
             )
-        return "string" if name in self._not_integers else "int64"
+        return "string" if name in self._not_integers & self._not_whole_floats else "int64"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
@@ -74,11 +75,11 @@ class CsvReader(Reader):
     def _survey_column(self, name: str, column: pa.Array) -> None:
         if self.kinds.get(name) != "string" and (kind := cells.kind_of(column, self._decimal_comma)):
             self.kinds[name] = widest([kind, self.kinds.get(name, kind)])
-        if (
-            name not in self._not_integers
-            and integers_in_text(column.filter(pc.not_equal(column, ""))).null_count
-        ):
+        present = column.filter(pc.not_equal(column, ""))
+        if name not in self._not_integers and integers_in_text(present).null_count:
             self._not_integers.add(name)
+        if name not in self._not_whole_floats and pc.match_substring_regex(present, WHOLE_FLOAT).false_count:
+            self._not_whole_floats.add(name)
         if name in self._not_integers and name not in self._rounded:
             rounded = column.filter(pc.match_substring_regex(column, r"^[1-9]([.,][0-9]+)?E\+[0-9]+$"))
             if len(rounded):

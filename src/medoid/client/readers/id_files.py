@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+from medoid.client.readers.datacomp import SUBSET, from_subset
 from medoid.client.readers.files import File, PathLike, find_files, reading
 from medoid.client.readers.formats import FORMATS, open_reader
 from medoid.client.readers.spreadsheet import unescape_text
@@ -25,7 +26,8 @@ def read_ids(path: PathLike, id_type: IdType) -> pa.Array:
     with reading(file.name):
         if file.suffix == ".npy":
             with file.open() as source:
-                return cast_ids(np.lib.format.read_array(source, allow_pickle=False), id_type)
+                ids = np.lib.format.read_array(source, allow_pickle=False)
+            return cast_ids(from_subset(ids) if ids.dtype == SUBSET else ids, id_type)
         with file.text() as text:
             # Spaces may be part of a string ID, but never of a number.
             lines = [line.rstrip("\r\n") if id_type == "string" else line.strip() for line in text]
