@@ -1,4 +1,4 @@
-"""A snapshot's frame: the cells of space by which all leaves route, fitted to the rows with the lowest hashes.
+"""A snapshot's frame: the cells of space by which leaves route, fitted to the rows with the lowest hashes.
 
 Cells are numbered so that any run of them is a compact region.
 """

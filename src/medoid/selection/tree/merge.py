@@ -8,10 +8,10 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.selection.graph import Inputs, Job, Output, Task
-from medoid.selection.objectives import objective_of
-from medoid.selection.tree.batch import Batch, pack, pack_apart, unpack
+from medoid.selection.tree.batch import Batch, pack, unpack
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.messages import MergeOrder, MergeReport
+from medoid.selection.tree.summary import summarise
 
 
 def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Output:
@@ -19,11 +19,9 @@ def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) ->
     batch = receive(job, inputs.pulled[0], order.rows)
     contest = Contest.of(batch, job.request, order.picks, given, inputs.threads)
     picks = contest.pick(order.picks)
-    if order.groups is None:
-        table = pack(contest.with_own_groups(picks))
-    else:
-        table = pack_apart(contest.with_groups(picks, order.groups))
-    groups = len(table) - len(picks.index)
+    offer = summarise(contest, picks, order.groups)
+    groups = 0 if order.groups is None else len(offer.groups)
+    table = pack(offer, groups)
     # The root takes a prefix, so a pick is worth as much as the best one after it.
     gains = np.maximum.accumulate(picks.gain[::-1])[::-1]
     report = MergeReport(groups, gains.astype("<f8").tobytes())
@@ -35,4 +33,4 @@ def receive(job: Job, tables: Sequence[pa.Table], expected: int | None = None) -
     rows = sum(map(len, tables))
     if expected is not None and rows != expected:
         raise Error(f"a merge received {rows:,} rows where its sources reported {expected:,}")
-    return unpack(tables, job.schema.dim, objective_of(job.request).unit)
+    return unpack(tables, job.schema.dim)

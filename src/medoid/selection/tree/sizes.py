@@ -75,7 +75,7 @@ class Sizes:
 
 
 def check_capacity(job: Job) -> None:
-    """Refuses a request that two levels cannot meet. One that leaves rows out waits for the leaves' counts."""
+    """Refuses a request that two levels cannot meet. One that drops rows waits for the leaves' counts."""
     sizes = Sizes.of(job)
     if not sizes.fits() and job.request.where is None and not job.attachments.get("exclude"):
         raise sizes.refusal(job)
