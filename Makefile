@@ -12,7 +12,7 @@ setup: .venv/installed-$(EXTRAS)
 	.venv/bin/pip install --quiet uv
 
 .venv/installed-$(EXTRAS): .venv/bin/uv pyproject.toml CMakeLists.txt $(wildcard src/medoid/_native/*.cpp src/medoid/_native/*.h)
-	.venv/bin/uv pip install --quiet --python .venv/bin/python --reinstall-package medoid --editable ".[$(EXTRAS)]"
+	.venv/bin/uv pip install --quiet --python .venv/bin/python --compile-bytecode --reinstall-package medoid --editable ".[$(EXTRAS)]"
 	@touch $@
 
 demo: setup

@@ -66,6 +66,10 @@ def exists(key: str) -> Compare:
     return {"key": _key(key), "target": "MOD", "result": "GREATER", "mod_revision": 0}
 
 
+def holds(key: str, value: bytes) -> Compare:
+    return {"key": _key(key), "target": "VALUE", "result": "EQUAL", "value": b64encode(value).decode()}
+
+
 def none_written_after(prefix: str, revision: int) -> Compare:
     """No key that exists under `prefix` was written after `revision`; with 0, there is no such key."""
     return {**_span(prefix, True), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}

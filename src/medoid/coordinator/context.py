@@ -19,7 +19,7 @@ class CoordinatorConfig:
     security: Security
     snapshot_ttl: float = 7 * 86_400
     """Seconds for which an automatic snapshot is kept."""
-    job_ttl: float = 30 * 86_400
+    job_ttl: float = 7 * 86_400
     """Seconds for which a finished job and its result are kept."""
     request_ttl: float = 3_600
     """Seconds within which a write may be retried under its request ID."""

@@ -5,7 +5,13 @@ import socket
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.lease import RENEW_EVERY, Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.collections import collection_routes
+from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
+from medoid.coordinator.jobs.expiry import Expiry
+from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import Members
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
@@ -16,13 +22,23 @@ from medoid.node.config import JOIN
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
     async with Peers(config.security) as peers, open_session(config.security) as session:
         etcd = Etcd(config.etcd, session)
-        context = Context(
-            config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=Members(etcd, peers)
-        )
+        members = Members(etcd, peers)
+        context = Context(config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=members)
+        data = Data(context, prepare=lambda snapshot: queries.frame(snapshot))
+        queries: Queries = Queries(context, data)
+        jobs = Jobs(context, data, queries)
+
         app = make_app(config.security)
-        serve(app, JOIN, context.members.join)
-        api = PublicApi(app, context, routes=[], checks=[])
+        serve(app, JOIN, members.join)
+        serve(app, PROGRESS, jobs.progress)
+        routes = [*collection_routes(data), *JobRoutes(data, queries, jobs).routes()]
+        api = PublicApi(app, context, routes=routes, checks=[data.health, jobs.health])
         async with running(
-            every(RENEW_EVERY, context.lease.renew), every(0.5, context.members.refresh), api.run()
+            every(RENEW_EVERY, context.lease.renew),
+            every(0.5, members.refresh),
+            every(0.3, jobs.oversee),
+            every(min(config.job_ttl / 4, 10), Expiry(jobs.catalog, data, config.job_ttl).step),
+            data.background(),
+            api.run(),
         ):
             await run_until_signalled(app, listener)

@@ -11,6 +11,9 @@ from medoid.net.loops import running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled
 from medoid.node.config import JOIN, NodeConfig, NodeInfo
+from medoid.node.files import Files
+from medoid.node.tasks.runner import Runner
+from medoid.selection.plan import ALGORITHM_VERSION
 
 log = logging.getLogger(__name__)
 
@@ -18,7 +21,11 @@ log = logging.getLogger(__name__)
 async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     async with Peers(config.security) as peers:
         app = make_app(config.security)
-        async with running(_join(config, peers)):
+        files = Files(config, peers)
+        runner = Runner(config, peers, files)
+        files.add_routes(app)
+        runner.add_routes(app)
+        async with running(files.background(), runner.background(), _join(config, peers)):
             await run_until_signalled(app, listener)
 
 
@@ -30,7 +37,7 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
         box=f"{socket.gethostname()}:{config.box_dir}",
         cores=config.cores,
         url=config.url,
-        algorithm=1,
+        algorithm=ALGORITHM_VERSION,
     )
     for attempt, url in enumerate(
         itertools.cycle(random.sample(config.coordinators, len(config.coordinators)))

@@ -1,0 +1,138 @@
+"""The routes about jobs."""
+
+import asyncio
+import contextlib
+from typing import Annotated
+
+import msgspec
+import pyarrow as pa
+from aiohttp import web
+
+from medoid.api.jobs import ARROW, JobInfo, Result, Submit
+from medoid.api.results import read_result, with_public_names
+from medoid.catalog.jobs import JobRecord, job_blob
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.http.tables import stream_tables
+from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.service import Jobs
+from medoid.errors import Conflict, Forbidden, NotFound, from_status
+from medoid.report.page import render
+from medoid.rows.describe import Description
+from medoid.rows.ipc import decode_table
+
+
+class Listing(msgspec.Struct, forbid_unknown_fields=True):
+    limit: Annotated[int, msgspec.Meta(ge=1, le=1_000)] = 100
+
+
+class Waiting(msgspec.Struct, forbid_unknown_fields=True):
+    wait: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0
+    after: int | None = None
+
+
+class Describing(msgspec.Struct, forbid_unknown_fields=True):
+    snapshot: str | None = None
+    partial: bool = False
+
+
+class JobRoutes:
+    def __init__(self, data: Data, queries: Queries, jobs: Jobs) -> None:
+        self._data = data
+        self._queries = queries
+        self._jobs = jobs
+
+    def routes(self) -> list[Route]:
+        one = "/v1/jobs/{job}"
+        described = "/v1/collections/{collection}/describe"
+        return [
+            Route(
+                method="POST", path="/v1/jobs", handler=self._submit, role="read", body=Submit, reply=JobInfo
+            ),
+            Route(
+                method="GET",
+                path="/v1/jobs",
+                handler=self._list,
+                role="read",
+                query=Listing,
+                reply=list[JobInfo],
+            ),
+            Route(method="GET", path=one, handler=self._show, role="read", query=Waiting, reply=JobInfo),
+            Route(method="DELETE", path=one, handler=self._cancel, role="read", reply=JobInfo),
+            Route(method="GET", path=f"{one}/result", handler=self._result, role="read", reply=Result),
+            Route(method="GET", path=f"{one}/assignments", handler=self._assignments, role="read"),
+            Route(method="GET", path=f"{one}/report", handler=self._report, role="read"),
+            Route(
+                method="GET",
+                path=described,
+                handler=self._describe,
+                role="read",
+                query=Describing,
+                reply=Description,
+            ),
+        ]
+
+    async def _submit(self, call: Call) -> JobInfo:
+        """Start a job. Once this returns, the job survives any restart."""
+        return await self._jobs.submit(call.body, call.caller.team)
+
+    async def _list(self, call: Call) -> list[JobInfo]:
+        """List the team's jobs, newest first. An admin sees every team's."""
+        team = None if call.caller.role == "admin" else call.caller.team
+        return [record.info for record in await self._jobs.catalog.newest(call.query.limit, team)]
+
+    async def _show(self, call: Call) -> JobInfo:
+        """Show a job. Wait up to `wait` seconds for it to end, or for its step to differ from `after`."""
+        return await self._jobs.watch((await self._own(call)).info.job, call.query.after, call.query.wait)
+
+    async def _cancel(self, call: Call) -> JobInfo:
+        """Cancel a job. One that has ended stays as it is."""
+        return await self._jobs.cancel(await self._own(call))
+
+    async def _result(self, call: Call) -> Result | web.Response:
+        """A finished job's result, as JSON or Arrow."""
+        stored = await self._stored(await self._own(call))
+        if ARROW in call.request.headers.get("Accept", ""):
+            return web.Response(body=memoryview(stored), content_type=ARROW)
+        return read_result(decode_table(stored), Result)
+
+    async def _report(self, call: Call) -> web.Response:
+        """A finished job as one HTML page."""
+        result = read_result(decode_table(await self._stored(await self._own(call))), Result)
+        return web.Response(text=await asyncio.to_thread(render, result), content_type="text/html")
+
+    async def _assignments(self, call: Call) -> web.StreamResponse:
+        """Each point's representative and its similarity to it, as JSON lines or Arrow."""
+        record = await self._own(call)
+        info, picks = record.info, decode_table(await self._stored(record)).num_rows
+        snapshot = await self._data.snapshots.take(info.collection, info.snapshot, False)
+        if snapshot.uid != record.collection_uid:
+            raise NotFound(f"the collection {info.collection!r} was dropped")
+        lists = {name: (job_blob(info, name), rows) for name, rows in record.attachments.items()}
+        lists["ids"] = job_blob(info, "result"), picks  # a list is read from its table's first column
+        outputs = self._queries.stream(info.team, "assign", snapshot, info.request, lists)
+        async with contextlib.aclosing(outputs):
+            return await stream_tables(
+                call.request, (with_public_names(output.table) async for output in outputs)
+            )
+
+    async def _describe(self, call: Call) -> Description:
+        """A snapshot's rows, attribute types, nulls and common values."""
+        snapshot = await self._data.snapshots.take(
+            call.path["collection"], call.query.snapshot, call.query.partial
+        )
+        return await self._queries.describe(call.caller.team, snapshot)
+
+    async def _own(self, call: Call) -> JobRecord:
+        record = await self._jobs.record(call.path["job"])
+        if call.caller.role != "admin" and record.info.team != call.caller.team:
+            raise Forbidden(f"the job {record.info.job!r} belongs to another team")
+        return record
+
+    async def _stored(self, record: JobRecord) -> pa.Buffer:
+        info = record.info
+        if info.failure:
+            raise from_status(info.failure.status, info.failure.error)
+        if info.state == "running":
+            raise Conflict(f"the job {info.job!r} is still running")
+        return await self._data.blobs.read(job_blob(info, "result"))

@@ -1,0 +1,1 @@
+"""Accepting jobs and driving them over the nodes."""

@@ -1,0 +1,361 @@
+"""The driver of one job, as a state machine: events in, commands out, no I/O and no clock.
+
+A task is *wanted* while its stage is the current one, or while a wanted task needs its lost output. Tasks are
+pure, so any attempt's answer will do, and running one again can only cost time.
+"""
+
+import statistics
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from medoid.api.jobs import StageTrace
+from medoid.coordinator.jobs.placement import Placement
+from medoid.errors import BadRequest, Error, Unavailable
+from medoid.node.config import NodeInfo
+from medoid.node.tasks.calls import Done, Lost, Source
+from medoid.selection.graph import Pull, Reports, Stage, Task
+
+STUCK_SECONDS = 120.0
+"""A job is refused when one of its tasks could not run anywhere for this long."""
+_INTERNAL_ERRORS = 3
+_IN_FLIGHT_PER_CORE = 2
+_RELAY_FROM = 5  # tasks that pull one whole output
+
+
+class Stuck(Unavailable):
+    """The driver has waited as long as it may."""
+
+
+@dataclass(frozen=True)
+class World:
+    """The cluster as the driver sees it."""
+
+    nodes: Callable[[], Mapping[str, NodeInfo]]
+    """Those that run the job's algorithm."""
+    is_up: Callable[[str], bool]
+    holders: Callable[[int], Sequence[str]]
+    """The nodes that have a partition, first choice first."""
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One run of a task on a node. The driver starts it, and is told how it ended."""
+
+    stage: str
+    task: Task
+    node: NodeInfo
+    started: float
+    threads: int
+    box_seconds: float
+    sources: list[Source]
+    relays: list[str]
+
+
+@dataclass(frozen=True)
+class Stop:
+    attempt: Attempt
+
+
+@dataclass(eq=False)
+class _Slot:
+    """All that is known of one task."""
+
+    stage: "_Stage"
+    task: Task
+    report: bytes | None = None
+    holders: list[str] = field(default_factory=list)
+    attempts: list[Attempt] = field(default_factory=list)
+    wanted: bool = False
+    tries: int = 0
+    resting: dict[str, float] = field(default_factory=dict)
+    """Nodes that failed it, and until when each is avoided."""
+    trouble: tuple[float, str] | None = None
+    """Since when it has not been able to run, and why."""
+    internal_errors: int = 0
+
+
+@dataclass(eq=False)
+class _Stage:
+    trace: StageTrace
+    placement: Placement
+    started: float
+    shared: set[Pull]
+    slots: list[_Slot] = field(default_factory=list)
+    durations: list[float] = field(default_factory=list)
+    wanted: int = 0
+
+
+class Driver:
+    def __init__(self, plan: Callable[[Reports], Stage | None], world: World, seed: str) -> None:
+        self._plan = plan
+        self._world = world
+        self._seed = seed
+        self._stages: dict[str, _Stage] = {}
+        self._reports: dict[str, list[bytes]] = {}
+        self._wanted: set[_Slot] = set()
+        self._unplaced: dict[_Slot, None] = {}
+        self._queues = defaultdict[str, deque[tuple[_Slot, NodeInfo]]](deque)
+        self._in_flight = Counter[str]()
+        self._stops: list[Stop] = []
+        self._next_review = 0.0
+        self._plan_ended = False
+
+    @property
+    def finished(self) -> bool:
+        return self._plan_ended and not self._wanted
+
+    @property
+    def trace(self) -> list[StageTrace]:
+        return [stage.trace for stage in self._stages.values()]
+
+    @property
+    def waiting_for(self) -> str | None:
+        """What has held the job up for longest."""
+        trouble = self._worst_trouble()
+        return trouble[1] if trouble else None
+
+    def result(self, index: int) -> tuple[str, str, bytes]:
+        """Of a finished job's last stage: its name, and one task's holder and report."""
+        slot = self._current.slots[index]
+        return self._current.trace.name, slot.holders[0], slot.report or b""
+
+    def ended(self, attempt: Attempt, outcome: Done | Lost | Error, now: float) -> None:
+        """An attempt has ended. Raises the error that refuses the job, if this is one."""
+        slot = self._stages[attempt.stage].slots[attempt.task.index]
+        if attempt not in slot.attempts:
+            return
+        self._forget(slot, attempt)
+        if isinstance(outcome, Done):
+            return self._succeed(slot, attempt, outcome, now)
+        if isinstance(outcome, Lost):
+            for output in outcome.outputs:
+                self.lose(*output, now)
+            reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"
+        else:
+            slot.internal_errors += not isinstance(outcome, Unavailable)
+            if isinstance(outcome, BadRequest) or slot.internal_errors >= _INTERNAL_ERRORS:
+                raise outcome
+            reason = f"{attempt.node.name}: {outcome}"
+        # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
+        if not isinstance(outcome, Lost) or slot.trouble:
+            slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
+        self._note_trouble(slot, reason, now)
+        if not slot.attempts:
+            if attempt.node.name in slot.resting:
+                self._unplaced[slot] = None
+            else:
+                self._queues[attempt.node.box].appendleft((slot, attempt.node))
+
+    def lose(self, stage: str, index: int, url: str, now: float) -> None:
+        """A node cannot give an output that it was thought to hold."""
+        slot = self._stages[stage].slots[index]
+        if url in slot.holders:
+            slot.holders.remove(url)
+            # It may be cut off from its readers alone, and would gladly answer the driver again.
+            slot.resting[self._names().get(url, "")] = now + 1
+        if self._plan_ended and slot.stage is self._current and not slot.holders:
+            self._want(slot)
+
+    def step(self, now: float) -> list[Attempt | Stop]:
+        """What to do next; or the error that refuses the job. Call it after events, and every so often."""
+        if not self._wanted and not self._plan_ended:
+            self._advance(now)
+        commands: list[Attempt | Stop] = []
+        # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
+        seen: set[_Slot] = set()
+        while True:
+            inputs: dict[Pull, list[str] | None] = {}
+            for slot in [slot for slot in self._unplaced if slot not in seen]:
+                seen.add(slot)
+                self._place(slot, inputs, now)
+            commands += self._start_queued(inputs, now)
+            if seen.issuperset(self._unplaced):
+                break
+        if now >= self._next_review:
+            self._next_review = now + 0.1
+            commands += self._review(now)
+        stops, self._stops = self._stops, []
+        return [*stops, *commands]
+
+    @property
+    def _current(self) -> _Stage:
+        return next(reversed(self._stages.values()))
+
+    def _worst_trouble(self) -> tuple[float, str] | None:
+        """That of the earliest stage, for it is the cause of any in later ones."""
+        troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted if slot.trouble)
+        return min(troubles, default=(0, None))[1]
+
+    def _names(self) -> dict[str, str]:
+        return {node.url: node.name for node in self._world.nodes().values()}
+
+    def _advance(self, now: float) -> None:
+        for name, done in self._stages.items():
+            if name not in self._reports:
+                self._reports[name] = [slot.report or b"" for slot in done.slots]
+                done.trace.seconds = now - done.started
+        planned = self._plan(self._reports)
+        if planned is None:
+            self._plan_ended = True
+            return
+        pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
+        stage = self._stages[planned.name] = _Stage(
+            trace=StageTrace(name=planned.name, round=planned.round, tasks=len(planned.tasks)),
+            placement=Placement(self._world.nodes().values(), self._world.is_up, self._seed + planned.name),
+            started=now,
+            shared={pull for pull, count in pulls.items() if count >= _RELAY_FROM},
+        )
+        stage.slots = [_Slot(stage, task) for task in planned.tasks]
+        for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
+            self._want(slot)
+
+    def _want(self, slot: _Slot) -> None:
+        if not slot.wanted:
+            slot.wanted = True
+            slot.stage.wanted += 1
+            self._wanted.add(slot)
+            self._unplaced[slot] = None
+
+    def _holders(self, pull: Pull) -> list[str] | None:
+        """A live holder of each of a pull's sources, or None: those without one are then wanted again."""
+        names, urls = self._names(), []
+        for slot in self._stages[pull.stage].slots[slice(*pull.tasks)]:
+            if url := next((url for url in slot.holders if self._world.is_up(names.get(url, ""))), None):
+                urls.append(url)
+            else:
+                self._want(slot)
+        return urls if len(urls) == pull.tasks[1] - pull.tasks[0] else None
+
+    def _sources(self, slot: _Slot, inputs: dict[Pull, list[str] | None]) -> list[list[str]] | None:
+        """The holders for each of a task's pulls, or None if it must wait. `inputs` is one step's memo."""
+        spans = [Pull(pull.stage, pull.tasks) for pull in slot.task.pulls]
+        inputs.update({span: self._holders(span) for span in spans if span not in inputs})
+        found = [urls for span in spans if (urls := inputs[span]) is not None]
+        return found if len(found) == len(spans) else None
+
+    def _choose(self, slot: _Slot, now: float) -> NodeInfo | None:
+        partition = slot.task.partition
+        holders = () if partition is None else self._world.holders(partition)
+        avoid = {name for name, until in slot.resting.items() if until > now}
+        avoid.update(attempt.node.name for attempt in slot.attempts)
+        return slot.stage.placement.choose(slot.task, holders, avoid, again=slot.tries > 0)
+
+    def _place(self, slot: _Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
+        if self._sources(slot, inputs) is None:
+            return
+        if node := self._choose(slot, now):
+            del self._unplaced[slot]
+            self._queues[node.box].append((slot, node))
+        elif not slot.trouble:
+            self._note_trouble(slot, "no node that can run it is up", now)
+
+    def _start_queued(self, inputs: dict[Pull, list[str] | None], now: float) -> Iterator[Attempt]:
+        """A box gets only a little more than it can run, so that the rest can still go elsewhere."""
+        for box, queue in list(self._queues.items()):
+            while queue and self._in_flight[box] < _IN_FLIGHT_PER_CORE * queue[0][1].cores:
+                slot, node = queue.popleft()
+                if not slot.wanted or slot.attempts:
+                    continue
+                sources = self._sources(slot, inputs)
+                if sources is not None and self._world.is_up(node.name):
+                    yield self._start(slot, node, sources, now)
+                else:
+                    self._unplaced[slot] = None
+            if not queue:
+                del self._queues[box]
+
+    def _start(self, slot: _Slot, node: NodeInfo, sources: list[list[str]], now: float) -> Attempt:
+        stage, task = slot.stage, slot.task
+        relays = stage.placement.relays(node) if len(stage.slots) >= _RELAY_FROM else []
+        # A task that runs again holds up the whole job, and has its box nearly to itself.
+        threads = node.cores if slot.tries else stage.placement.threads(task, node)
+        attempt = Attempt(
+            stage=stage.trace.name,
+            task=task,
+            node=node,
+            started=now,
+            threads=threads,
+            box_seconds=stage.placement.box_seconds(node),
+            sources=[
+                Source(urls, relays * (pull in stage.shared))
+                for pull, urls in zip(task.pulls, sources, strict=True)
+            ],
+            relays=relays,
+        )
+        stage.trace.retries += slot.tries > 0
+        slot.tries += 1
+        slot.attempts.append(attempt)
+        self._in_flight[node.box] += 1
+        return attempt
+
+    def _review(self, now: float) -> Iterator[Attempt]:
+        """Refuse a job that is stuck, and start late tasks on a second node."""
+        running = [slot for slot in self._wanted if slot.attempts]
+        since, reason = self._worst_trouble() or (now, "")
+        if now - since > STUCK_SECONDS and not running:
+            raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+        backups = sum(len(slot.attempts) - 1 for slot in running)
+        usual = {stage: _usual_duration(stage) for stage in {slot.stage for slot in running}}
+        for slot in sorted(
+            running, key=lambda slot: (slot.attempts[-1].started, slot.stage.started, slot.task.index)
+        ):
+            if backups >= max(2, len(slot.stage.slots) // 10):
+                break
+            last = slot.attempts[-1]
+            late_after = 1 + 2 * (
+                usual[slot.stage] or 1 + 2 * max(last.box_seconds, slot.task.seconds / last.threads)
+            )
+            if now - last.started < late_after * len(slot.attempts):
+                continue
+            if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now)):
+                backups += 1
+                yield self._start(slot, node, sources, now)
+
+    def _succeed(self, slot: _Slot, attempt: Attempt, done: Done, now: float) -> None:
+        if slot.report not in (None, done.report):
+            raise Error(
+                f"{attempt.stage} task {attempt.task.index} gave another answer on {attempt.node.name}"
+            )
+        trace = slot.stage.trace
+        trace.done += slot.report is None
+        trace.cached += done.cached
+        trace.cpu_seconds += done.cpu_seconds
+        trace.bytes_moved += done.bytes_moved
+        trace.peak_memory = max(trace.peak_memory, done.peak_memory)
+        if not done.cached:
+            slot.stage.durations.append(now - attempt.started)
+        slot.report, slot.holders = done.report, [attempt.node.url]
+        for stage, index, url in done.copies:
+            holders = self._stages[stage].slots[index].holders
+            if url not in holders:
+                holders.append(url)
+        self._drop(slot)
+        if not self._current.wanted:
+            for needless in list(self._wanted):
+                self._drop(needless)
+
+    def _drop(self, slot: _Slot) -> None:
+        slot.wanted, slot.trouble = False, None
+        slot.stage.wanted -= 1
+        self._wanted.remove(slot)
+        self._unplaced.pop(slot, None)
+        for other in list(slot.attempts):
+            self._forget(slot, other)
+            self._stops.append(Stop(other))
+
+    def _forget(self, slot: _Slot, attempt: Attempt) -> None:
+        slot.attempts.remove(attempt)
+        self._in_flight[attempt.node.box] -= 1
+
+    def _note_trouble(self, slot: _Slot, reason: str, now: float) -> None:
+        task = slot.task
+        subject = f"{slot.stage.trace.name} task {task.index}"
+        if task.partition is not None:
+            subject = f"partition {task.partition} (on {', '.join(self._world.holders(task.partition))})"
+        slot.trouble = slot.trouble[0] if slot.trouble else now, f"{subject} is out of reach: {reason}"
+
+
+def _usual_duration(stage: _Stage) -> float | None:
+    """How long the stage's tasks take, once half of them have shown it."""
+    return statistics.median(stage.durations) if 2 * len(stage.durations) >= len(stage.slots) else None

@@ -1,0 +1,161 @@
+"""One accepted job, from its record to its stored result."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+import pyarrow as pa
+
+from medoid.api.jobs import Failure, JobInfo, StageTrace
+from medoid.api.results import reissued, result_table
+from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.jobs.driver import STUCK_SECONDS, Driver, Stuck
+from medoid.coordinator.jobs.execution import Work, digest_of
+from medoid.coordinator.jobs.queries import Queries
+from medoid.errors import Cancelled, Error, NotFound, Unavailable
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.selection.graph import Job
+from medoid.selection.plan import ALGORITHM_VERSION
+from medoid.selection.summary import Summary
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, error: Error | None) -> None:
+    """Give a job its last state, unless it already has one, and let go of its snapshot."""
+    info = msgspec.structs.replace(
+        record.info,
+        state="done" if error is None else "cancelled" if isinstance(error, Cancelled) else "refused",
+        seconds=max(0, time.time() - record.info.submitted),
+        failure=Failure(str(error), error.status) if error else None,
+    )
+    unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
+    await catalog.end(msgspec.structs.replace(record, info=info), unpin)
+
+
+class Run:
+    def __init__(
+        self, catalog: JobCatalog, data: Data, queries: Queries, record: JobRecord, sealing: float = 0
+    ) -> None:
+        self._catalog = catalog
+        self._data = data
+        self._queries = queries
+        self._record = record
+        self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
+        self._driver: Driver | None = None
+        self._obstacle: str | None = None
+        self.task = asyncio.create_task(self._run())
+
+    @property
+    def info(self) -> JobInfo:
+        trace = self._preparation + (self._driver.trace if self._driver else [])
+        return msgspec.structs.replace(
+            self._record.info,
+            seconds=max(0, time.time() - self._record.info.submitted),
+            step=sum(stage.done + 1 for stage in trace),
+            trace=trace,
+            waiting_for=self.trouble or (None if self._driver else "its turn, or its snapshot's frame"),
+        )
+
+    @property
+    def trouble(self) -> str | None:
+        return self._obstacle or (self._driver.waiting_for if self._driver else None)
+
+    async def _run(self) -> None:
+        record = self._record
+        error: Error | None = None
+        limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
+        try:
+            async with asyncio.timeout(limit):
+                table = await self._patiently(self._compute)
+                name, result = job_blob(record.info, "result"), encode_table(table)
+                await self._patiently(lambda: self._data.blobs.put(name, result))
+        except TimeoutError:
+            stage = self.info.trace[-1]
+            reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
+            error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
+        except Error as refusal:
+            error = refusal
+        except Exception as fault:
+            log.exception("the driver failed", extra={"job": record.info.job})
+            error = Error(f"internal error: {fault!r}")
+        log.info("job ended: %s", error or "done", extra={"job": record.info.job})
+        with contextlib.suppress(
+            Unavailable
+        ):  # the record then still says "running", and the job is run again
+            await end_job(self._catalog, self._data, record, error)
+
+    async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
+        """Wait out a while in which the catalog or the files cannot be reached."""
+        give_up = None
+        while True:
+            try:
+                return await step()
+            except Unavailable as error:
+                self._obstacle = str(error)
+                give_up = give_up or time.monotonic() + STUCK_SECONDS
+                if isinstance(error, Stuck) or time.monotonic() > give_up:
+                    raise
+                await asyncio.sleep(0.25)
+
+    async def _stored_answer(self) -> pa.Table | None:
+        info = self._record.info
+        if self._record.recompute or not (earlier := await self._catalog.answered(self._record.digest)):
+            return None
+        try:
+            table = decode_table(await self._data.blobs.read(job_blob(earlier.info, "result")))
+        except (NotFound, Unavailable):
+            return None
+        return reissued(
+            table, job=info.job, snapshot=info.snapshot, seconds=self.info.seconds, trace=self._preparation
+        )
+
+    async def _compute(self) -> pa.Table:
+        record, info = self._record, self._record.info
+        if (stored := await self._stored_answer()) is not None:
+            return stored
+        if record.algorithm != ALGORITHM_VERSION:
+            raise Error(
+                f"the job was accepted under algorithm {record.algorithm}, which is gone: submit it again"
+            )
+        snapshot = await self._data.snapshots.take(info.collection, info.snapshot, False)
+        if snapshot.uid != record.collection_uid:
+            raise NotFound(f"the collection {info.collection!r} was dropped")
+        attachments = {name: job_blob(info, name) for name in record.attachments}
+        if info.kind == "select":
+            started = time.monotonic()
+            attachments["frame"] = await self._queries.frame(snapshot)
+            self._preparation[0].seconds += time.monotonic() - started
+        job = Job(
+            kind="select" if info.kind == "select" else "score",
+            request=info.request,
+            schema=snapshot.schema,
+            rows=snapshot.rows,
+            attachments=record.attachments,
+        )
+        digest = digest_of(record.digest, info.job, info.submitted) if record.recompute else record.digest
+        work = Work(
+            id=info.job, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=attachments
+        )
+        async with self._queries.execute(work) as execution:
+            self._driver, self._obstacle = execution.driver, None
+            (output,) = [output async for output in execution.outputs()]
+        return result_table(
+            job,
+            output.table,
+            msgspec.msgpack.decode(output.report, type=Summary),
+            job_id=info.job,
+            collection=info.collection,
+            snapshot=snapshot.name,
+            snapshot_digest=snapshot.digest,
+            algorithm=record.algorithm,
+            lists=record.lists,
+            seconds=self.info.seconds,
+            trace=self.info.trace,
+        )

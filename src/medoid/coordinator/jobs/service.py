@@ -1,0 +1,217 @@
+"""Accepts jobs, adopts those that have lost their coordinator, and says how they are doing."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+import time
+from collections import Counter
+
+import msgspec
+import pyarrow as pa
+
+from medoid.api.jobs import JobInfo, Submit
+from medoid.api.operations import Gauge, Health
+from medoid.api.results import list_digest
+from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.execution import digest_of
+from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.run import Run, end_job
+from medoid.errors import Busy, Cancelled, Conflict, NotFound, Unavailable
+from medoid.net.wire import Rpc
+from medoid.rows.ids import cast_ids
+from medoid.rows.ipc import encode_table
+from medoid.rows.schema import ID
+from medoid.selection.graph import Kind
+from medoid.selection.plan import ALGORITHM_VERSION
+from medoid.selection.request import Request, resolve
+
+log = logging.getLogger(__name__)
+
+MAX_JOBS_OF_TEAM = 100
+MAX_JOBS = 2_000
+_HAND_OVER_SECONDS = 3.0
+
+
+class Watch(msgspec.Struct, frozen=True):
+    job: str
+    after: int | None
+    seconds: float
+
+
+PROGRESS: Rpc[Watch, JobInfo | None] = Rpc("jobs.progress", Watch, JobInfo | None)  # type: ignore[arg-type]
+
+
+class Jobs:
+    def __init__(self, context: Context, data: Data, queries: Queries) -> None:
+        self._context = context
+        self._data = data
+        self._queries = queries
+        self.catalog = JobCatalog(context.etcd)
+        self._runs: dict[str, Run] = {}
+        self._handed_over: dict[str, float] = {}
+
+    async def submit(self, asked: Submit, team: str) -> JobInfo:
+        job, submitted = asked.job or secrets.token_hex(8), time.time()
+        submission = digest_of(msgspec.structs.replace(asked, job=None), team)
+        try:
+            async with asyncio.timeout(asked.timeout):
+                while not (record := await self.catalog.get(job)):
+                    await self._check_room(team)
+                    if record := await self._accept(asked, job, team, submitted, submission):
+                        break
+        except TimeoutError:
+            raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
+        if record.submission != submission:
+            raise Conflict(f"the ID {job!r} belongs to another job")
+        if record.info.state == "running":
+            await self._claim(record, sealing=time.time() - submitted)
+        return record.info
+
+    async def record(self, job: str) -> JobRecord:
+        if not (record := await self.catalog.get(job)):
+            raise NotFound(f"there is no job {job!r}")
+        return record
+
+    async def watch(self, job: str, after: int | None, seconds: float) -> JobInfo:
+        """The job once it has ended, or its step is no longer `after`, or `seconds` have passed."""
+        deadline = time.monotonic() + seconds
+        while (info := (await self.record(job)).info).state == "running":
+            watch = Watch(job, after, max(0, deadline - time.monotonic()))
+            if job in self._runs:
+                progress = await self.progress(watch)
+            elif (url := await self.catalog.driver(job)) and url != self._context.config.url:
+                progress = await self._ask_driver(url, watch)
+            else:
+                progress = None
+                await asyncio.sleep(min(watch.seconds, 0.1))
+            if progress or not watch.seconds:
+                return progress or info
+        return info
+
+    async def progress(self, watch: Watch, _: object = None) -> JobInfo | None:
+        """As `watch`, for a job that is driven here. None once it is not."""
+        deadline = time.monotonic() + watch.seconds
+        while (run := self._runs.get(watch.job)) and not run.task.done():
+            await asyncio.wait([run.task], timeout=min(0.2, max(0, deadline - time.monotonic())))
+            if not run.task.done() and (
+                watch.after not in (None, run.info.step) or time.monotonic() >= deadline
+            ):
+                return run.info
+        return None
+
+    async def cancel(self, record: JobRecord) -> JobInfo:
+        await end_job(self.catalog, self._data, record, Cancelled("the job was cancelled"))
+        if run := self._runs.get(record.info.job):
+            run.task.cancel()
+        return (await self.record(record.info.job)).info
+
+    async def oversee(self) -> None:
+        """Drive the jobs that have no driver, and stop driving those that have ended or have another."""
+        url, runs = self._context.config.url, dict(self._runs)
+        running = await self.catalog.running()
+        self._handed_over = {job: at for job, at in self._handed_over.items() if job in running}
+        for job, run in runs.items():
+            if job not in running:
+                asyncio.get_running_loop().call_later(
+                    0.1, run.task.cancel
+                )  # it may be ending the record itself
+            elif running[job].driver not in (url, None):
+                run.task.cancel()
+            elif run.trouble and run.info.seconds > _HAND_OVER_SECONDS and job not in self._handed_over:
+                # Perhaps only this coordinator is cut off from the nodes: let another try.
+                self._handed_over[job] = time.monotonic()
+                await self.catalog.resign(job, url)
+        for job in random.sample(list(running), len(running)):
+            driver = running[job].driver
+            if time.monotonic() - self._handed_over.get(job, -_HAND_OVER_SECONDS) < _HAND_OVER_SECONDS:
+                continue
+            if (driver is None or (driver == url and job not in self._runs)) and (
+                record := await self.catalog.get(job)
+            ):
+                if driver:  # an earlier process at this address
+                    await self.catalog.resign(job, url)
+                await self._claim(record)
+
+    async def health(self) -> Health:
+        teams = Counter(job.team for job in (await self.catalog.running()).values())
+        busiest = ", ".join(f"{team} {count}" for team, count in teams.most_common(8))
+        return Health(
+            notes=[f"{teams.total()} jobs are queued or running: {busiest}"] if teams else [],
+            gauges=[Gauge("jobs_running", count, {"team": team}) for team, count in teams.items()],
+        )
+
+    async def _ask_driver(self, url: str, watch: Watch) -> JobInfo | None:
+        with contextlib.suppress(Unavailable):
+            if progress := await self._context.peers.call(url, PROGRESS, watch, timeout=watch.seconds + 2):
+                return progress
+        await asyncio.sleep(0.01 if self._context.peers.is_up(url) else 0.1)
+        return None
+
+    async def _check_room(self, team: str) -> None:
+        teams = Counter(job.team for job in (await self.catalog.running()).values())
+        if teams[team] >= MAX_JOBS_OF_TEAM:
+            raise Busy(
+                f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
+            )
+        if teams.total() >= MAX_JOBS:
+            raise Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
+
+    async def _accept(
+        self, asked: Submit, job: str, team: str, submitted: float, submission: str
+    ) -> JobRecord | None:
+        """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
+        snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial)
+        kind: Kind = "select" if asked.ids is None else "score"
+        request = Request(**{name: getattr(asked, name) for name in Request.__struct_fields__})
+        request = resolve(request, kind, snapshot.schema)
+        lists = await asyncio.to_thread(_lists, asked, snapshot)
+        info = JobInfo(
+            job=job,
+            kind=kind,
+            team=team,
+            collection=asked.collection,
+            snapshot=snapshot.name,
+            request=request,
+            state="running",
+            submitted=submitted,
+            seconds=0,
+        )
+        for name, (ids, _) in lists.items():
+            await self._data.blobs.put(job_blob(info, name), encode_table(pa.table({ID: ids})))
+        contents = {name: getattr(asked, name) for name in lists}
+        record = JobRecord(
+            info=info,
+            submission=submission,
+            collection_uid=snapshot.uid,
+            algorithm=ALGORITHM_VERSION,
+            attachments={name: len(ids) for name, (ids, _) in lists.items()},
+            lists={name: digest for name, (_, digest) in lists.items()},
+            recompute=asked.recompute,
+            timeout=asked.timeout,
+            digest=digest_of(
+                ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.schema, kind, request, contents
+            ),
+        )
+        return record if await self.catalog.create(record, *self._data.snapshots.pin(snapshot, job)) else None
+
+    async def _claim(self, record: JobRecord, sealing: float = 0) -> None:
+        job, lease = record.info.job, self._context.lease.id
+        if lease and await self.catalog.claim(job, self._context.config.url, lease) and job not in self._runs:
+            log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
+            run = self._runs[job] = Run(self.catalog, self._data, self._queries, record, sealing)
+            run.task.add_done_callback(lambda _: self._runs.pop(job))
+
+
+def _lists(asked: Submit, snapshot: Snapshot) -> dict[str, tuple[pa.Array, str]]:
+    """The request's lists of IDs, each with its digest."""
+    lists = {}
+    for name in "ids", "given", "exclude":
+        if (values := getattr(asked, name)) or (name == "ids" and values is not None):
+            ids = cast_ids(values, snapshot.schema.id_type)
+            lists[name] = ids, list_digest(ids)
+    return lists

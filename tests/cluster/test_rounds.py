@@ -1,0 +1,103 @@
+"""Counts a job's rounds from the traffic itself: every node stands behind a proxy that takes notes."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+from collections import Counter
+
+import aiohttp
+import msgspec
+import pytest
+from aiohttp import web
+
+from bench.corpus import Corpus
+from medoid.net.loops import running
+from medoid.node.config import NodeConfig
+from medoid.node.server import run_node
+from medoid.node.tasks import calls
+
+DATA = Corpus(24_000, dim=32, seed=5)
+PARTITIONS = 12
+RPCS = {rpc.path: rpc for rpc in (calls.RUN, calls.PULL, calls.RELAY)}
+
+
+def listen():
+    listener = socket.create_server(("127.0.0.1", 0))
+    return listener, f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+async def proxy(listener, target, traffic):
+    async def forward(request):
+        body = await request.read()
+        if rpc := RPCS.get(request.path):
+            head = body[8 : 8 + int.from_bytes(body[:8], "little")]
+            traffic.append(msgspec.msgpack.decode(head, type=rpc.message))
+        headers = {"Authorization": request.headers["Authorization"]}
+        async with session.post(target + request.path, data=body, headers=headers) as reply:
+            return web.Response(status=reply.status, body=await reply.read())
+
+    app = web.Application(client_max_size=1 << 30)
+    app.router.add_post("/{path:.*}", forward)
+    runner = web.AppRunner(app, shutdown_timeout=0.1)
+    await runner.setup()
+    async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        await web.SockSite(runner, listener).start()
+        await asyncio.Event().wait()
+
+
+def watched_node(cluster, slot, traffic):
+    (front, url), (back, hidden) = listen(), listen()
+    config = NodeConfig(
+        name=slot.name,
+        machine=slot.machine,
+        url=url,
+        data_dir=cluster.data_dir(slot.name),
+        box_dir=cluster.dir / "box" / slot.name,
+        coordinators=tuple(cluster.urls),
+        security=cluster.security,
+        cores=1,
+        memory=4 << 30,
+    )
+    return proxy(front, hidden, traffic), run_node(config, back)
+
+
+def count_rounds(traffic):
+    """A round is a wave of transfers between two waves of tasks. The last, in which the finalists go out
+    to the partitions, includes its replies."""
+    runs = [call for call in traffic if isinstance(call, calls.RunTask)]
+    reading = {run.stage: run.task.partition is not None for run in runs}
+    reads = Counter(partition for _, partition in {(run.stage, run.task.partition) for run in runs})
+    assert [reads[partition] for partition in range(PARTITIONS)] == [2] * PARTITIONS
+
+    keys = [
+        call.keys[0] if isinstance(call, calls.Slices) else getattr(call, "key", "file/") for call in traffic
+    ]
+    senders = [key.split("/")[1] for key in keys if not key.startswith("file/")]
+    waves = [stage for stage, _ in itertools.groupby(senders)]
+    scoring = [stage for stage, reads_data in reading.items() if reads_data][-1]
+    return waves.index(scoring)
+
+
+@pytest.mark.parametrize("routing", ["hash", "region"])
+async def test_a_job_takes_two_or_three_rounds(start_cluster, routing):
+    cluster, traffic = start_cluster(nodes=6), []
+    cluster.kill("node")
+
+    def use_cluster():
+        cluster.wait_healthy()
+        points = cluster.client().create_collection("points", dim=DATA.dim, partitions=PARTITIONS)
+        points.insert(range(len(DATA)), DATA[:])
+        points.snapshot("v1")
+        for capacity, rounds in (None, 2), (4_000, 3):
+            traffic.clear()
+            result = points.select(200, snapshot="v1", routing=routing, merge_capacity=capacity)
+            assert count_rounds(traffic) == result.rounds == rounds
+            ran = {call.stage for call in traffic if isinstance(call, calls.RunTask)}
+            assert ran == {stage.name for stage in result.trace if stage.round}
+
+    async with running(
+        *(part for slot in cluster.slots("node") for part in watched_node(cluster, slot, traffic))
+    ):
+        await asyncio.to_thread(use_cluster)

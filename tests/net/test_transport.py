@@ -1,0 +1,99 @@
+"""The transport, against a real server process."""
+
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from medoid.errors import NotFound, Unauthorized
+from medoid.net.loops import SingleFlight
+from medoid.net.peers import PATIENCE, Peers, Unreachable
+from medoid.net.security import Security
+from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.net.wire import Rpc, WithBulk
+
+SECURITY = Security("secret")
+ECHO = Rpc("echo", float, float)
+
+
+async def echo(seconds, bulk):
+    if seconds < 0:
+        raise NotFound("no such time")
+    await asyncio.sleep(seconds)
+    return WithBulk(seconds, [bulk[:3], bulk[3:]])
+
+
+@pytest.fixture
+def server():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        process = subprocess.Popen(
+            [sys.executable, __file__, str(listener.fileno())], pass_fds=[listener.fileno()]
+        )
+        process.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+    yield process
+    process.kill()
+    process.wait()
+
+
+@pytest.fixture
+async def peers(server):
+    async with Peers(SECURITY) as peers:
+        while not await peers.probe(server.url):
+            assert server.poll() is None
+        yield peers
+
+
+@pytest.mark.parametrize("size", [0, 5, 1 << 20, (9 << 20) + 1])
+async def test_bulk_bytes_arrive_whole_and_aligned(server, peers, size):
+    sent = np.random.default_rng(size).bytes(size)
+    reply, received = await peers.fetch(server.url, ECHO, 0.0, [sent])
+    assert (reply, received) == (0.0, sent)
+    assert not size or np.frombuffer(received, np.uint8).ctypes.data % 8 == 0
+
+
+async def test_an_error_keeps_its_class(server, peers):
+    with pytest.raises(NotFound, match="no such time"):
+        await peers.call(server.url, ECHO, -1.0)
+
+
+async def test_a_call_without_the_secret_is_refused(server, peers):
+    async with Peers(Security("guess")) as stranger:
+        with pytest.raises(Unauthorized):
+            await stranger.call(server.url, ECHO, 0.0)
+
+
+async def test_a_busy_peer_is_waited_for_and_a_paused_one_is_not(server, peers):
+    assert await peers.call(server.url, ECHO, 2 * PATIENCE, timeout=None) == 2 * PATIENCE
+    os.kill(server.pid, signal.SIGSTOP)
+    with pytest.raises(Unreachable):
+        await peers.call(server.url, ECHO, 0.0, timeout=None)
+    assert not peers.is_up(server.url)
+    os.kill(server.pid, signal.SIGCONT)
+    while not peers.is_up(server.url):
+        await asyncio.sleep(0.05)
+
+
+async def test_callers_share_a_run_until_the_last_one_leaves():
+    flights, runs = SingleFlight(), []
+
+    async def work():
+        runs.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    callers = [asyncio.create_task(flights.run("key", work)) for _ in range(2)]
+    for caller, cancelled in zip(callers, [False, True], strict=True):
+        await asyncio.sleep(0.01)
+        caller.cancel()
+        await asyncio.sleep(0.01)
+        assert [run.cancelled() for run in runs] == [cancelled]
+
+
+if __name__ == "__main__":
+    app = make_app(SECURITY)
+    serve(app, ECHO, echo)
+    asyncio.run(run_until_signalled(app, socket.socket(fileno=int(sys.argv[1]))))
