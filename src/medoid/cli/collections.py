@@ -153,5 +153,7 @@ def delete(name: str, ids: str, as_json: bool) -> None:
     click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}")
     for holder, count in deleted.snapshots.items():
         click.echo(f"snapshot {holder} still holds {count:,} of them")
+    if deleted.more_automatic:
+        click.echo(f"so do {counted(deleted.more_automatic, 'older automatic snapshot')}, until they expire")
     for holder in deleted.unchecked:
         click.echo(f"snapshot {holder} could not be searched just now, and may hold some")

@@ -78,7 +78,10 @@ class _WithoutPandas:
 
 def main() -> None:
     sys.meta_path.insert(0, _WithoutPandas())
-    sys.exit(run(sys.argv[1:]))
+    code = run(sys.argv[1:])
+    if code == _INTERRUPTED:
+        os._exit(code)  # an ordinary exit would wait for threads that are still sending
+    sys.exit(code)
 
 
 def run(arguments: list[str]) -> int:

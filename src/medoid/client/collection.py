@@ -120,6 +120,7 @@ class Collection:
                 rows=total.rows + part.rows,
                 ticket=part.ticket,
                 snapshots=total.snapshots | held,
+                more_automatic=max(total.more_automatic, part.more_automatic),
                 unchecked=list(dict.fromkeys(total.unchecked + part.unchecked)),
             )
         return total

@@ -28,6 +28,7 @@ _CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked wheth
 _PING_TIMEOUT = 1.0
 _SHUN = 10.0  # seconds for which a coordinator that failed is tried last
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
+_STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=60.0)  # nothing else notices a pause in mid-stream
 
 
 def path_of(*parts: str) -> str:
@@ -177,7 +178,7 @@ class Transport:
                 url + request.target,
                 body=request.body,
                 headers=request.headers,
-                timeout=_TIMEOUT,
+                timeout=_STREAM_TIMEOUT if request.stream else _TIMEOUT,
                 redirect=False,
                 preload_content=not request.stream,
             )
