@@ -162,6 +162,12 @@ def test_an_unknown_id_is_named(kind, name):
         local.run(data.job(kind, k=5), data.share, {name: data.id_list(["é/1", "ghost", "é/50", "ghost"])})
 
 
+def test_the_order_of_the_given_points_changes_nothing():
+    data = Snapshot(2000, partitions=3)
+    job = data.job("select", k=50, weight="w")
+    assert data.run(job, given=range(300)) == data.run(job, given=reversed(range(300)))
+
+
 def test_excluding_an_unknown_id_changes_nothing():
     data = Snapshot(50, partitions=3)
     job = data.job("select", k=5)

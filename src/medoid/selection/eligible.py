@@ -21,10 +21,14 @@ def id_lists(job: Job) -> tuple[str, ...]:
 def counted(job: Job, inputs: Inputs) -> np.ndarray:
     """Marks the rows that pass the filter and are not excluded."""
     assert inputs.share is not None
-    keep = ~_listed(inputs, "exclude")
+    keep = ~excluded(inputs)
     if job.request.where is not None:
         keep &= filter_mask(job.request.where, inputs.share)
     return keep
+
+
+def excluded(inputs: Inputs) -> np.ndarray:
+    return _listed(inputs, "exclude")
 
 
 def given(inputs: Inputs) -> np.ndarray:

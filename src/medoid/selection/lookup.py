@@ -1,7 +1,8 @@
 """Finding the rows that the lists "given" and "ids" name.
 
 A "lookup" job ends here, with the attributes of the IDs that exist. Any other job needs every listed ID to
-exist, and gets its stored vector: the last task's output has a part for each list, in the list's order.
+exist, and gets its stored vector: the last task's output has a part for each list. "ids" keeps its order.
+"given" is a set, and comes in the snapshot's order.
 """
 
 import msgspec
@@ -85,7 +86,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     for name in _lists(job):
         asked = pc.unique(inputs.attachments[name].column(0))  # in order of first appearance
         rows = positions(asked, replies[name])
-        parts[name] = replies[name].take(rows.drop_null())
+        parts[name] = replies[name] if name == "given" else replies[name].take(rows.drop_null())
         if rows.null_count:
             problem = _unknown(name, asked.filter(rows.is_null()))
     if job.kind == "lookup":
