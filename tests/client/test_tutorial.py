@@ -1,0 +1,61 @@
+"""Runs the code in docs/tutorial.md and docs/python.md as it is written, and checks what it leaves."""
+
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from bench import check
+from tests.client.helpers import PROGRAM
+from tests.support.cluster import Cluster
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+def test_the_tutorial(tmp_path):
+    script = "".join(re.findall(r"```sh\n(.*?)```", (DOCS / "tutorial.md").read_text(), re.DOTALL))
+    (tmp_path / "docs").symlink_to(DOCS)
+    with Cluster(tmp_path / ".medoid") as cluster:
+        env = cluster.env | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
+        ran = subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=env, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stderr
+
+    shards = sorted(DOCS.glob("sample/*/img_emb/*.npy"), key=lambda path: path.name)
+    vectors = np.concatenate([np.load(path) for path in shards])
+    rows = pd.concat(
+        pd.read_parquet(DOCS / "sample" / month / "metadata") for month in ("january", "february")
+    )
+    rows = rows.assign(row=range(len(rows))).set_index("key")
+    eligible = rows[(rows.label != "bag") & rows.url.str.contains("train")]
+    january, february = (
+        pd.read_csv(tmp_path / f"{month}.csv", dtype=str) for month in ("january", "february")
+    )
+    picks = pd.concat([january, february])
+    assert (len(january), len(february), picks.id.nunique()) == (500, 200, 700)
+    assert list(eligible.url[picks.id]) == list(picks.url)
+
+    def value(points, ids):
+        return pytest.approx(check.value(vectors[points.row], vectors[rows.row[ids]]), rel=1e-9)
+
+    other, both = (float(text.replace(",", "")) for text in re.findall(r"value ([\d,]+\.\d+)", ran.stdout))
+    result, then = json.loads((tmp_path / "january.json").read_text()), eligible[eligible.row < 6000]
+    assert result["value"] == value(then, january.id)
+    assert other == value(then, then.index[:500])
+    assert both == value(eligible, picks.id)
+    assert result["value"] > other
+    assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
+    assert result["snapshot_digest"] in (tmp_path / "january.html").read_text()
+
+
+def test_the_python_page(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    names = {}
+    exec("".join(re.findall(r"```python\n(.*?)```", (DOCS / "python.md").read_text(), re.DOTALL)), names)
+    assert names["picked"].shape == (100, 64)
+    assert len(pd.read_csv("picks.csv")) == 100
+    assert len(pd.read_parquet("assignments.parquet")) == 10_000
