@@ -1,7 +1,7 @@
 """Gap closed, (value - random) / (exact greedy - random), for medoid and its peers.
 
     python -m bench.quality                                   the whole suite
-    python -m bench.quality --data text64 --objective cosine  a quick part
+    python -m bench.quality --size small --objective cosine   a quick part
     python -m bench.quality --plot docs/quality.png
 
 A variant is a routing with the default merge capacity or, as "-scaled", with one cut down until the tree has

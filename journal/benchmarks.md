@@ -65,3 +65,7 @@ because their 2.25M picks pass the default capacity unaided.
 
 Showing the collapse that hashing prevents needs a bad placement. An option for it would be a trap for users. The
 benchmark instead searches for IDs that hash to the partition it wants, and calls the ordinary `select`.
+
+We expected the collapse to show with the default settings. It did not: every instance reached 1.000, because leaves
+with room to spare send far more than k picks. With the capacity cut until they send exactly k, placement by source gives
+the 2/m of the theory (0.062 with 32 sources, 0.002 with 1,000), and hashing gives 1.000.
