@@ -171,17 +171,33 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
         lambda: medoid.Points.read("emb", metadata="meta").select(k),
         None,
     )
+
+
+def time_changes(points: medoid.Collection, curl: Curl, count: int, k: int) -> None:
+    random, ids, names = np.random.default_rng(1), [], []
+
+    def draw_ids() -> None:
+        ids[:] = random.choice(count, k, replace=False).tolist()
+        Path("few.txt").write_text("".join(f"{one}\n" for one in ids))
+
+    def change_every_partition() -> None:
+        draw_ids()
+        points.delete(ids, find_snapshots=False)
+        names.append(points.snapshot().name)
+
     row(
-        "describe (the later two are cached)",
-        lambda: command("describe c@v1"),
-        lambda: points.describe("v1"),
-        lambda: curl("collections/c/describe?snapshot=v1"),
+        f"delete {k:,}",
+        lambda: command("delete c --ids few.txt"),
+        lambda: points.delete(ids),
+        lambda: curl("collections/c/deletes", {"ids": ids}),
+        between=draw_ids,
     )
     row(
-        f"delete {k:,} (the later two are cached)",
-        lambda: command("delete c --ids few.txt"),
-        lambda: points.delete(lists["few"]),
-        lambda: curl("collections/c/deletes", {"ids": lists["few"]}),
+        "describe",
+        lambda: command(f"describe c@{names[-1]}"),
+        lambda: points.describe(names[-1]),
+        lambda: curl(f"collections/c/describe?snapshot={names[-1]}"),
+        between=change_every_partition,
     )
 
 
@@ -201,6 +217,7 @@ def main() -> None:
         print("|---|---|---|---|---|")
         time_import(client, curl, data)
         time_jobs(client.collection("c"), curl, len(data), options.k)
+        time_changes(client.collection("c"), curl, len(data), options.k)
 
 
 if __name__ == "__main__":
