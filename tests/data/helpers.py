@@ -1,0 +1,81 @@
+"""A collection on a real cluster, driven over plain HTTP, beside a model of what it should hold."""
+
+import secrets
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.api.jobs import ARROW
+from medoid.catalog.data import COLLECTIONS, HEADS
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import from_matrix, to_matrix
+
+DIM = 8
+
+
+class Tracked:
+    def __init__(self, cluster, partitions=7, dim=DIM, seed=0, **options):
+        self.cluster = cluster
+        self.http = cluster.transport()
+        self.name = "c" + secrets.token_hex(4)
+        self.path = f"/v1/collections/{self.name}"
+        self.dim = dim
+        self.rows = {}
+        self.snapshots = {}
+        self.random = np.random.default_rng(seed)
+        message = {"name": self.name, "dim": dim, "partitions": partitions, "request_id": self.name, **options}
+        self.info = self.http.call("POST", "/v1/collections", message=message)
+
+    def call(self, method, path="", message=None, **options):
+        return self.http.call(method, self.path + path, message=message, **options)
+
+    def vectors(self, count):
+        return self.random.normal(size=(count, self.dim)).astype(np.float32)
+
+    def send(self, ids, vectors, attributes=None, patience=None, **query):
+        table = pa.table({"id": pa.array(ids), "vector": from_matrix(vectors), **(attributes or {})})
+        body, headers = memoryview(encode_table(table)), {"Content-Type": ARROW}
+        return self.call("POST", "/rows", body=body, headers=headers, query=query, patience=patience)
+
+    def insert(self, ids, attributes=None, **query):
+        ids, vectors = list(ids), self.vectors(len(ids))
+        self.send(ids, vectors, attributes, **(query or {"request_id": secrets.token_hex(8)}))
+        self.rows.update(zip(ids, map(bytes, vectors), strict=True))
+
+    def delete(self, ids):
+        reply = self.call("POST", "/deletes", {"ids": list(ids)}, query={"request_id": secrets.token_hex(8)})
+        for one in ids:
+            self.rows.pop(one, None)
+        return reply
+
+    def snapshot(self, name=None, **options):
+        """An automatic snapshot unless it is named."""
+        info = self.call("POST", "/snapshots", {"name": name, "request_id": secrets.token_hex(8), **options})
+        assert info["rows"] == len(self.rows)
+        self.snapshots[info["name"]] = dict(self.rows)
+        return info["name"]
+
+    def export(self, name, **options):
+        path = f"{self.path}/snapshots/{name}/rows"
+        return decode_table(self.http.request("GET", path, headers={"Accept": ARROW}, **options).data)
+
+    def check(self, *names):
+        """The snapshots, or else a fresh one and all earlier ones, hold exactly what they should."""
+        if not names:
+            self.snapshot()
+        for name in names or self.snapshots:
+            table = self.export(name)
+            ids, vectors = table["$id"].to_pylist(), to_matrix(table["$vector"]) if len(table) else []
+            assert len(ids) == len(self.snapshots[name])
+            assert dict(zip(ids, map(bytes, vectors), strict=True)) == self.snapshots[name]
+
+    async def head(self):
+        async with self.cluster.etcd() as store:
+            collection = await COLLECTIONS.get(store, self.name)
+            return (await HEADS.get(store, collection.record.uid)).record
+
+
+def copies(cluster, kind="", nodes=("node",)):
+    """The paths of the nodes' files of one kind, such as "segment"."""
+    folders = [cluster.data_dir(slot.name) / "files" for slot in cluster.slots(*nodes)]
+    return [path for folder in folders for path in folder.glob(f"*-{kind}*.[0-9]*")]
