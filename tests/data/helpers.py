@@ -23,7 +23,13 @@ class Tracked:
         self.rows = {}
         self.snapshots = {}
         self.random = np.random.default_rng(seed)
-        message = {"name": self.name, "dim": dim, "partitions": partitions, "request_id": self.name, **options}
+        message = {
+            "name": self.name,
+            "dim": dim,
+            "partitions": partitions,
+            "request_id": self.name,
+            **options,
+        }
         self.info = self.http.call("POST", "/v1/collections", message=message)
 
     def call(self, method, path="", message=None, **options):

@@ -153,6 +153,13 @@ class Etcd:
             entries += page
         return entries
 
+    async def changes(self, prefix: str, after: int) -> tuple[list[Entry], int, int]:
+        """The keys under `prefix` written after a revision, how many keys it has, and the revision now."""
+        revision = (await self.txn((), ())).revision
+        query = {**_span(prefix, True), "min_mod_revision": after + 1, "revision": revision}
+        reply = await self.call("kv/range", query)
+        return _entries(reply), int(reply.get("count", 0)), revision
+
     async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
         """Send a request to one member after another, until one answers or `patience` seconds pass."""
         start = time.monotonic()

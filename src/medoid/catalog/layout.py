@@ -12,6 +12,14 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_epoch: int
 
 
+class Pruned(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the last pruning had to keep: `dead` versions, for `snapshots` epochs before `epoch`."""
+
+    epoch: int = 0
+    dead: int = 0
+    snapshots: int = 0
+
+
 class Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     homes: tuple[str, ...] = ()
     """The nodes that should hold its segments, first choice first."""
@@ -20,8 +28,12 @@ class Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rows: int = 0
     changed: int = 0
     """The last epoch that changed its rows."""
-    pruned_for: str = ""
-    """Stands for the snapshots for whose sake the last pruning kept old versions."""
+    pruned: Pruned = Pruned()
+
+    @property
+    def dead(self) -> int:
+        """Stored versions that are not live rows."""
+        return sum(segment.versions for segment in self.segments) - self.rows
 
 
 class Layout(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 
 T = TypeVar("T")
 _DECODED_AT_ONCE = 500
+_READ_WHOLE = 1000
 
 
 class Stored(NamedTuple, Generic[T]):
@@ -67,3 +68,27 @@ class Table(Generic[T]):
 
     def none_under(self, under: str, written_after: int = 0) -> Compare:
         return etcd.none_written_after(self.prefix + under, written_after)
+
+
+class Mirror(Generic[T]):
+    """A large table, kept in memory. After `refresh` it has every record, and maybe some deleted ones."""
+
+    def __init__(self, store: Etcd, table: Table[T]) -> None:
+        self._etcd = store
+        self._table = table
+        self._revision = 0
+        self._lock = asyncio.Lock()
+        self.records: dict[str, Stored[T]] = {}
+
+    async def refresh(self, exactly: bool = False) -> list[Stored[T]]:
+        async with self._lock:
+            if self.records:
+                entries, count, revision = await self._etcd.changes(self._table.prefix, self._revision)
+                self.records.update((stored.key, stored) for stored in map(self._table.decode, entries))
+                self._revision, deleted = revision, len(self.records) - count
+                if not deleted or not (exactly or count < _READ_WHOLE or deleted > count / 20):
+                    return list(self.records.values())
+            revision = self._etcd.revision
+            self.records = {stored.key: stored for stored in await self._table.scan(self._etcd)}
+            self._revision = revision
+            return list(self.records.values())

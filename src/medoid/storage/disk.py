@@ -79,7 +79,12 @@ class Disk:
                     copy.stamp = self._restamp(name, old, stamp)
                 unfinished.rename(self._path(name, copy))
                 self._copies[name] = copy
-            _sync_folder(self._folder)
+            try:
+                _sync_folder(self._folder)
+            except OSError:
+                if not old:  # a copy that may not be durable must not be counted as one
+                    self.delete([name], stamp + 1)
+                raise
         except OSError as error:
             self._write_failed = True
             with contextlib.suppress(OSError):

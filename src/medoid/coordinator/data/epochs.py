@@ -14,7 +14,7 @@ from medoid.catalog.data import Batch, Collection, File, Head
 from medoid.catalog.layout import Layout, Partition, Segment, digest_of
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.builds import Builds
-from medoid.coordinator.data.homes import deal
+from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.tiers import to_fold
@@ -80,7 +80,7 @@ class Epochs:
         if not (nodes := self._replicas.open_nodes()):
             raise Unavailable("the cluster has no node that takes files")
         homes = await asyncio.to_thread(deal, [()] * collection.partitions, nodes, collection.uid)
-        return Layout(tuple(map(Partition, homes)))
+        return Layout(tuple(map(Partition, homes)), fingerprint(nodes))
 
     async def _build(
         self, collection: Collection, epoch: int, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int

@@ -6,10 +6,15 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from medoid.catalog.layout import digest_of
 from medoid.node.copies import COPIES
 from medoid.node.file_calls import Target
 
 Homes = tuple[str, ...]
+
+
+def fingerprint(nodes: Sequence[Target]) -> str:
+    return digest_of(sorted(node.name for node in nodes))
 
 
 def deal(old: Sequence[Homes], nodes: Sequence[Target], seed: str) -> list[Homes]:

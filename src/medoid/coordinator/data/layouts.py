@@ -32,7 +32,8 @@ class Layouts:
             raise NotFound(f"collection {collection.name!r} has been dropped")
         return head
 
-    async def load(self, uid: str, head: Head, partitions: int) -> Layout:
+    async def load(self, uid: str, head: Head, partitions: int = 0) -> Layout:
+        """The head's layout; before the first seal, that many empty partitions."""
         if (file := head.layout) is None:
             return empty_layout(partitions)
 

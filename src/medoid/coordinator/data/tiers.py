@@ -1,19 +1,52 @@
-"""Which of a partition's segments to merge. Each byte is rewritten a logarithmic number of times."""
+"""Which of a partition's segments to merge. Each byte is rewritten a logarithmic number of times.
 
+A seal folds small segments into the one that it writes anyway, and the steward merges the large ones. So the
+two seldom want the same segment, and a snapshot never waits for a large merge.
+"""
+
+from bisect import bisect_left
 from collections.abc import Sequence
 
-from medoid.catalog.layout import Segment
+from medoid.catalog.layout import Partition, Segment
 
 _TINY = 32 << 10  # costs no more to rewrite than to keep as a file
-_MOST_FOLDED = 1 << 20  # a snapshot waits for a seal, so a seal leaves large merges to the steward
+_LARGE = 512 << 10
+_TIER = 4
+_TIER_IN_IMPORT = 32  # merging on the way would only slow an import down
+_WORTHWHILE = 8  # a whole partition is rewritten to tidy one part in this many
 
 
 def to_fold(segments: Sequence[Segment], incoming: int) -> int:
     """How many of the newest segments a seal takes into the one that it writes."""
     total, count = incoming, 0
     for segment in reversed(segments):
-        size = segment.file.size
-        if size > max(_TINY, 2 * total) or total + size > _MOST_FOLDED:
+        if segment.file.size > min(max(_TINY, 2 * total), _LARGE):
             break
-        total, count = total + size, count + 1
+        total, count = total + segment.file.size, count + 1
     return count
+
+
+def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing: bool) -> range:
+    """The segments that the steward should merge, if any. `epochs` are the snapshots', sorted."""
+    sizes = [segment.file.size for segment in partition.segments]
+    stop = len(sizes)
+    while stop and not quiet and sizes[stop - 1] <= _LARGE:
+        stop -= 1
+    if not stop:
+        return range(0)
+    if not importing and (
+        _may_shrink(partition, epochs) or (quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0])
+    ):
+        return range(stop)
+    start = stop - 1
+    while start and sizes[start - 1] <= 2 * sum(sizes[start:stop]):
+        start -= 1
+    return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
+
+
+def _may_shrink(partition: Partition, epochs: Sequence[int]) -> bool:
+    """Whether many versions have died since the last pruning, or half of the snapshots that it spared."""
+    dead, last = partition.dead, partition.pruned
+    many = max(1, (partition.rows + dead) // _WORTHWHILE)
+    freed = last.snapshots > 0 and 2 * bisect_left(epochs, last.epoch) <= last.snapshots
+    return dead - last.dead >= many or (freed and dead >= many)

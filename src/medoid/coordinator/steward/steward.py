@@ -1,4 +1,8 @@
-"""Choosing the steward, and its rounds."""
+"""Choosing the steward, and its rounds.
+
+The election only keeps two coordinators from doing the same work. Every step is safe whoever takes it and
+however late, so a steward that wakes from a pause finishes its round and does no harm.
+"""
 
 import asyncio
 import time
@@ -6,39 +10,101 @@ import time
 from medoid.api.operations import Health
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
-from medoid.catalog.tables import Table
+from medoid.catalog.data import BLOBS, HEADS
+from medoid.catalog.tables import Mirror, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.compaction import Compaction
+from medoid.coordinator.steward.expiry import Expiry
+from medoid.coordinator.steward.garbage import Garbage
+from medoid.coordinator.steward.health import check_health
+from medoid.coordinator.steward.repair import Repair
+from medoid.coordinator.steward.survey import Survey
+from medoid.errors import Unavailable
 from medoid.net.loops import every
 
-_STEWARD = Table("steward", str)
+STEWARD = Table("steward", str)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
+_NODES_A_SECOND = 200
+_REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
+_LONGEST_REST = 20.0
 
 
 class Steward:
     def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
         self._context = context
         self._clock = clock
+        self._layouts = layouts
+        blobs = Mirror(context.etcd, BLOBS)
+        self._survey = Survey(context, clock, layouts, blobs)
+        self._health_survey = Survey(context, clock, layouts, blobs)
+        self._health_lock = asyncio.Lock()
+        self._repair = Repair(context, clock, replicas, layouts, self._survey)
+        self._garbage = Garbage(context, clock, replicas, self._survey)
+        self._compaction = Compaction(context, clock, replicas, layouts)
+        self._expiry = Expiry(context, clock, blobs)
         self._ticked = time.monotonic()
         self.elected = False
 
     async def run(self) -> None:
-        await asyncio.gather(every(1, self._tick))
+        await asyncio.gather(
+            every(0.5, self._tick),
+            every(0.2, self._mend),
+            every(0.2, self._compact),
+            every(2, self._expire),
+            every(60, self._forget_dropped),
+        )
 
     async def health(self) -> Health:
-        return Health()
+        async with self._health_lock:
+            return await check_health(self._health_survey, await self._clock.now())
 
     async def _tick(self) -> None:
-        context, self.elected = self._context, self.elected
+        context = self._context
         seconds, self._ticked = time.monotonic() - self._ticked, time.monotonic()
         if not (lease := context.lease.id):
             return
-        claim, read = _STEWARD.put("", context.config.name, lease), _STEWARD.read("")
+        claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
-            outcome = await context.etcd.txn([_STEWARD.absent("")], [claim, read], [read])
+            outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
             self.elected = outcome.reads[0][0].lease == lease
         except etcd.Refused:  # the lease has run out
             self.elected = False
         if self.elected:
             await self._clock.advance(min(seconds, _LONGEST_TICK), context.config.request_ttl)
+
+    async def _mend(self) -> None:
+        if not self.elected:
+            self._survey.holdings = {}
+            return self._garbage.forget()
+        start = time.monotonic()
+        try:
+            listing = await self._survey.take()
+            rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
+            busy = await self._repair.run(listing)
+            await self._garbage.collect(listing)
+        except Unavailable:
+            await asyncio.sleep(1)
+            raise
+        if not busy:
+            await asyncio.sleep(rest)
+
+    async def _compact(self) -> None:
+        start = time.monotonic()
+        if self.elected and not await self._compaction.run():
+            await asyncio.sleep(_rest_since(start, 2))
+
+    async def _expire(self) -> None:
+        if self.elected:
+            start = time.monotonic()
+            await self._expiry.compact_history()
+            await self._expiry.expire()
+            await asyncio.sleep(_rest_since(start, 0))
+
+    async def _forget_dropped(self) -> None:
+        self._layouts.forget_all_but({head.key for head in await HEADS.scan(self._context.etcd)})
+
+
+def _rest_since(start: float, least: float) -> float:
+    return max(least, min(_REST * (time.monotonic() - start), _LONGEST_REST))

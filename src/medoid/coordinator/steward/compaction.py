@@ -1,0 +1,119 @@
+"""Merging large segments, and dropping the versions that no snapshot can see."""
+
+import logging
+import time
+from bisect import bisect_left
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, SNAPSHOTS, Collection, Head
+from medoid.catalog.layout import Layout, Partition, Pruned, Segment
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.builds import Builds
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.tiers import to_merge
+from medoid.coordinator.steward.survey import breathing
+from medoid.coordinator.steward.throttle import in_waves
+from medoid.errors import NotFound, Unavailable
+from medoid.node.file_calls import COMPACT, Compact, Target
+
+log = logging.getLogger(__name__)
+
+_QUIET_AFTER = 15.0  # seconds without a seal
+_RATE = 40e6
+_REST_AFTER_FAILURE = 30.0
+
+
+class _Merged(NamedTuple):
+    partition: int
+    inputs: tuple[Segment, ...]
+    output: tuple[Segment, ...]
+    pruned: Pruned | None
+
+
+class Compaction:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+        self._context = context
+        self._clock = clock
+        self._replicas = replicas
+        self._layouts = layouts
+        self._epoch_since: dict[tuple[str, int], float] = {}
+        self._resting: dict[tuple[str, int], float] = {}
+
+    async def run(self) -> bool:
+        """One wave for each collection that needs it. True if any segments were merged."""
+        store, now, progress = self._context.etcd, time.monotonic(), False
+        heads = {head.key: head.record for head in await HEADS.scan(store)}
+        epochs = ((uid, head.epoch) for uid, head in heads.items())
+        self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
+        self._resting = {key: until for key, until in self._resting.items() if until > now}
+        importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
+        for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
+            if head := heads.get(uid := collection.uid):
+                quiet = now - self._epoch_since[uid, head.epoch] > _QUIET_AFTER
+                try:
+                    progress |= await self._compact(collection, head, quiet, uid in importing)
+                except (NotFound, Unavailable) as error:
+                    log.warning("%s cannot be compacted now: %s", collection.name, error)
+        return progress
+
+    async def _compact(self, collection: Collection, head: Head, quiet: bool, importing: bool) -> bool:
+        uid, nodes = collection.uid, self._context.members.nodes
+        layout = await self._layouts.load(uid, head)
+        epochs: list[int] = []
+        if any(partition.dead for partition in layout.partitions):
+            # Read after the head: any snapshot that is made later has the head's epoch or a later one.
+            epochs = sorted({s.record.epoch for s in await SNAPSHOTS.scan(self._context.etcd, uid + "/")})
+        builds = Builds(self._context.peers, self._clock, self._replicas)
+        merged: list[_Merged] = []
+
+        async def merge(index: int, partition: Partition, run: range, size: int) -> None:
+            inputs = partition.segments[run.start : run.stop]
+            refs, prune = [self._replicas.ref(segment.file) for segment in inputs], run.start == 0
+
+            def order(name: str, targets: list[Target]) -> Compact:
+                return Compact(
+                    segments=refs, epochs=epochs if prune else None, name=name, stamp=stamp, targets=targets
+                )
+
+            try:
+                file, built = await builds.run(index, partition, COMPACT, order, size)
+            except Unavailable as error:
+                log.warning("%s: %s", collection.name, error)
+                self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
+                return
+            dead = partition.dead - sum(segment.versions for segment in inputs) + built.versions
+            pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
+            output = (Segment(file, built.versions, inputs[0].first_epoch),) if built.versions else ()
+            merged.append(_Merged(index, inputs, output, pruned))
+
+        work = []
+        async for index, partition in breathing(enumerate(layout.partitions)):
+            if (run := to_merge(partition, epochs, quiet, importing)) and (uid, index) not in self._resting:
+                size = sum(partition.segments[at].file.size for at in run)
+                box = next((nodes[name].box for name in partition.homes if name in nodes), "")
+                work.append((box, size, partial(merge, index, partition, run, size)))
+        if not work:
+            return False
+        async with self._clock.stamp() as stamp:
+            await in_waves(work, _RATE, lanes=1)
+            return bool(merged) and await self._layouts.update(
+                collection, partial(_with_merged, merged), stamp
+            )
+
+
+def _with_merged(merged: list[_Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
+    """A merge whose inputs are no longer all there is left out, and its file becomes garbage."""
+    partitions = list(layout.partitions)
+    for index, inputs, output, pruned in merged:
+        old = partitions[index]
+        names, wanted = [s.file.name for s in old.segments], [s.file.name for s in inputs]
+        start = names.index(wanted[0]) if wanted[0] in names else len(names)
+        if names[start : start + len(wanted)] == wanted:
+            segments = (*old.segments[:start], *output, *old.segments[start + len(wanted) :])
+            partitions[index] = replace(old, segments=segments, pruned=pruned or old.pruned)
+    return head, replace(layout, partitions=tuple(partitions))

@@ -1,0 +1,81 @@
+"""Deleting the copies that the catalog does not list and, being below the floor, never will."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+
+import msgspec
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BLOBS
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.survey import Listing, Survey, breathing
+from medoid.errors import Error
+from medoid.node.copies import COPIES
+from medoid.node.file_calls import REMOVE, Remove
+
+GRACE = 30.0  # seconds in which running jobs and backups can still use a file that has been replaced
+HOLDS = "holds/"
+"""Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+
+
+class Garbage:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas, survey: Survey) -> None:
+        self._context = context
+        self._clock = clock
+        self._replicas = replicas
+        self._survey = survey
+        self._unlisted_since: dict[str, dict[str, float]] = {}
+        self._holds: dict[str, frozenset[str]] = {}
+
+    def forget(self) -> None:
+        """Start every grace period again, since a file may be listed while nobody looks."""
+        self._unlisted_since = {}
+
+    async def collect(self, listing: Listing) -> None:
+        survey, now = self._survey, time.monotonic()
+        listed, weak, expected = set(), set(), defaultdict(set)
+        async for item in breathing(listing.files):
+            listed.add(name := item.file.name)
+            if survey.copies(item.file) < COPIES:
+                weak.add(name)  # a stray copy may be the one that saves it
+            for holder in item.file.holders:
+                expected[holder].add(name)
+        # Another catalog's files are not ours to judge, and nor are segments while a layout is unread.
+        ours = self._clock.time.catalog + "-"
+        unknown = (ours + "segment",) if listing.unreadable else ()
+        before, self._unlisted_since, due = self._unlisted_since, {}, {}
+        for node, held in survey.holdings.items():
+            stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
+            since = self._unlisted_since[node] = {
+                name: before.get(node, {}).get(name, now)
+                for name in stray
+                if name.startswith(ours) and not name.startswith(unknown)
+            }
+            if held.answers and (names := [name for name, first in since.items() if now - first >= GRACE]):
+                due[node] = names
+            await asyncio.sleep(0)
+        if due:
+            spared = await self._held() - listed
+            await asyncio.gather(
+                *(self._remove(node, set(names) - spared, listing.floor) for node, names in due.items())
+            )
+
+    async def _held(self) -> set[str]:
+        holds = {}
+        for stored in await BLOBS.scan(self._context.etcd, HOLDS):
+            file = stored.record
+            holds[file.name] = self._holds.get(file.name) or msgspec.json.decode(
+                await self._replicas.read(file), type=frozenset[str]
+            )
+        self._holds = holds
+        return set().union(*holds.values())
+
+    async def _remove(self, node: str, names: set[str], floor: int) -> None:
+        if names:
+            with contextlib.suppress(Error):  # the next round finds them again
+                await self._context.peers.call(
+                    self._survey.nodes[node].url, REMOVE, Remove(list(names), floor)
+                )

@@ -1,0 +1,192 @@
+"""Repair and rebalancing: every file gets three copies on different machines, and a segment's are at home."""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from itertools import chain
+
+from msgspec.structs import replace
+
+from medoid.catalog.clock import Clock, floor_allows
+from medoid.catalog.data import BATCHES, BLOBS, HEADS, Batch, Collection, File, Head
+from medoid.catalog.layout import Layout
+from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.homes import deal, fingerprint
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.survey import Listed, Listing, Survey, breathing
+from medoid.coordinator.steward.throttle import in_waves
+from medoid.errors import NotFound, Unavailable
+from medoid.node.copies import COPIES
+from medoid.node.fetching import deadline
+from medoid.node.file_calls import COPY, Copy
+
+log = logging.getLogger(__name__)
+
+GIVE_UP_AFTER = 60.0  # seconds of silence before a node's copies are made again elsewhere
+_RATE = 100e6
+_LANES = 4
+_MOST_PLANNED = 20_000
+
+
+class Repair:
+    def __init__(
+        self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts, survey: Survey
+    ) -> None:
+        self._context = context
+        self._clock = clock
+        self._replicas = replicas
+        self._layouts = layouts
+        self._survey = survey
+
+    async def run(self, listing: Listing) -> bool:
+        """One wave of work, the files with the fewest copies first. True if it got anything done."""
+        gone = self._gone()
+        rehomed = await self._rehome(listing, gone)
+        plans = []
+        async for listed in breathing(listing.files):
+            if listed.homes and listed.record in rehomed:
+                continue
+            if not self._is_settled(listed) and (nodes := self._nodes_to_ask(listed, gone)):
+                plans.append((self._survey.copies(listed.file), listed, nodes))
+        if not plans:
+            return bool(rehomed)
+        plans = sorted(plans, key=lambda plan: plan[0])[:_MOST_PLANNED]
+        moved: defaultdict[str, dict[File, File]] = defaultdict(dict)
+        progress = bool(rehomed)
+
+        async def mend(listed: Listed, nodes: list[str]) -> None:
+            nonlocal progress
+            file = await self._copy(listed.file, nodes, stamp)
+            progress |= file is not None
+            if file and file != listed.file:
+                if isinstance(listed.record, Stored):
+                    await self._commit(listed.record, file, stamp)
+                else:
+                    moved[listed.record.uid][listed.file] = file
+
+        async with self._clock.stamp() as stamp:
+            work = [
+                (self._survey.nodes[nodes[0]].box, listed.file.size, partial(mend, listed, nodes))
+                for _, listed, nodes in plans
+            ]
+            await in_waves(work, _RATE, _LANES)
+            for collection, _ in listing.layouts:
+                if collection.uid in moved:
+                    await self._update(collection, partial(_with_files, moved[collection.uid]), stamp)
+        return progress
+
+    def _gone(self) -> set[str]:
+        holdings, limit = self._survey.holdings, time.monotonic() - GIVE_UP_AFTER
+        gone = {name for name, held in holdings.items() if held.silent_since < limit}
+        return gone if 2 * len(gone) < len(holdings) else set()  # else it is the steward that is cut off
+
+    async def _rehome(self, listing: Listing, gone: set[str]) -> list[Collection]:
+        nodes = [node for node in self._replicas.open_nodes() if node.name not in gone]
+        if len({node.machine for node in nodes}) < COPIES:
+            return []
+        placed_on, rehomed = fingerprint(nodes), []
+        for collection, layout in listing.layouts:
+            if layout.placed_on != placed_on:
+                homes = await asyncio.to_thread(
+                    deal, [p.homes for p in layout.partitions], nodes, collection.uid
+                )
+                async with self._clock.stamp() as stamp:
+                    if await self._update(collection, partial(_with_homes, homes, placed_on), stamp):
+                        rehomed.append(collection)
+        return rehomed
+
+    def _is_settled(self, listed: Listed) -> bool:
+        file, survey = listed.file, self._survey
+        return (
+            len(file.holders) == COPIES == survey.copies(file)
+            and (not listed.homes or set(listed.homes) == set(file.holders))
+            and not any(survey.nodes[name].draining for name in file.holders)
+        )
+
+    def _nodes_to_ask(self, listed: Listed, gone: set[str]) -> list[str]:
+        """The nodes that must copy the file or vouch for their copy, those that lack it first."""
+        file, survey = listed.file, self._survey
+        wanted: dict[str, str] = {}
+
+        def spares() -> Iterator[str]:
+            yield from (target.name for target in self._replicas.targets(key=file.name))
+
+        for name in chain(listed.homes, file.holders, spares()):
+            node, held = survey.nodes.get(name), survey.holdings.get(name)
+            if node is None or held is None or node.draining or name in gone:
+                continue
+            if (file.name in held.names or not held.full) if held.answers else name in file.holders:
+                wanted.setdefault(node.machine, name)
+            if len(wanted) == COPIES:
+                break
+        answering = [name for name in wanted.values() if survey.holdings[name].answers]
+        needy = [name for name in answering if name not in file.holders or not survey.has(name, file)]
+        if len(answering) == COPIES and set(answering) != set(file.holders):
+            # A holder is dropped only once three others have just verified their copies.
+            return needy + [name for name in answering if name not in needy]
+        return needy
+
+    async def _copy(self, file: File, nodes: Sequence[str], stamp: int) -> File | None:
+        """The file with its new holders, or None if nothing was gained."""
+        survey = self._survey
+        sources = [name for name in file.holders if survey.has(name, file)]
+        sources = sources or [name for name in survey.nodes if survey.has(name, file)]
+        if not sources:
+            return None
+        order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
+
+        async def copy_to(name: str) -> bool:
+            try:
+                await self._context.peers.call(
+                    survey.nodes[name].url, COPY, order, (), 2 * deadline(file.size)
+                )
+            except Unavailable as error:
+                log.warning("%s cannot copy %s: %s", name, file.name, error)
+                return False
+            return True
+
+        done = [
+            name for name, ok in zip(nodes, await asyncio.gather(*map(copy_to, nodes)), strict=True) if ok
+        ]
+        if len(done) == COPIES:
+            return file if set(done) == set(file.holders) else replace(file, holders=tuple(done))
+        if all(name in file.holders and survey.has(name, file) for name in done):
+            return None
+        return replace(file, holders=tuple(dict.fromkeys([*file.holders, *done])))
+
+    async def _commit(self, stored: Stored, file: File, stamp: int) -> None:
+        key, record = stored.key, stored.record
+        if isinstance(record, Batch):
+            unchanged, put = BATCHES.unchanged(stored), BATCHES.put(key, replace(record, file=file))
+        elif isinstance(record, Head):
+            unchanged, put = HEADS.unchanged(stored), HEADS.put(key, replace(record, layout=file))
+        else:
+            unchanged, put = BLOBS.unchanged(stored), BLOBS.put(key, file)
+        await self._context.etcd.txn([unchanged, floor_allows(stamp)], [put])
+
+    async def _update(self, collection: Collection, change: Callable[[Layout], Layout], stamp: int) -> bool:
+        try:
+            return await self._layouts.update(collection, lambda head, layout: (head, change(layout)), stamp)
+        except (NotFound, Unavailable) as error:
+            log.warning("the layout of %s stays as it is: %s", collection.name, error)
+            return False
+
+
+def _with_homes(homes: Sequence[tuple[str, ...]], placed_on: str, layout: Layout) -> Layout:
+    return Layout(
+        tuple(replace(p, homes=h) for p, h in zip(layout.partitions, homes, strict=True)), placed_on
+    )
+
+
+def _with_files(moved: dict[File, File], layout: Layout) -> Layout:
+    """A file whose holders have changed since it was surveyed is no key of `moved`, and is left alone."""
+    partitions = (
+        replace(p, segments=tuple(replace(s, file=moved.get(s.file, s.file)) for s in p.segments))
+        for p in layout.partitions
+    )
+    return replace(layout, partitions=tuple(partitions))

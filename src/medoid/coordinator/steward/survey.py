@@ -1,0 +1,140 @@
+"""What the catalog says that there should be, and what the nodes say that there is."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple, TypeVar
+
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
+from medoid.catalog.layout import Layout
+from medoid.catalog.tables import Mirror, Stored
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.layouts import Layouts
+from medoid.errors import Error, Unavailable
+from medoid.node.config import NodeInfo
+from medoid.node.file_calls import INVENTORY
+
+T = TypeVar("T")
+
+_ASKED_AT_ONCE = 64
+_BETWEEN_BREATHS = 500
+
+
+async def breathing(items: Iterable[T]) -> AsyncIterator[T]:
+    """The items, with pauses in which the event loop answers heartbeats and inserts."""
+    for count, item in enumerate(items, 1):
+        yield item
+        if count % _BETWEEN_BREATHS == 0:
+            await asyncio.sleep(0)
+
+
+class Listed(NamedTuple):
+    file: File
+    record: Stored | Collection
+    """The record that lists it; for a segment, its collection."""
+    homes: tuple[str, ...] = ()
+
+
+@dataclass
+class Listing:
+    floor: int
+    """Read before the rest, so no file stamped below it can be missing here and committed later."""
+    files: list[Listed] = field(default_factory=list)
+    layouts: list[tuple[Collection, Layout]] = field(default_factory=list)
+    unreadable: list[str] = field(default_factory=list)
+    """Collections whose layout could not be read: their segments are missing here."""
+    unsealed: list[Batch] = field(default_factory=list)
+
+
+@dataclass
+class Holdings:
+    """One node's files, as of its last answer."""
+
+    version: str = ""
+    names: set[str] = field(default_factory=set)
+    damaged: list[str] = field(default_factory=list)
+    full: bool = False
+    silent_since: float = math.inf
+
+    @property
+    def answers(self) -> bool:
+        return self.silent_since == math.inf
+
+
+class Survey:
+    def __init__(self, context: Context, clock: Clock, layouts: Layouts, blobs: Mirror[File]) -> None:
+        self._context = context
+        self._clock = clock
+        self._layouts = layouts
+        self._blobs = blobs
+        self.nodes: dict[str, NodeInfo] = {}
+        self.holdings: dict[str, Holdings] = {}
+
+    async def take(self, exactly: bool = False) -> Listing:
+        """List the catalog, then bring `nodes` and `holdings` up to date."""
+        listing = await self._list(exactly)
+        await self._context.members.refresh()
+        nodes, turns = self._context.members.nodes, asyncio.Semaphore(_ASKED_AT_ONCE)
+        holdings = {name: self.holdings.get(name) or Holdings() for name in nodes}
+
+        async def ask(name: str) -> None:
+            async with turns:
+                await self._ask(nodes[name], holdings[name])
+
+        await asyncio.gather(*map(ask, nodes))
+        self.nodes, self.holdings = nodes, holdings
+        return listing
+
+    def has(self, node: str, file: File) -> bool:
+        held = self.holdings.get(node)
+        return held is not None and held.answers and file.name in held.names
+
+    def copies(self, file: File) -> int:
+        """The machines on which a listed holder has just shown the file."""
+        return len({self.nodes[name].machine for name in file.holders if self.has(name, file)})
+
+    async def _list(self, exactly: bool) -> Listing:
+        store = self._context.etcd
+        await self._clock.refresh()
+        listing = Listing(self._clock.time.floor)
+        batches = await BATCHES.scan(store)
+        heads = {head.key: head for head in await HEADS.scan(store)}
+        for batch in batches:
+            head = heads.get(batch.key.partition("/")[0])
+            if head and batch.created > head.record.sealed_through:
+                listing.files.append(Listed(batch.record.file, batch))
+                listing.unsealed.append(batch.record)
+        # Read after the heads, so that a head without its collection has been dropped.
+        for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
+            if (head := heads.get(collection.uid)) and head.record.layout:
+                listing.files.append(Listed(head.record.layout, head))
+                try:
+                    layout = await self._layouts.load(collection.uid, head.record)
+                except Unavailable:
+                    listing.unreadable.append(collection.name)
+                    continue
+                listing.layouts.append((collection, layout))
+                async for partition in breathing(layout.partitions):
+                    listing.files += [Listed(s.file, collection, partition.homes) for s in partition.segments]
+        async for blob in breathing(await self._blobs.refresh(exactly)):
+            listing.files.append(Listed(blob.record, blob))
+        return listing
+
+    async def _ask(self, node: NodeInfo, held: Holdings) -> None:
+        peers = self._context.peers
+        try:
+            if not peers.is_up(node.url):
+                raise Unavailable
+            inventory = await peers.call(node.url, INVENTORY, held.version, timeout=10)
+        except Error:
+            held.silent_since = min(held.silent_since, time.monotonic())
+            return
+        if inventory.whole:
+            held.names.clear()
+        held.names.difference_update(inventory.removed)
+        held.names.update(inventory.added)
+        held.version, held.damaged, held.full = inventory.version, inventory.damaged, inventory.full
+        held.silent_since = math.inf

@@ -1,0 +1,105 @@
+"""Segments against a dictionary: whatever is written, merged and pruned, every snapshot keeps its rows."""
+
+import numpy as np
+import pyarrow as pa
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from medoid.rows.placement import last_writes
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
+from medoid.storage import segment, writes
+from medoid.storage.batch import pack_batch, read_piece, sections_for
+from medoid.storage.container import Container
+
+SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
+IDS = st.lists(st.integers(0, 11), min_size=1, max_size=8, unique=True)
+BATCH = st.tuples(
+    st.sampled_from(["insert", "tagged", "delete", "import-1", "import-2"]), IDS, st.integers(0, 5)
+)
+EPOCH = st.tuples(
+    st.lists(BATCH, min_size=1, max_size=5), st.booleans(), st.integers(0, 9), st.integers(0, 9)
+)
+
+
+def keys_of(ids):
+    """Three IDs share each hash."""
+    names = pa.array([f"id{number}" for number in ids], pa.large_string())
+    return pa.table({ID: names, HASH: pa.array([number % 4 for number in ids], pa.uint64())})
+
+
+def stored(versions):
+    file = segment.pack_segment(versions)
+    return segment.read_segment(Container.over(file.data, file.digest).sections())
+
+
+def batch_of(kind, ids, value):
+    rows = keys_of(ids)
+    if kind != "delete":
+        rows = rows.append_column(VECTOR, from_matrix(np.full((len(ids), 2), value, np.float32)))
+    if kind == "tagged":
+        rows = rows.append_column("tag", pa.array([value] * len(ids)))
+    file = pack_batch(last_writes(rows), None)
+    return read_piece(Container.over(file.data, file.digest).sections())
+
+
+@settings(derandomize=True, max_examples=400, deadline=None)
+@given(st.lists(EPOCH, min_size=1, max_size=7))
+def test_every_snapshot_reads_as_the_model(epochs):
+    model, snapshots, segments, value, parts = {}, {}, [], 0, set()
+    for epoch, (batches, named, start, length) in enumerate(epochs, 1):
+        pieces, replaced, before = [], {}, len(model)
+        for kind, ids, part in batches:
+            value += 1
+            number = int(kind[-1]) if kind.startswith("import") else 0
+            origin = writes.origin_of(number, part) if number else 0
+            if origin in parts:
+                continue
+            parts |= {origin} - {0}
+            pieces.append((batch_of(kind, ids, value), value, origin))
+            for one in ids:
+                old = model.get(one)
+                if number and old:
+                    replaced[number] = replaced.get(number, 0) + 1
+                if kind == "delete":
+                    model.pop(one, None)
+                elif not (number and old and old[2] >> writes.PART_BITS == number and old[2] > origin):
+                    model[one] = (value, value if kind == "tagged" else None, origin)
+        if not pieces:
+            continue
+        applied = writes.apply(writes.label(pieces[::-1]), segments, epoch, SCHEMA)
+        assert (applied.gained, applied.replaced) == (len(model) - before, replaced)
+        segments += [stored(applied.versions)] if applied.versions else []
+        if named:
+            snapshots[epoch] = dict(model)
+        start = start % (len(segments) + 1)
+        if run := segments[start : start + length]:
+            merged = segment.merge(run) if start else segment.merge_and_prune(run, sorted(snapshots))
+            segments[start : start + length] = [stored(merged)] if merged else []
+
+        changes = segment.lifetimes(segments, last_writes(keys_of(range(5))))
+        for at, rows in (snapshots | {epoch: model}).items():
+            share = segment.share_of(segments, at, SCHEMA)
+            assert share.schema == SCHEMA.arrow()
+            assert all(column.num_chunks == 1 for column in share.columns)
+            ids = sorted(rows, key=lambda one: (one % 4, f"id{one}"))
+            assert share[ID].to_pylist() == [f"id{one}" for one in ids]
+            assert to_matrix(share[VECTOR])[:, 0].tolist() == [rows[one][0] for one in ids]
+            assert share["tag"].to_pylist() == [rows[one][1] for one in ids]
+            assert sum(by for when, by in changes.items() if when <= at) == sum(one < 5 for one in rows)
+
+    if segments:
+        assert segment.merge_and_prune(segments, []).num_rows == len(model)
+
+
+def test_one_clean_segment_is_not_copied():
+    applied = writes.apply(writes.label([(batch_of("insert", range(9), 1), 1, 0)]), [], 1, SCHEMA)
+    only = stored(applied.versions)
+    share = segment.share_of([only], 1, SCHEMA)
+    assert np.shares_memory(to_matrix(share[VECTOR]), to_matrix(only[VECTOR]))
+
+
+def test_a_bulk_batch_has_a_piece_for_each_partition():
+    rows = last_writes(keys_of(range(12)))
+    file = pack_batch(rows, np.array([0, 5, 5, 12]))
+    pieces = [read_piece(Container.over(file.data, file.digest).sections(sections_for(p))) for p in range(3)]
+    assert pieces == [rows[:5], None, rows[5:]]
