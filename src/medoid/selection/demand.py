@@ -24,6 +24,21 @@ class Demand:
         return len(self.codes)
 
 
+@dataclass(frozen=True)
+class Sample:
+    """Some rows of the demand, or all of them, as they stand after the picks so far."""
+
+    codes: Codes
+    weight: np.ndarray
+    offset: np.ndarray | None
+    loss: np.ndarray
+    limit: np.ndarray
+    """The squared distance within which a pick would lower the loss."""
+
+    def __len__(self) -> int:
+        return len(self.codes)
+
+
 def draw(importance: np.ndarray, count: int, salt: int) -> tuple[np.ndarray, np.ndarray]:
     """About `count` rows, in order, drawn in proportion to importance; and how many rows each stands for.
 

@@ -15,24 +15,25 @@ import numpy as np
 from medoid.selection import kernels
 from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes, spread
-from medoid.selection.demand import Demand, draw
+from medoid.selection.demand import Demand, Sample, draw
 from medoid.selection.objectives import Objective
-from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, limits
+from medoid.selection.sparse import Picks, gain_graph, lazy_greedy
+from medoid.selection.survey import shortlist
 
 __all__ = ["Demand", "Picks", "greedy"]
 
 _GROWTH = 4
-_SURVEY_ROWS_PER_PICK = 24
+_ONE = 0
+_SURVEY_ROWS_PER_PICK = 128
 _DECIDE_ROWS_PER_PICK = 512
-_SHORTLIST_PER_PICK = 4
-_SHORTLIST_EXTRA = 64
-_DAMPING = 0.4
-_POOL_PER_PICK = 8
+_SHORTLIST_PER_PICK = 6
+_SHORTLIST_EXTRA = 2000
 _POOL_POWER = 0.5
 _SURVEY_PAIRS_PER_ROW = 6_000
-_DECIDE_PAIRS_PER_ROW = 12_000
+_DECIDE_PAIRS_PER_ROW = 6_000
 _LEAST_PAIRS = 1 << 28
-_EDGES_PER_ROW = 48
+_SURVEY_EDGES_PER_ROW = 160
+_EDGES_PER_ROW = 32
 _LEAST_EDGES = 1 << 22
 
 
@@ -57,10 +58,23 @@ def greedy(
     if given is not None:
         search.cover(given)
         search.owner[:] = -1
-    return search.run(min(k, len(candidates)))
+    k = min(k, len(candidates))
+    if _ONE and 2 * (_SHORTLIST_PER_PICK * k + _SHORTLIST_EXTRA) < len(candidates):
+        start = search.loss, search.owner
+        scaffold = []
+        for r, part in enumerate((1/16, 3/16, 3/4)):
+            rows, _ = draw(search.weight * (search.loss - search.least_loss), max(1, int(k * _ONE * part)), 100 + r)
+            search.cover(candidates[rows])
+            scaffold.append(rows)
+        at_stake = search.weight * (search.loss - search.least_loss)
+        sites = search.survey(at_stake, int(_SURVEY_ROWS_PER_PICK * k * effort), _SHORTLIST_PER_PICK * k + _SHORTLIST_EXTRA, 1, 99)
+        search.fixed = np.union1d(sites, np.concatenate(scaffold))
+        search.loss, search.owner = start
+    return search.run(k)
 
 
 class _Search:
+    fixed = None
     def __init__(
         self,
         candidates: Codes,
@@ -108,83 +122,91 @@ class _Search:
         live = np.flatnonzero(at_stake > 0)
         if not len(live):
             return False
-        everyone = np.arange(len(self.candidates))
+        everyone = np.arange(len(self.candidates)) if self.fixed is None else self.fixed
         goal = k
         while goal > _GROWTH * max(done, 1) + _GROWTH:
             goal //= _GROWTH
         fits = self.edges(everyone, live) <= 0.8 * self.room
         if fits:
             goal = k
-        wanted = _SHORTLIST_PER_PICK * (goal - done) + _SHORTLIST_EXTRA
-        budget = self.budget(_SURVEY_PAIRS_PER_ROW + _DECIDE_PAIRS_PER_ROW, 1)
-        if fits and (len(live) * len(everyone) <= budget or 2 * wanted > len(everyone)):
-            graph = self.graph(everyone, live, budget)
-            if graph is not None:
-                self.decide(graph, everyone, live, np.ones(len(live)), k - done, complete=True)
-                return False
-
-        count = len(live) if fits else int(self.effort * _SURVEY_ROWS_PER_PICK * goal)
-        budget = self.budget(_SURVEY_PAIRS_PER_ROW, goal / k)
-        pool = spread(everyone, max(_POOL_PER_PICK * wanted, int(len(everyone) * (goal / k) ** _POOL_POWER)))
-        graph, rows, times = self.sample_graph(pool, at_stake, count, budget, 2 * number, False)
-        survey = lazy_greedy(
-            graph,
-            self.weight[rows] * times,
-            self.loss[rows],
-            wanted,
-            self.rank[pool],
-            step=_DAMPING,
-            own=self.own(pool, rows, times) if self.paired and len(rows) < len(live) else None,
-            threads=self.threads,
-        )
-        shortlist = np.setdiff1d(pool[survey.index], self.index)
-        count = int(self.effort * _DECIDE_ROWS_PER_PICK * goal)
-        budget = self.budget(_DECIDE_PAIRS_PER_ROW, goal / k)
-        graph, rows, times = self.sample_graph(shortlist, at_stake, count, budget, 2 * number + 1, True)
-        self.decide(graph, shortlist, rows, times, goal - done, complete=len(rows) == len(live))
-        return len(self.index) > done
+        progress = goal / k
+        wanted = _SHORTLIST_PER_PICK * (goal - done) + int(_SHORTLIST_EXTRA * np.sqrt(progress) * self.effort)
+        budget = self.budget(_SURVEY_PAIRS_PER_ROW + _DECIDE_PAIRS_PER_ROW, progress)
+        sites = everyone
+        if self.fixed is not None:
+            budget = self.budget(_DECIDE_PAIRS_PER_ROW, progress**2)
+            self.room = int(_EDGES_PER_ROW * self.size * progress**0.5)
+        elif 2 * wanted < len(everyone) and not (fits and len(live) * len(everyone) <= budget):
+            count = len(live) if fits else int(self.effort * _SURVEY_ROWS_PER_PICK * goal)
+            sites = self.survey(at_stake, count, wanted, progress, 2 * number)
+            budget = self.budget(_DECIDE_PAIRS_PER_ROW, progress)
+        count = len(live) if fits else int(self.effort * _DECIDE_ROWS_PER_PICK * goal)
+        complete = self.decide(sites, at_stake, count, goal - done, budget, 2 * number + 1)
+        return len(self.index) > done and not (complete and sites is everyone and len(self.index) < goal)
 
     def budget(self, pairs_per_row: int, progress: float) -> float:
         return max(_LEAST_PAIRS, pairs_per_row * self.size) * self.effort * float(np.sqrt(progress))
 
-    def sample_graph(
-        self, sites: np.ndarray, at_stake: np.ndarray, count: int, budget: float, salt: int, with_own: bool
-    ) -> tuple[Graph, np.ndarray, np.ndarray]:
-        """The graph on a sample of `count` rows, or of as many as leave it in its room."""
+    def survey(self, at_stake: np.ndarray, count: int, wanted: int, progress: float, salt: int) -> np.ndarray:
+        cells = self.cells
+        pool = spread(self.by_cell, max(8 * wanted, int(len(self.by_cell) * min(1, self.effort * progress**_POOL_POWER))))
+        rows, times = draw(at_stake, count, salt)
+        most = max(_LEAST_EDGES, _SURVEY_EDGES_PER_ROW * len(pool)) * self.effort
+        if (edges := self.edges(pool, rows)) > most:
+            rows, times = draw(at_stake, int(len(rows) * most / edges) + 1, salt)
+        sample = self.sample(rows, times)
+        share = self.budget(_SURVEY_PAIRS_PER_ROW, progress) / (len(pool) * len(rows))
+        probes = None
+        if share < 0.6:
+            probes = Cells(cells.centres, cells.cell[pool]).probes(sample.codes, share, self.threads)
+        own = self.own(pool, rows, times)
+        found = shortlist(self.candidates[pool], self.rank[pool], own, sample, self.objective, probes, wanted, self.threads)
+        return np.setdiff1d(pool[found], self.index)
+
+    @cached_property
+    def by_cell(self) -> np.ndarray:
+        cells = len(self.cells.centres)
+        return kernels.sort_by_cell(self.cells.cell, cells)[: np.count_nonzero(self.cells.cell < cells)]
+
+    def sample(self, rows: np.ndarray, times: np.ndarray) -> Sample:
+        weight = (self.weight[rows] * times).astype(np.float32)
+        return Sample(self.codes[rows], weight, self.offset_of(rows), self.loss[rows], self.limits(rows))
+
+    def limits(self, rows: np.ndarray) -> np.ndarray:
+        limit = self.objective.distance_at(self.loss[rows])
+        return limit if self.offset is None else limit - self.offset[rows]
+
+    def edges(self, sites: np.ndarray, rows: np.ndarray) -> float:
+        """An estimate of how many pairs of these can still gain."""
+        some_sites, some_rows = spread(sites, 2039), spread(rows, 509)
+        near = kernels.distances(self.codes[some_rows], self.candidates[some_sites]) < self.limits(some_rows)[:, None]
+        return np.count_nonzero(near) / max(near.size, 1) * len(sites) * len(rows)
+
+    def decide(self, sites: np.ndarray, at_stake: np.ndarray, count: int, wanted: int, budget: float, salt: int) -> bool:
+        site_codes = self.candidates[sites]
         while True:
             rows, times = draw(at_stake, max(count, 1), salt)
-            if self.paired and with_own:
+            complete = bool((times == 1).all())
+            if self.paired and not complete and 4 * len(sites) < count:
                 # A candidate gains most from its own row: the luck of the draw must not decide that.
                 own = sites[at_stake[sites] > 0]
                 others = ~np.isin(rows, own, kind="table")
                 rows, times = np.append(rows[others], own), np.append(times[others], np.ones(len(own)))
             edges = self.edges(sites, rows)
-            graph = self.graph(sites, rows, budget) if edges < 1.5 * self.room else None
-            if graph is not None:
-                return graph, rows, times
-            count = int(min(count, len(rows)) * min(0.7, 0.8 * self.room / max(edges, 1)))
-
-    def edges(self, sites: np.ndarray, rows: np.ndarray) -> float:
-        """An estimate of how many pairs of these can still gain."""
-        some_sites, some_rows = spread(sites, 2039), spread(rows, 509)
-        distance = kernels.distances(self.codes[some_rows], self.candidates[some_sites])
-        near = distance < limits(self.objective, self.loss[some_rows], self.offset_of(some_rows))[:, None]
-        return np.count_nonzero(near) / max(near.size, 1) * len(sites) * len(rows)
-
-    def graph(self, sites: np.ndarray, rows: np.ndarray, budget: float) -> Graph | None:
-        """Looks at about `budget` pairs, the likeliest to be near."""
-        everyone = len(sites) == len(self.candidates)
-        site_codes = self.candidates if everyone else self.candidates[sites]
-        row_codes = self.codes[rows]
-        share = budget / max(1, len(sites) * len(rows))
-        probes = None
-        if share < 0.6:
-            cells = self.cells if everyone else Cells.of(site_codes, self.threads)
-            probes = cells.probes(row_codes, share, self.threads)
-        offset, loss = self.offset_of(rows), self.loss[rows]
-        return gain_graph(
-            site_codes, row_codes, offset, loss, self.objective, self.room, probes, self.threads
-        )
+            if edges < self.room:
+                sample = self.sample(rows, times)
+                share = budget / max(1, len(sites) * len(rows))
+                probes = None
+                if share < 0.6:
+                    cells = self.cells if len(sites) == len(self.candidates) else Cells.of(site_codes, self.threads)
+                    probes = cells.probes(sample.codes, share, self.threads)
+                graph = gain_graph(site_codes, sample, self.objective, 2 * self.room, probes, self.threads)
+                if graph is not None:
+                    break
+            count = int(min(count, len(rows)) * min(0.9, 0.8 * self.room / max(edges, 1)) * (0.5 if edges < self.room else 1))
+        picks = lazy_greedy(graph, sample, wanted, self.rank[sites], threads=self.threads)
+        self.accept(picks, sites, rows, complete)
+        return complete
 
     @cached_property
     def cells(self) -> Cells:
@@ -192,6 +214,8 @@ class _Search:
 
     def own(self, sites: np.ndarray, rows: np.ndarray, times: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """True gains from own rows, as a sampled edge to it would dwarf the rest."""
+        if not self.paired or (times == 1).all():
+            return np.full(len(sites), -1), np.zeros(len(sites))
         own_row = np.full(len(self.candidates), -1)
         own_row[rows] = np.arange(len(rows))
         bonus = self.weight * np.maximum(self.loss - self.own_loss, 0)
@@ -203,11 +227,7 @@ class _Search:
     def own_loss(self) -> np.ndarray:
         return self.loss_at(kernels.row_distances(self.candidates, self.codes))
 
-    def decide(
-        self, graph: Graph, sites: np.ndarray, rows: np.ndarray, times: np.ndarray, count: int, complete: bool
-    ) -> None:
-        weight = self.weight[rows] * times
-        picks = lazy_greedy(graph, weight, self.loss[rows], count, self.rank[sites], threads=self.threads)
+    def accept(self, picks: Picks, sites: np.ndarray, rows: np.ndarray, complete: bool) -> None:
         gain = picks.gain
         if complete:
             won = picks.owner >= 0

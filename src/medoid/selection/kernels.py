@@ -47,7 +47,7 @@ class Probes:
 
 
 def probes(points: Codes, centres: Codes, cell: np.ndarray, budget: int, threads: int = 1) -> Probes:
-    """Each point visits its nearest cell, and the next nearest until it would meet more than `budget` sites."""
+    """Each point visits its nearest cell, and the next nearest while it meets at most `budget` sites."""
     # One huge cell must not shut a point out of all the cells behind it.
     size = np.minimum(np.bincount(cell, minlength=len(centres))[: len(centres)], budget // 2).astype(np.int32)
     visits = np.zeros((len(centres), _bytes_for_bits(len(points))), np.uint8)

@@ -7,6 +7,7 @@ import numpy as np
 from medoid._native import loops
 from medoid.selection import kernels, reference
 from medoid.selection.codes import Codes
+from medoid.selection.demand import Sample
 from medoid.selection.objectives import Objective
 
 _CHUNK = 1 << 16
@@ -34,37 +35,29 @@ class Graph:
     loss: np.ndarray
 
 
-def limits(objective: Objective, loss: np.ndarray, offset: np.ndarray | None) -> np.ndarray:
-    """The squared distance within which a pick would lower each loss."""
-    return objective.distance_at(loss) if offset is None else objective.distance_at(loss) - offset
-
-
 def gain_graph(
     candidates: Codes,
-    rows: Codes,
-    offset: np.ndarray | None,
-    loss: np.ndarray,
+    sample: Sample,
     objective: Objective,
     room: int,
     probes: kernels.Probes | None = None,
     threads: int = 1,
 ) -> Graph | None:
     """The edges that would lower a row's loss, or None if there are more than `room`."""
-    pairs = kernels.pairs(rows, candidates, limits(objective, loss, offset), room, probes, threads)
+    pairs = kernels.pairs(sample.codes, candidates, sample.limit, room, probes, threads)
     if pairs is None:
         return None
     for start in range(0, len(pairs.point), _CHUNK):
         distance = pairs.distance[start : start + _CHUNK]
-        if offset is not None:
-            distance += offset.take(pairs.point[start : start + _CHUNK])
+        if sample.offset is not None:
+            distance += sample.offset.take(pairs.point[start : start + _CHUNK])
         distance[:] = objective.loss(distance)
     return Graph(pairs.begin, pairs.end, pairs.point, pairs.distance)
 
 
 def lazy_greedy(
     graph: Graph,
-    weight: np.ndarray,
-    loss: np.ndarray,
+    sample: Sample,
     k: int,
     rank: np.ndarray,
     *,
@@ -78,11 +71,11 @@ def lazy_greedy(
     `own` is a row and a gain for each candidate: the gain is counted in place of its edge to that row.
     """
     own_row, bonus = own or (np.full(len(rank), -1), np.zeros(len(rank)))
-    loss, owner = loss.astype(np.float32), np.full(len(loss), -1, np.int32)
+    loss, owner = sample.loss.copy(), np.full(len(sample), -1, np.int32)
     index, gain = np.empty(k, np.int32), np.empty(k)
     count = loops(reference).lazy_greedy(
         *(graph.begin, graph.end, graph.row, graph.loss),
-        *(weight.astype(np.float32), own_row.astype(np.int32), bonus, rank.astype(np.int32), step),
+        *(sample.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step),
         *(loss, owner, index, gain, threads),
     )
     return Picks(index[:count], gain[:count], owner, loss)
