@@ -27,9 +27,9 @@ struct Row {
 };
 
 // Picks until `picks` is full or nothing gains, and returns the count. A pick takes each of its rows the share
-// `step` of the way down to its own loss. Ties go to the lowest rank. The graph is used up.
+// `step` of the way down to its own loss. Ties go to the lowest rank.
 // A candidate's edge to its `own_row` is ignored, and its `bonus` is added to its gain.
-int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, Out<float> edge_loss, In<float> weight,
+int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<float> edge_loss, In<float> weight,
                     In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, Out<float> loss, Out<int32_t> owner,
                     Out<int32_t> picks, Out<double> gains, int threads) {
   const int64_t candidates = begin.size();
@@ -39,23 +39,17 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
   require(edge_loss.size() == edge_row.size() && gains.size() == picks.size(), "wrong shape");
   std::vector<Row> state(loss.size());
   for (size_t i = 0; i < state.size(); i++) state[i] = {loss(i), weight(i)};
-  int32_t* const to = edge_row.data();
-  float* const offer = edge_loss.data();
+  const int32_t* const to = edge_row.data();
+  const float* const offer = edge_loss.data();
   Row* const rows = state.data();
 
-  // Losses only fall, so an edge that gains nothing now is dropped for good.
   auto gain_of = [&, to, offer, rows](int32_t candidate) {
     double gain = 0;
-    int64_t kept = begin(candidate);
-    for (int64_t edge = kept, stop = end(candidate); edge < stop; edge++) {
-      const int32_t index = to[edge];
-      const float offered = offer[edge], saved = rows[index].loss - offered;
-      to[kept] = index, offer[kept] = offered;
-      const bool gains = saved > 0;
-      kept += gains;
-      gain += double(saved * float(gains)) * rows[index].weight;
+    const int32_t own = own_row(candidate);
+    for (int64_t edge = begin(candidate), stop = end(candidate); edge < stop; edge++) {
+      const Row row = rows[to[edge]];
+      if (to[edge] != own) gain += double(std::max(row.loss, offer[edge]) - offer[edge]) * row.weight;
     }
-    end(candidate) = kept;
     return gain + bonus(candidate);
   };
 
@@ -63,11 +57,7 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
   std::vector<Entry> heap(candidates);
   parallel(divide_up(candidates, kChunk), threads, [&](Tasks& tasks) {
     for (int64_t task; tasks.next(task);)
-      for (int32_t i = task * kChunk; i < std::min(candidates, (task + 1) * kChunk); i++) {
-        const int32_t *stop = to + end(i), *own = own_row(i) < 0 ? stop : std::lower_bound<const int32_t*>(to + begin(i), stop, own_row(i));
-        if (own < stop && *own == own_row(i)) offer[own - to] = 1;
-        heap[i] = {gain_of(i), rank(i), i};
-      }
+      for (int32_t i = task * kChunk; i < std::min(candidates, (task + 1) * kChunk); i++) heap[i] = {gain_of(i), rank(i), i};
   });
   for (int64_t i = divide_up(candidates, 4) - 1; i >= 0; i--) sink(heap, i);
 
@@ -79,6 +69,7 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
     if (heap[0].candidate != candidate || heap[0].gain <= 0) continue;
     for (int64_t edge = begin(candidate); edge < end(candidate); edge++) {
       float& now = rows[to[edge]].loss;
+      if (!(offer[edge] < now) || to[edge] == own_row(candidate)) continue;
       now = std::min(now, offer[edge] + (1 - step) * (now - offer[edge]));
       owner(to[edge]) = done;
     }

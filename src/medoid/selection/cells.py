@@ -34,6 +34,11 @@ class Cells:
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
         return Cells(centres, cell)
 
+    def order(self) -> np.ndarray:
+        """The sites by cell, without the copies."""
+        cells = len(self.centres)
+        return kernels.sort_by_cell(self.cell, cells)[: np.count_nonzero(self.cell < cells)]
+
     def probes(self, points: Codes, share: float, threads: int = 1) -> kernels.Probes:
         """Sends each point to its nearest cells: as many as hold `share` of the sites."""
         return kernels.probes(points, self.centres, self.cell, int(min(share, 1) * len(self.cell)), threads)

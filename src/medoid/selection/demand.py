@@ -1,10 +1,14 @@
-"""The rows that picks are to cover, and weighted samples of them."""
+"""The rows that picks are to cover, how well they are covered so far, and weighted samples of them."""
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
-from medoid.selection.codes import Codes, scramble
+from medoid.selection import kernels
+from medoid.selection.codes import Codes, scramble, spread
+from medoid.selection.objectives import Objective
 
 
 @dataclass(frozen=True)
@@ -25,18 +29,71 @@ class Demand:
 
 
 @dataclass(frozen=True)
-class Sample:
-    """Some rows of the demand, or all of them, as they stand after the picks so far."""
+class Need:
+    """Demand rows, and the loss that each has after the picks so far. All arrays are float32."""
 
+    objective: Objective
     codes: Codes
     weight: np.ndarray
     offset: np.ndarray | None
     loss: np.ndarray
-    limit: np.ndarray
-    """The squared distance within which a pick would lower the loss."""
 
     def __len__(self) -> int:
         return len(self.codes)
+
+    def take(self, rows: np.ndarray, times: np.ndarray | float = 1.0) -> "Need":
+        """Some of the rows, each counted `times` over."""
+        weight = (self.weight[rows] * times).astype(np.float32)
+        offset = None if self.offset is None else self.offset[rows]
+        return Need(self.objective, self.codes[rows], weight, offset, self.loss[rows])
+
+    def loss_at(self, distance: np.ndarray) -> np.ndarray:
+        """Each row's loss with a pick at the given squared distance."""
+        return self.objective.loss(distance if self.offset is None else distance + self.offset)
+
+    @cached_property
+    def limit(self) -> np.ndarray:
+        """The squared distance within which a pick would lower each loss."""
+        limit = self.objective.distance_at(self.loss)
+        return limit if self.offset is None else limit - self.offset
+
+    @cached_property
+    def at_stake(self) -> np.ndarray:
+        """The most that each row could still gain."""
+        least = 0 if self.offset is None else self.objective.loss(self.offset)
+        return self.weight * np.maximum(self.loss - least, 0)
+
+    def served(self, sites: Codes, threads: int) -> tuple["Need", np.ndarray]:
+        """The need once the sites are picked; and each row's best site, or -1 if its loss stays."""
+        nearest, distance = kernels.nearest(self.codes, sites, threads)
+        loss = self.loss_at(distance)
+        return replace(self, loss=np.minimum(loss, self.loss)), np.where(loss < self.loss, nearest, -1)
+
+    def edges(self, sites: Codes, rows: np.ndarray) -> float:
+        """An estimate of how many pairs of a site and one of the rows can still gain."""
+        some = self.take(spread(rows, 509))
+        distance = kernels.distances(sites[spread(np.arange(len(sites)), 1021)], some.codes)
+        return np.count_nonzero(distance < some.limit) / max(distance.size, 1) * len(sites) * len(rows)
+
+    def draw_within(self, sites: Codes, count: int, edges: float, salt: int) -> tuple[np.ndarray, np.ndarray]:
+        """A draw of `count` rows by what is at stake, or of as many as have about that many edges."""
+        best = draw(self.at_stake, count, salt)
+        low, high, found = 1, len(best[0]), self.edges(sites, best[0])
+        if found <= edges:
+            return best
+        # Edges need not grow in step with rows: a crowd of near-copies has little at stake, and enters late.
+        count, best = max(1, int(0.9 * high * edges / found)), draw(self.at_stake, 1, salt)
+        while low < count:
+            drawn = draw(self.at_stake, count, salt)
+            found = self.edges(sites, drawn[0])
+            if found > edges:
+                high = count
+            else:
+                low, best = count, drawn
+            if 0.6 * edges < found <= edges or high < 1.05 * low:
+                break
+            count = math.isqrt(low * high)
+        return best
 
 
 def draw(importance: np.ndarray, count: int, salt: int) -> tuple[np.ndarray, np.ndarray]:
@@ -44,15 +101,15 @@ def draw(importance: np.ndarray, count: int, salt: int) -> tuple[np.ndarray, np.
 
     The draw is systematic, so each stretch of rows gets its due share. It is made in integers.
     """
-    rows = np.flatnonzero(importance > 0)
-    if len(rows) <= count:
+    if np.count_nonzero(importance) <= count:
+        rows = np.flatnonzero(importance)
         return rows, np.ones(len(rows))
-    size = (importance * (2.0**31 / importance.max())).astype(np.int64) + (importance > 0)
+    size = np.ceil(importance * (np.float64(1 << 31) / importance.max())).astype(np.int64)
     gap = int(size.sum()) // count
     # A row as large as the gap is certain, and leaves more draws for the rest.
     for _ in range(8):
-        certain = size >= gap
-        narrower = max(1, int(size.sum(where=~certain)) // max(1, count - int(certain.sum())))
+        certain = np.flatnonzero(size >= gap)
+        narrower = max(1, int(size.sum() - size[certain].sum()) // max(1, count - len(certain)))
         if narrower > 0.97 * gap:
             break
         gap = narrower

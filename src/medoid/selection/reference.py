@@ -3,7 +3,6 @@
 Every function fills the arrays that it is given. Codes arrive as three arrays: values, scale and norm.
 """
 
-import heapq
 from collections.abc import Iterator
 
 import numpy as np
@@ -160,44 +159,3 @@ def pairs(*arguments: ndarray) -> int:
             point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
             used = found.stop
     return used
-
-
-def lazy_greedy(
-    begin: ndarray,
-    end: ndarray,
-    edge_row: ndarray,
-    edge_loss: ndarray,
-    weight: ndarray,
-    own_row: ndarray,
-    bonus: ndarray,
-    rank: ndarray,
-    step: float,
-    loss: ndarray,
-    owner: ndarray,
-    picks: ndarray,
-    gains: ndarray,
-    threads: int,
-) -> int:
-    def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
-        rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
-        live = (offers < loss[rows]) & (rows != own_row[candidate])
-        return rows[live], offers[live]
-
-    def entry(candidate: int) -> tuple[float, int, int]:
-        rows, offers = live_edges(candidate)
-        terms = (loss[rows] - offers).astype(np.float64) * weight[rows]
-        # cumsum adds in order, which sum does not.
-        return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
-
-    heap = sorted(map(entry, range(len(begin))))
-    done = 0
-    while done < len(picks) and heap and heap[0][0] < 0:
-        candidate = heap[0][2]
-        heapq.heapreplace(heap, entry(candidate))
-        if heap[0][2] == candidate and heap[0][0] < 0:
-            rows, offers = live_edges(candidate)
-            loss[rows] = np.minimum(loss[rows], offers + (1 - np.float32(step)) * (loss[rows] - offers))
-            owner[rows] = done
-            picks[done], gains[done] = candidate, -heapq.heappop(heap)[0]
-            done += 1
-    return done

@@ -5,10 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from medoid._native import loops
-from medoid.selection import kernels, reference
+from medoid.selection import kernels, reference_search
 from medoid.selection.codes import Codes
-from medoid.selection.demand import Sample
-from medoid.selection.objectives import Objective
+from medoid.selection.demand import Need
 
 _CHUNK = 1 << 16
 
@@ -24,6 +23,14 @@ class Picks:
     loss: np.ndarray
     """Each demand row's loss afterwards."""
 
+    @staticmethod
+    def none(need: Need) -> "Picks":
+        return Picks(np.empty(0, np.int64), np.empty(0), np.full(len(need), -1, np.int32), need.loss)
+
+    def then(self, more: "Picks") -> "Picks":
+        owner = np.where(more.owner < 0, self.owner, more.owner + len(self.index))
+        return Picks(np.append(self.index, more.index), np.append(self.gain, more.gain), owner, more.loss)
+
 
 @dataclass(frozen=True)
 class Graph:
@@ -37,27 +44,26 @@ class Graph:
 
 def gain_graph(
     candidates: Codes,
-    sample: Sample,
-    objective: Objective,
+    need: Need,
     room: int,
     probes: kernels.Probes | None = None,
     threads: int = 1,
 ) -> Graph | None:
     """The edges that would lower a row's loss, or None if there are more than `room`."""
-    pairs = kernels.pairs(sample.codes, candidates, sample.limit, room, probes, threads)
+    pairs = kernels.pairs(need.codes, candidates, need.limit, room, probes, threads)
     if pairs is None:
         return None
     for start in range(0, len(pairs.point), _CHUNK):
         distance = pairs.distance[start : start + _CHUNK]
-        if sample.offset is not None:
-            distance += sample.offset.take(pairs.point[start : start + _CHUNK])
-        distance[:] = objective.loss(distance)
+        if need.offset is not None:
+            distance += need.offset.take(pairs.point[start : start + _CHUNK])
+        distance[:] = need.objective.loss(distance)
     return Graph(pairs.begin, pairs.end, pairs.point, pairs.distance)
 
 
 def lazy_greedy(
     graph: Graph,
-    sample: Sample,
+    need: Need,
     k: int,
     rank: np.ndarray,
     *,
@@ -65,17 +71,32 @@ def lazy_greedy(
     own: tuple[np.ndarray, np.ndarray] | None = None,
     threads: int = 1,
 ) -> Picks:
-    """Exact greedy, which uses the graph up: k picks, or fewer if nothing gains. The lowest rank wins ties.
+    """Exact greedy on the graph: k picks, or fewer if nothing gains. The lowest rank wins ties.
 
     With `step` below 1 a pick gives only that share of its gain, so each place draws several rival picks.
     `own` is a row and a gain for each candidate: the gain is counted in place of its edge to that row.
     """
     own_row, bonus = own or (np.full(len(rank), -1), np.zeros(len(rank)))
-    loss, owner = sample.loss.copy(), np.full(len(sample), -1, np.int32)
+    loss, owner = need.loss.copy(), np.full(len(need), -1, np.int32)
     index, gain = np.empty(k, np.int32), np.empty(k)
-    count = loops(reference).lazy_greedy(
+    count = loops(reference_search).lazy_greedy(
         *(graph.begin, graph.end, graph.row, graph.loss),
-        *(sample.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step),
+        *(need.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step),
         *(loss, owner, index, gain, threads),
     )
     return Picks(index[:count], gain[:count], owner, loss)
+
+
+def swap_picks(
+    graph: Graph, need: Need, picks: Picks, rank: np.ndarray, passes: int, threads: int = 1
+) -> Picks:
+    """The picks after local search, in greedy order again. A pick that is left with no gain is dropped."""
+    total = need.weight.cumsum(dtype=np.float64)[-1]
+    weight = np.ldexp(need.weight, 61 - np.frexp(total)[1])
+    index = picks.index.astype(np.int32)
+    loops(reference_search).swap_picks(
+        graph.begin, graph.end, graph.row, graph.loss, weight, need.loss, index, passes, threads
+    )
+    chosen = Graph(graph.begin[index], graph.end[index], graph.row, graph.loss)
+    ranked = lazy_greedy(chosen, need, len(index), rank[index], threads=threads)
+    return Picks(index[ranked.index], ranked.gain, ranked.owner, ranked.loss)

@@ -1,54 +1,82 @@
-"""Draws up a shortlist: the candidates that greedy is likely to want next, without a graph of them all."""
+"""Draws up a shortlist: the candidates that greedy is likely to want, without a graph of them all.
+
+A scaffold of rough picks covers the demand about as closely as the real ones will. Few pairs can beat it,
+and the candidates that gain most over it are those that would serve well in the end.
+"""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from medoid.selection import kernels
+from medoid.selection.budget import Budget
+from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes
-from medoid.selection.demand import Sample
-from medoid.selection.kernels import Probes
-from medoid.selection.objectives import Objective
+from medoid.selection.demand import Need, draw
 from medoid.selection.sparse import gain_graph, lazy_greedy
 
 _BATCH = 4096
-_ROOM = 1 << 22
-_DAMPING = 0.4
+_BATCH_ROOM = 1 << 22
+_DAMPING = 0.5
 _SLACK = 3
 
 
-def shortlist(
+def shortlist(candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, threads: int) -> np.ndarray:
+    """The numbers of the scaffold's picks and of the candidates that gain most over it, in order."""
+    paired = len(candidates) == len(need)
+    scaffold: list[np.ndarray] = []
+
+    def scaffolded(need: Need, rows: np.ndarray, share: float) -> Need:
+        """Draws picks where the loss is, as k-means++ does, but many at a time."""
+        drawn, _ = draw(need.at_stake, int(budget.scaffold * share) + 1, len(scaffold))
+        scaffold.append(rows[drawn] if paired else kernels.nearest(need.codes[drawn], candidates, threads)[0])
+        return need.served(candidates[scaffold[-1]], threads)[0]
+
+    for share in (1 / 32, 1 / 8):
+        need = scaffolded(need, np.arange(len(need)), share)
+    rows, times = draw(need.at_stake, budget.survey_rows, 0)
+    sample = scaffolded(need.take(rows, times), rows, 7 / 8)
+    kept, more_times = sample.draw_within(candidates, len(sample), budget.survey_edges, 0)
+    sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
+
+    own_row, bonus = np.full(len(candidates), -1), np.zeros(len(candidates))
+    if paired and (times > 1).any():
+        # A sampled edge to a candidate's own row would dwarf its others, so its true gain stands in.
+        own_loss = need.loss_at(kernels.row_distances(candidates, need.codes))
+        bonus += need.weight * np.maximum(need.loss - own_loss, 0)
+        own_row[rows] = np.arange(len(rows))
+    best = _best(candidates, rank, (own_row, bonus), sample, budget, threads) if len(sample) else rows
+    return np.unique(np.concatenate([best, *scaffold]))
+
+
+def _best(
     candidates: Codes,
     rank: np.ndarray,
     own: tuple[np.ndarray, np.ndarray],
-    sample: Sample,
-    objective: Objective,
-    probes: Probes | None,
-    count: int,
+    sample: Need,
+    budget: Budget,
     threads: int,
 ) -> np.ndarray:
-    """At most `count` of the candidates, which come sorted by cell.
+    count = budget.shortlist
+    cells = Cells.of(candidates, threads)
+    order = cells.order()
+    probes = cells.probes(sample.codes, budget.survey_pairs / (len(candidates) * len(sample)), threads)
 
-    The highest gains alone would all lie in the same few dense places. So each batch of candidates runs a
-    damped greedy of its own, whose graph fits in cache, and the highest marginal gains are kept.
-    """
-
-    def marginal_gains(start: int, stop: int) -> list[tuple[np.ndarray, np.ndarray]]:
-        batch = slice(start, stop)
-        narrowed = None
-        if probes is not None:
-            cell = probes.cell[batch]
-            narrowed = Probes(cell - cell[0], probes.visits[cell[0] : cell[-1] + 1])
-        graph = gain_graph(candidates[batch], sample, objective, max(_ROOM, len(sample)), narrowed)
+    def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
+        # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
+        # damped greedy of its own, on a graph that fits in cache.
+        cell = cells.cell[batch]
+        near = kernels.Probes(cell - cell[0], probes.visits[cell[0] : cell[-1] + 1])
+        graph = gain_graph(candidates[batch], sample, max(_BATCH_ROOM, len(sample)), near)
         if graph is None:
-            middle = (start + stop) // 2
-            return marginal_gains(start, middle) + marginal_gains(middle, stop)
-        most = min(stop - start, _SLACK * count * (stop - start) // len(candidates) + 32)
-        mine = own[0][batch], own[1][batch]
-        picks = lazy_greedy(graph, sample, most, rank[batch], step=_DAMPING, own=mine)
-        return [(picks.index + start, picks.gain)]
+            return [part for half in np.array_split(batch, 2) for part in marginal_gains(half)]
+        quota = min(len(batch), _SLACK * count * len(batch) // len(order) + 32)
+        picks = lazy_greedy(
+            graph, sample, quota, rank[batch], step=_DAMPING, own=(own[0][batch], own[1][batch])
+        )
+        return [(batch[picks.index], picks.gain)]
 
-    starts = range(0, len(candidates), _BATCH)
     with ThreadPoolExecutor(threads) as pool:
-        batches = pool.map(marginal_gains, starts, [*starts[1:], len(candidates)])
+        batches = pool.map(marginal_gains, np.array_split(order, len(order) // _BATCH + 1))
         index, gain = map(np.concatenate, zip(*(part for parts in batches for part in parts), strict=True))
     return index[np.lexsort((rank[index], -gain))[:count]]

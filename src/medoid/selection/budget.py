@@ -1,0 +1,90 @@
+"""What one greedy may spend. It follows from the sizes and the effort, never from the machine."""
+
+import math
+from dataclasses import dataclass
+
+_ROWS_PER_PICK = 512
+_EARLY_ROWS_PER_PICK = 256
+_SURVEY_ROWS_PER_PICK = 256
+_LEAST_ROWS = 16_384
+_SHORTLIST_PER_PICK = 6
+_SHORTLIST_EXTRA = 2000
+_SCAFFOLD_PER_PICK = 2
+_ROWS_PER_SCAFFOLD = 64
+_PAIRS_PER_ROW = 8_000
+_MOST_PAIRS_PER_CANDIDATE = 30_000
+_LEAST_PAIRS = 1 << 30
+_SURVEY_PAIRS_PER_CANDIDATE = 2_500
+_EDGES_PER_ROW = 40
+_LEAST_EDGES = 1 << 22
+_SWAP_PASSES = 3
+
+
+@dataclass(frozen=True)
+class Budget:
+    k: int
+    candidates: int
+    rows: int
+    effort: float
+
+    @property
+    def exact(self) -> bool:
+        """Whether the input is so small that it gets plain greedy on every pair."""
+        return self.candidates * self.rows <= _LEAST_EDGES
+
+    @property
+    def shortlist(self) -> int:
+        return int(math.sqrt(self.effort) * _SHORTLIST_PER_PICK * self.k + self.effort * _SHORTLIST_EXTRA) + 1
+
+    @property
+    def scaffold(self) -> int:
+        return min(_SCAFFOLD_PER_PICK * self.k, min(self.rows, self.candidates) // _ROWS_PER_SCAFFOLD)
+
+    @property
+    def survey_rows(self) -> int:
+        return self._scaled(_SURVEY_ROWS_PER_PICK * self.k, _LEAST_ROWS)
+
+    @property
+    def survey_pairs(self) -> int:
+        return self._scaled(_SURVEY_PAIRS_PER_CANDIDATE * self.candidates, _LEAST_PAIRS // 2)
+
+    @property
+    def survey_edges(self) -> int:
+        return self._scaled(_EDGES_PER_ROW * self.candidates, _LEAST_EDGES)
+
+    def sample(self, goal: int) -> int:
+        """Demand rows for the phase that ends with `goal` picks."""
+        if self.exact:
+            return self.rows
+        if goal == self.k:
+            return self._scaled(_ROWS_PER_PICK * goal, _LEAST_ROWS)
+        return self._scaled(_EARLY_ROWS_PER_PICK * goal, 1024)
+
+    def pairs(self, goal: int) -> float:
+        """Distances for that phase to take."""
+        if self.exact:
+            return math.inf
+        per_candidate = min(2 * self.k, _MOST_PAIRS_PER_CANDIDATE)
+        rows = min(self.rows, _ROWS_PER_PICK * self.k)
+        return (
+            self._scaled(_PAIRS_PER_ROW * rows, per_candidate * self.candidates, _LEAST_PAIRS) * goal / self.k
+        )
+
+    def edges(self, goal: int) -> int:
+        """Edges for that phase to aim at."""
+        if self.exact:
+            return self.candidates * self.rows + 1
+        rows = max(min(self.rows, _ROWS_PER_PICK * self.k), min(self.candidates, self.shortlist))
+        return int(self._scaled(_EDGES_PER_ROW * rows, _LEAST_EDGES) * math.sqrt(goal / self.k))
+
+    @property
+    def room(self) -> int:
+        """The edges at which a graph is abandoned, for one on half the rows."""
+        return 5 * self.edges(self.k) // 2
+
+    @property
+    def swap_passes(self) -> int:
+        return 0 if self.exact else _SWAP_PASSES
+
+    def _scaled(self, *amounts: int) -> int:
+        return int(max(amounts) * self.effort) + 1

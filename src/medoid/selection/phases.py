@@ -1,0 +1,104 @@
+"""Greedy in phases, each on a graph of the pairs that can still gain.
+
+After t picks about one pair in t can still gain. So the first phases, which each quadruple t, use a sample of
+the demand in proportion to t. The last starts as soon as its graph fits, and makes all the remaining picks.
+"""
+
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from medoid.selection.budget import Budget
+from medoid.selection.cells import Cells
+from medoid.selection.codes import Codes
+from medoid.selection.demand import Need, draw
+from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, swap_picks
+
+_GROWTH = 4
+_DENSE_SHARE = 0.6
+
+
+class Phases:
+    def __init__(
+        self,
+        sites: Codes,
+        rank: np.ndarray,
+        own_rows: np.ndarray | None,
+        need: Need,
+        budget: Budget,
+        threads: int,
+    ) -> None:
+        self.sites, self.rank, self.own_rows = sites, rank, own_rows
+        self.need, self.budget, self.threads = need, budget, threads
+        self.picks = Picks.none(need)
+
+    def run(self) -> Picks:
+        """The budget's k picks, or fewer if the sites have no more to give."""
+        k = self.budget.k
+        while (done := len(self.picks.index)) < k and (live := np.count_nonzero(self.need.at_stake)):
+            goal, count = self._next_phase(done, int(live))
+            rows, sample, graph = self._graph(goal, count)
+            picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
+            if not len(picks.index):
+                break
+            if goal == k and self.budget.swap_passes:
+                picks = swap_picks(graph, sample, picks, self.rank, self.budget.swap_passes, self.threads)
+            whole = len(rows) == live
+            self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
+            self.need = replace(self.need, loss=self.picks.loss)
+            if whole and len(self.picks.index) < goal:
+                break
+        return self.picks
+
+    def _next_phase(self, done: int, live: int) -> tuple[int, int]:
+        """How many picks there will be after it, and how many demand rows it should use."""
+        k = self.budget.k
+        rows, _ = draw(self.need.at_stake, self.budget.sample(k), 0)
+        excess = self.need.edges(self.sites, rows) / self.budget.edges(k)
+        if excess * live <= len(rows):
+            return k, live
+        if excess <= 1.25 or k < _GROWTH * (done + 1):
+            return k, self.budget.sample(k)
+        goal = min(k // _GROWTH, max(int(excess * max(done, 1)), 2 * done) + 1)
+        while goal > (_GROWTH + 1) * (done + 1):
+            goal //= _GROWTH
+        return goal, self.budget.sample(goal)
+
+    def _graph(self, goal: int, count: int) -> tuple[np.ndarray, Need, Graph]:
+        """The graph for a sample of `count` rows, or of as many as memory allows."""
+        need, budget = self.need, self.budget
+        while True:
+            rows, times = need.draw_within(self.sites, count, 2 * budget.edges(goal), len(self.picks.index))
+            count = max(1, len(rows) // 2)
+            if self.own_rows is not None and 2 * len(self.sites) < len(rows):
+                rows, times = _with_certain(rows, times, self.own_rows[need.at_stake[self.own_rows] > 0])
+            sample = need.take(rows, times)
+            share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
+            probes = self._cells.probes(sample.codes, share, self.threads) if share < _DENSE_SHARE else None
+            if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):
+                return rows, sample, graph
+
+    @cached_property
+    def _cells(self) -> Cells:
+        return Cells.of(self.sites, self.threads)
+
+    def _widened(self, picks: Picks, rows: np.ndarray) -> Picks:
+        """Picks made on all the rows that had anything to gain, with the other rows put back."""
+        loss, owner = self.need.loss.copy(), np.full(len(self.need), -1, np.int32)
+        loss[rows], owner[rows] = picks.loss, picks.owner
+        return Picks(picks.index, picks.gain, owner, loss)
+
+    def _checked(self, picks: Picks) -> Picks:
+        """Picks made on a sample, which flatters them, with their gains scaled to their true total."""
+        after, owner = self.need.served(self.sites[picks.index], self.threads)
+        total = (after.weight * (self.need.loss - after.loss)).cumsum(dtype=np.float64)[-1]
+        return Picks(picks.index, picks.gain * (total / picks.gain.cumsum()[-1]), owner, after.loss)
+
+
+def _with_certain(rows: np.ndarray, times: np.ndarray, own: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Adds the sites' own rows to a sample: a site gains most from that row, so luck must not decide it."""
+    if (times == 1).all():
+        return rows, times
+    others = ~np.isin(rows, own, kind="table")
+    return np.append(rows[others], own), np.append(times[others], np.ones(len(own)))

@@ -1,0 +1,135 @@
+"""The native searches on a sparse graph (lazy.cpp and swaps.cpp) in plain NumPy, bit for bit."""
+
+import heapq
+
+import numpy as np
+from numpy import ndarray
+
+_KNOWN = 3
+
+
+def lazy_greedy(
+    begin: ndarray,
+    end: ndarray,
+    edge_row: ndarray,
+    edge_loss: ndarray,
+    weight: ndarray,
+    own_row: ndarray,
+    bonus: ndarray,
+    rank: ndarray,
+    step: float,
+    loss: ndarray,
+    owner: ndarray,
+    picks: ndarray,
+    gains: ndarray,
+    threads: int,
+) -> int:
+    def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
+        rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
+        live = (offers < loss[rows]) & (rows != own_row[candidate])
+        return rows[live], offers[live]
+
+    def entry(candidate: int) -> tuple[float, int, int]:
+        rows, offers = live_edges(candidate)
+        terms = (loss[rows] - offers).astype(np.float64) * weight[rows]
+        # cumsum adds in order, which sum does not.
+        return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
+
+    heap = sorted(map(entry, range(len(begin))))
+    done = 0
+    while done < len(picks) and heap and heap[0][0] < 0:
+        candidate = heap[0][2]
+        heapq.heapreplace(heap, entry(candidate))
+        if heap[0][2] == candidate and heap[0][0] < 0:
+            rows, offers = live_edges(candidate)
+            loss[rows] = np.minimum(loss[rows], offers + (1 - np.float32(step)) * (loss[rows] - offers))
+            owner[rows] = done
+            picks[done], gains[done] = candidate, -heapq.heappop(heap)[0]
+            done += 1
+    return done
+
+
+class _Swaps:
+    """Each row's best few picks, by slot. Spare places hold its starting loss and a slot past the last."""
+
+    def __init__(self, graph: tuple[ndarray, ...], weight: ndarray, base: ndarray, picks: ndarray) -> None:
+        self.graph, self.weight, self.base, self.picks = graph, weight.astype(np.float64), base, picks
+        self.loss = np.repeat(base[:, None], _KNOWN, axis=1)
+        self.slot = np.full(self.loss.shape, len(picks))
+        self.price = np.zeros(len(picks) + 1, np.int64)
+        for slot in range(len(picks)):
+            self.add(slot)
+
+    def edges(self, candidate: int) -> tuple[ndarray, ndarray]:
+        begin, end, row, loss = self.graph
+        return row[begin[candidate] : end[candidate]], loss[begin[candidate] : end[candidate]]
+
+    def cost(self, rows: ndarray, loss: ndarray) -> ndarray:
+        return (loss * self.weight[rows]).astype(np.int64)
+
+    def keep_best(self, rows: ndarray, loss: ndarray, slot: ndarray) -> None:
+        def margins() -> ndarray:
+            return self.cost(rows, self.loss[rows, 1]) - self.cost(rows, self.loss[rows, 0])
+
+        np.subtract.at(self.price, self.slot[rows, 0], margins())
+        order = loss.argsort(axis=1, kind="stable")[:, :_KNOWN]
+        self.loss[rows], self.slot[rows] = (
+            np.take_along_axis(loss, order, 1),
+            np.take_along_axis(slot, order, 1),
+        )
+        np.add.at(self.price, self.slot[rows, 0], margins())
+
+    def add(self, slot: int) -> None:
+        rows, offers = self.edges(self.picks[slot])
+        self.keep_best(rows, np.c_[self.loss[rows], offers], np.c_[self.slot[rows], np.full(len(rows), slot)])
+
+    def remove(self, slot: int) -> None:
+        rows, _ = self.edges(self.picks[slot])
+        gone = self.slot[rows] == slot
+        loss = np.where(gone, self.base[rows, None], self.loss[rows])
+        self.keep_best(rows, loss, np.where(gone, len(self.picks), self.slot[rows]))
+
+    def best_move(self, candidate: int, cheapest: int) -> tuple[int, int]:
+        """The change in total cost, and the slot to take."""
+        rows, offers = self.edges(candidate)
+        useful = offers < self.loss[rows, 1]
+        rows, offer = rows[useful], self.cost(rows[useful], offers[useful])
+        worse = np.maximum(offer, self.cost(rows, self.loss[rows, 0]))
+        refund = np.zeros_like(self.price)
+        np.add.at(refund, self.slot[rows, 0], self.cost(rows, self.loss[rows, 1]) - worse)
+        slots = np.union1d(np.flatnonzero(refund[:-1]), [cheapest])
+        change = self.price[slots] - refund[slots] - (worse - offer).sum()
+        return int(change.min()), int(slots[change.argmin()])
+
+
+def swap_picks(
+    begin: ndarray,
+    end: ndarray,
+    edge_row: ndarray,
+    edge_loss: ndarray,
+    weight: ndarray,
+    loss: ndarray,
+    picks: ndarray,
+    passes: int,
+    threads: int,
+) -> None:
+    for _ in range(passes if len(picks) else 0):
+        search = _Swaps((begin, end, edge_row, edge_loss), weight, loss, picks)
+        opening = search.price.copy()
+        by_price = opening[:-1].argsort(kind="stable").tolist()
+        others = np.setdiff1d(np.arange(len(begin)), picks).tolist()
+        hopes = sorted((search.best_move(candidate, by_price[0])[0], candidate) for candidate in others)
+        if not hopes or hopes[0][0] >= 0:
+            return
+        swapped, place = set(), 0
+        for candidate in (candidate for change, candidate in hopes if change < 0):
+            while place + 1 < len(picks) and (
+                by_price[place] in swapped or search.price[by_price[place]] > opening[by_price[place]]
+            ):
+                place += 1
+            change, slot = search.best_move(candidate, by_price[place])
+            if change < 0:
+                search.remove(slot)
+                picks[slot] = candidate
+                search.add(slot)
+                swapped.add(slot)
