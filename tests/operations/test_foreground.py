@@ -1,0 +1,116 @@
+"""The commands for separate machines, following docs/install.md."""
+
+import json
+import signal
+
+import psutil
+import pytest
+import urllib3
+
+import medoid
+from medoid.cli.foreground import _take_place
+from tests.operations.load import under_load
+from tests.support.cluster import clean_env, eventually, run_medoid
+from tests.support.foreground import Machines
+
+
+def wait_healthy(env, processes):
+    def healthy():
+        done = run_medoid("status", "--json", env=env, code=None)
+        return done.returncode == 0 and len(json.loads(done.stdout)["processes"]) == processes
+
+    eventually(healthy, timeout=120, what="a healthy cluster")
+
+
+@pytest.fixture(scope="module")
+def machines(tmp_path_factory):
+    with Machines(tmp_path_factory.mktemp("machines")) as machines:
+        for i in range(3):  # the wrong way round: any order must do
+            machines.start("node", i, "--tls", "--count", 2)
+            machines.start("coordinator", i, "--tls")
+            machines.start("etcd", i)
+        wait_healthy(machines.env(), 12)
+        yield machines
+
+
+@pytest.mark.parametrize(
+    ("host", "bind", "chosen", "encrypted"),
+    [
+        ("127.0.0.1", None, None, False),
+        ("localhost", None, None, False),
+        ("127.0.0.1", "0.0.0.0", None, True),
+        ("host7", None, None, True),
+        ("host7", "127.0.0.1", None, True),
+        ("192.0.2.7", None, None, True),
+        ("host7", None, False, False),
+    ],
+)
+def test_only_loopback_or_an_explicit_option_is_plain_text(host, bind, chosen, encrypted):
+    place = _take_place({"host": host, "bind": bind, "port": 7400, "advertise_port": None})
+    assert place.encrypts(chosen) == encrypted
+
+
+def test_nothing_is_served_in_plain_text_or_to_a_client_with_another_authority(machines, tmp_path):
+    for role in ("coordinator", "node"):
+        with pytest.raises(urllib3.exceptions.HTTPError):
+            urllib3.request("GET", f"http://{machines.address(role, 0)}/ping", retries=False)
+    run_medoid("certs", tmp_path, "127.0.0.1", env=clean_env())
+    done = run_medoid(
+        "collection", "list", env=machines.env() | {"MEDOID_CA": str(tmp_path / "ca.pem")}, code=2
+    )
+    assert "not trusted" in done.stderr
+
+
+def test_a_node_that_dies_is_started_again(machines):
+    parent = psutil.Process(machines.processes["node", 0].pid)
+    victim = parent.children()[0]
+    victim.kill()
+    eventually(lambda: len(set(parent.children()) - {victim}) == 2)
+    wait_healthy(machines.env(), 12)
+
+
+def test_a_whole_machine_is_replaced_under_load(machines):
+    env = machines.env(coordinators=range(4))
+    with under_load(medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"], env["MEDOID_CA"])):
+        for role in ("etcd", "coordinator", "node"):
+            machines.kill(role, 2)
+        machines.members = [0, 1, 3]
+        machines.start("etcd", 3, "--replaces", machines.address("etcd", 2))
+        machines.start("coordinator", 3, "--tls")
+        machines.start("node", 3, "--tls", "--count", 2)
+        assert "m2-0, m2-1, coordinator-" in run_medoid("nodes", "remove", "m2", env=env).stdout
+        wait_healthy(machines.env(coordinators=[3]), 12)
+        for role, i, more in [("etcd", i, []) for i in (0, 1)] + [
+            ("coordinator", i, ["--tls"]) for i in (0, 1)
+        ]:
+            machines.processes[role, i].send_signal(signal.SIGTERM)
+            assert machines.processes[role, i].wait(60) == 0
+            machines.start(role, i, *more)
+            wait_healthy(machines.env(coordinators=[3]), 12)
+        wait_healthy(machines.env(coordinators=[0]), 12)
+    for line in machines.log("node", 3).splitlines():
+        assert json.loads(line)["process"].startswith("m3")
+
+
+def test_bad_settings_are_refused_by_name(tmp_path):
+    def refusal(*arguments):
+        return run_medoid(*arguments, env=clean_env(), code=2).stderr
+
+    assert "neither a host name" in refusal("certs", tmp_path / "c", "../elsewhere")
+    run_medoid("certs", tmp_path / "c", "localhost", env=clean_env())
+    mine = ["--credentials", tmp_path / "c/localhost", "--data-dir", tmp_path / "data"]
+    assert "3 different members" in refusal("etcd", *mine, "--members", "localhost:1,localhost:4")
+    assert "not HOST:PORT" in refusal("node", *mine, "--coordinators", "localhost:port")
+    assert "will not do as a name" in refusal("node", *mine, "--coordinators", "localhost", "--name", "../up")
+    (tmp_path / "c/localhost/secret").chmod(0o644)
+    assert "chmod 600" in refusal("node", *mine, "--coordinators", "localhost")
+
+
+def test_adding_a_host_keeps_the_secret_and_the_authority(tmp_path):
+    for host in ("first", "second"):
+        run_medoid("certs", tmp_path, host, env=clean_env())
+    for name, shared in (("secret", True), ("ca.pem", True), ("key.pem", False)):
+        assert (
+            (tmp_path / "first" / name).read_bytes() == (tmp_path / "second" / name).read_bytes()
+        ) == shared
+    assert not (tmp_path / "first/ca-key.pem").exists()

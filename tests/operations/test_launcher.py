@@ -1,0 +1,129 @@
+"""`up`, `down` and `status` on one box."""
+
+import socket
+import stat
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from medoid.api.operations import Process, Status
+from medoid.cli.launcher import pids
+from medoid.cli.status import describe
+from tests.support.cluster import Cluster
+
+
+def by_name(cluster):
+    return {process["name"]: process for process in cluster.status()["processes"]}
+
+
+def is_alive(pid):
+    return psutil.pid_exists(pid) and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+
+
+def test_each_process_has_its_own_pid_port_and_folder_on_loopback(cluster):
+    cluster.wait_healthy()
+    processes = cluster.json("status")["processes"]
+    assert [each["role"] for each in processes] == ["etcd"] * 3 + ["coordinator"] * 3 + ["node"] * 4
+    for field in ("pid", "url", "data_dir"):
+        assert len({each[field] for each in processes}) == 10
+    for role in ("etcd", "coordinator"):
+        assert len({each["machine"] for each in processes if each["role"] == role}) == 3
+    for each in processes:
+        listening = [c.laddr for c in psutil.Process(each["pid"]).net_connections() if c.status == "LISTEN"]
+        assert {address.ip for address in listening} == {"127.0.0.1"}
+        assert int(each["url"].rpartition(":")[2]) in {address.port for address in listening}
+
+
+def test_no_other_user_can_read_anything(cluster):
+    for path in [cluster.dir, *cluster.dir.rglob("*")]:
+        if path.parent == cluster.dir or "credentials" in path.parts:
+            assert not path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), path
+    assert all(
+        cluster.token not in " ".join(psutil.Process(p["pid"]).cmdline()) for p in by_name(cluster).values()
+    )
+
+
+def test_up_restarts_only_what_is_dead_and_adds_what_is_asked(start_cluster):
+    cluster = start_cluster(nodes=6, machines=3)
+    before = by_name(cluster)
+    cluster.kill("m1")
+    assert "machines on which nothing answers: m1" in cluster.run("status", code=3).stdout
+    cluster.up(nodes=8)
+    after = by_name(cluster)
+    for name, old in before.items():
+        assert after[name]["url"] == old["url"]
+        assert (after[name]["pid"] == old["pid"]) == (old["machine"] != "m1")
+    assert [after[f"node-{i}"]["machine"] for i in (6, 7)] == ["m0", "m1"]
+    assert all(process["up"] for process in after.values())
+    assert "only adds" in cluster.run("up", "--nodes", 4, code=2).stderr
+
+
+def test_down_ends_paused_processes_and_status_still_lists_them(start_cluster):
+    cluster = start_cluster(nodes=3)
+    before = by_name(cluster)
+    cluster.pause("node-1", "etcd-2", "coordinator-0")
+    assert {name for name, each in by_name(cluster).items() if not each["up"]} == {
+        "node-1",
+        "etcd-2",
+        "coordinator-0",
+    }
+    cluster.down()
+    assert not any(is_alive(process["pid"]) for process in before.values())
+    stopped = cluster.json("status", code=3)
+    assert not stopped["healthy"] and [each["up"] for each in stopped["processes"]] == [False] * 9
+
+    bystander = subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE)
+    pids.pid_file(cluster.home, *cluster.slots("node-0")).write_text(f"{bystander.pid}\n")  # as if recycled
+    cluster.down()
+    assert bystander.poll() is None
+    bystander.communicate(b"\n")
+
+    with socket.create_server(cluster.slots("node-0")[0].address):
+        assert "node-0 did not start: cannot listen" in cluster.run("up", code=3).stderr
+    cluster.up()
+    assert [each["url"] for each in by_name(cluster).values()] == [each["url"] for each in before.values()]
+
+
+def test_status_answers_without_a_catalog(cluster):
+    cluster.kill("etcd-0", "etcd-1")
+    text = cluster.run("status", code=3).stdout
+    assert "the catalog does not answer" in text and "4 of 4 nodes up" in text
+    cluster.up()
+
+
+def test_clusters_that_start_at_once_get_different_ports(start_cluster):
+    with ThreadPoolExecutor() as pool:
+        clusters = list(pool.map(lambda _: start_cluster(nodes=3, coordinators=1), range(3)))
+    ports = [slot.port for cluster in clusters for slot in cluster.layout.slots]
+    assert len(set(ports)) == len(ports) == 21
+
+
+@pytest.mark.parametrize(
+    ("arguments", "env", "cause"),
+    [
+        (["--machines", 2], {}, "at least 3 machines"),
+        (["--nodes", 2, "--machines", 5], {}, "at least 3 machines"),
+        (["--memory", "lots"], {}, "not a size"),
+        ([], {"MEDOID_ETCD": "/no/such/etcd"}, "MEDOID_ETCD"),
+    ],
+)
+def test_a_refused_up_leaves_nothing(tmp_path, arguments, env, cause):
+    with Cluster(tmp_path / "cluster") as cluster:
+        assert cause in cluster.run("up", *arguments, env=env, code=2).stderr
+        assert not cluster.dir.exists()
+        assert "there is no cluster" in cluster.run("status", code=3).stdout
+
+
+def test_status_stays_short_when_hundreds_of_nodes_are_down():
+    processes = [
+        Process(name=f"node-{i}", role="node", machine=f"m{i // 8}", url="", up=i >= 200 and i % 7 > 0)
+        for i in range(1000)
+    ]
+    text = describe(
+        Status(healthy=False, problems=["12 files lack a copy"], notes=[], gauges=[], processes=processes)
+    )
+    assert len(text.splitlines()) == 6 and len(text) < 500
+    assert "m7 and 17 more" in text and "node-203 (m25)" in text and "12 files lack a copy" in text
