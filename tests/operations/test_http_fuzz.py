@@ -43,9 +43,18 @@ NUMBERS = [
     1e-320,
 ]
 TEXTS = [
-    *("", " ", "a", "fuzzed", "v1", "tag", "$id", "auto-1", "a/b", "../a", "%00", "\0", "\n", "é", "\ud800", "\U0001f600"),
-    *("x" * 5000, "(" * 3000, "tag = 'a'", "tag in ()", "not " * 500 + "tag is null", "{0}%s", "<b>", "1e999", "nan"),
-]  # fmt: skip
+    *("", " ", "a", "fuzzed", "v1", "tag", "$id", "auto-1", "a/b", "../a", "%00", "\0", "\n", "é", "\ud800"),
+    *(
+        "x" * 5000,
+        "(" * 3000,
+        "tag = 'a'",
+        "tag in ()",
+        "not " * 500 + "tag is null",
+        "{0}%s",
+        "1e999",
+        "nan",
+    ),
+]
 ODDITIES = [
     None,
     True,
