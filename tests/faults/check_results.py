@@ -1,0 +1,120 @@
+"""Promises 2 to 5, for one result. The arithmetic is plain float64, written from docs/objectives.md."""
+
+import numpy as np
+import pyarrow as pa
+
+import medoid
+from tests.faults import model
+from tests.faults.user import as_options
+
+TOLERANCE = 1e-9
+
+
+def check_result(shape, rows, op):
+    """Yields (promise, complaint). `rows` are those of the result's snapshot, in the order of their numbers."""
+    request, picked = op["request"], shape.numbers(op["ids"])
+    if len(set(op["ids"])) != len(picked) or not np.isin(picked, rows.numbers).all():
+        yield (
+            "3",
+            f"its IDs repeat or are not in the snapshot; strangers: {np.setdiff1d(picked, rows.numbers)}",
+        )
+        return
+    eligible = ~np.isin(rows.numbers, request.get("exclude", []))
+    if "where" in request:
+        eligible &= model.FILTERS[request["where"]](rows)
+    if op["points"] != eligible.sum():
+        yield "4", f"it counted {op['points']} points, but {eligible.sum()} are eligible"
+    picks = np.searchsorted(rows.numbers, picked)
+    if op["kind"] == "select":
+        yield from _check_picks(rows, op, eligible, picks)
+    elif picked.tolist() != request["ids"]:
+        yield "3", "it scored other IDs than it was given"
+        return
+    given = np.flatnonzero(np.isin(rows.numbers, request.get("given", [])))
+    yield from _check_figures(rows, op, eligible, given, picks)
+
+
+def _check_picks(rows, op, eligible, picks):
+    request = op["request"]
+    candidates = eligible & ~np.isin(rows.numbers, request.get("given", []))
+    if len(picks) != min(request["k"], candidates.sum()) or not candidates[picks].all():
+        yield (
+            "3",
+            f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
+        )
+    if "columns" in request and op["columns"] != {"version": rows.versions[picks].tolist()}:
+        yield "3", "its columns are not those of the snapshot's rows"
+    if op["rounds"] not in (2, 3) or any(stage[1] > op["rounds"] for stage in op["stages"]):
+        yield "rounds", f"{op['rounds']} rounds, with the stages {op['stages']}"
+
+
+def _check_figures(rows, op, eligible, given, picks):
+    request, chosen = op["request"], np.concatenate([given, picks])
+    if not len(op["gains"]) == len(op["represents"]) == len(picks):
+        yield "3", "its lists differ in length"
+        return
+    # Equal vectors tie exactly, and the first takes all. So each distinct vector is computed once.
+    first = np.sort(np.unique(rows.vectors[chosen].astype(np.float64), axis=0, return_index=True)[1])
+    nearness = _nearness(rows.vectors[eligible], rows.vectors[chosen[first]], request)
+    weights = rows.clicks[eligible] if "weight" in request else np.ones(eligible.sum())
+    running = weights @ _scores(np.maximum.accumulate(nearness, axis=1), request)
+    gains = np.zeros(len(chosen))
+    gains[first] = np.diff(running, prepend=0.0)
+    slack = TOLERANCE * running[-1]
+    for name, true in (("value", running[-1]), ("given_value", gains[: len(given)].sum())):
+        if not abs(op[name] - true) <= slack:
+            yield "3", f"its {name} is {op[name]!r}, but recomputing gives {true!r}"
+    if not (np.abs(gains[len(given) :] - op["gains"]) <= slack).all():
+        yield "3", "its gains differ from the recomputed ones"
+
+    best = nearness >= nearness.max(axis=1, keepdims=True) - TOLERANCE
+    least, most = np.zeros(len(chosen)), np.zeros(len(chosen))
+    least[first], most[first] = best[best.sum(axis=1) == 1].sum(axis=0), best.sum(axis=0)
+    within = (least[len(given) :] <= op["represents"]) & (op["represents"] <= most[len(given) :])
+    if not within.all() or (not len(given) and sum(op["represents"]) != eligible.sum()):
+        yield (
+            "4",
+            f"its picks represent {sum(op['represents'])} of {eligible.sum()} points, or the wrong ones",
+        )
+
+
+def _nearness(points, picks, request):
+    points, picks = points.astype(np.float64), picks.astype(np.float64)
+    dots, own, theirs = points @ picks.T, (points * points).sum(axis=1), (picks * picks).sum(axis=1)
+    if request["objective"] == "rbf":
+        return np.minimum(2 * dots - own[:, None] - theirs, 0)
+    return dots / np.sqrt(own[:, None] * theirs)
+
+
+def _scores(nearness, request):
+    if request["objective"] == "rbf":
+        return np.exp(request["gamma"] * nearness)
+    if request["objective"] == "coverage":
+        return (nearness >= request["threshold"]).astype(np.float64)
+    return np.maximum(nearness, 0)
+
+
+def planted_optimum(rows):
+    """The best value of k picks, which greedy reaches too; None if the clusters are not as planted."""
+    cluster = model.planted_cluster(rows.numbers)
+    covers = _nearness(rows.vectors, rows.vectors, {"objective": "coverage"}) >= model.PLANTED_THRESHOLD
+    if not np.array_equal(covers, cluster[:, None] == cluster):
+        return None
+    return int(np.sort(np.bincount(cluster))[-model.PLANTED_CLUSTERS :].sum())
+
+
+def in_process(shape, rows):
+    """A function from a request to its result with no cluster, and so with no fault."""
+    attributes = rows.attributes()
+    attributes["source"] = pa.array(attributes["source"], pa.string())
+    points = medoid.Points(
+        rows.vectors, shape.ids(rows.numbers), attributes, partitions=shape.partitions, threads=1
+    )
+
+    def run(request):
+        options = as_options(shape, request)
+        if "ids" in options:
+            return points.score(options.pop("ids"), **options)
+        return points.select(options.pop("k"), **options)
+
+    return run

@@ -1,0 +1,221 @@
+"""Hold a recorded history against each promise. It needs no cluster.
+
+    python -m tests.faults.checker history.jsonl
+
+Exit 0 means that every check ran and held. What cannot be checked is a violation, of the kind "history".
+"""
+
+import argparse
+import json
+import math
+import multiprocessing
+import os
+import sys
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tests.faults import model
+from tests.faults.check_results import check_result, in_process, planted_optimum
+from tests.faults.check_rows import check_rows
+from tests.faults.history import FORMAT, read_history, succeeded
+
+_CALLS = ("insert", "delete", "snapshot", "delete_snapshot", "export", "select", "score")
+_NOTES = ("history", "collection", "fault", "finished")
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for one
+    that is refused though only one machine failed; or "history"."""
+    op: int
+    complaint: str
+
+    def __str__(self):
+        return f"[{self.promise}] operation {self.op}: {self.complaint}"
+
+
+@dataclass
+class Report:
+    violations: list = field(default_factory=list)
+    figures: dict = field(default_factory=dict)
+
+    def add(self, promise, op, complaint):
+        where = " ".join(str(op[name]) for name in ("kind", "collection", "job") if name in op)
+        self.violations.append(Violation(promise, op["op"], f"{where} at {op['start']:.3f}: {complaint}"))
+
+    def __str__(self):
+        lines = [f"{name}: {value}" for name, value in self.figures.items()]
+        lines += map(str, self.violations[:30])
+        counts = dict(Counter(violation.promise for violation in self.violations))
+        return "\n".join([*lines, f"VIOLATIONS {counts}" if counts else "no violation"])
+
+
+def check(ops, *, single_faults=False, workers=1):
+    """With `single_faults`, a patient user must never be refused either."""
+    report = Report()
+    shapes = {op["shape"]["name"]: model.Shape(**op["shape"]) for op in ops if op["kind"] == "collection"}
+    _check_history(ops, shapes, report)
+    _check_errors(ops, single_faults, report)
+    work = []
+    for name, shape in shapes.items():
+        work += _check_collection(shape, [op for op in ops if op.get("collection") == name], report)
+    if workers > 1:
+        with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
+            found = list(pool.map(_check_snapshot, work, chunksize=4))
+    else:
+        found = map(_check_snapshot, work)
+    report.violations += [violation for violations in found for violation in violations]
+    report.violations.sort(key=lambda violation: violation.op)
+    report.figures = _figures(ops, shapes)
+    return report
+
+
+def _check_history(ops, shapes, report):
+    """What the other checks assume."""
+    head = ops[0]
+    if head.get("format") != FORMAT or [op["op"] for op in ops] != list(range(1, len(ops) + 1)):
+        report.add("history", head, "it has another format, or lacks operations")
+    if not shapes or not any(op["kind"] == "finished" for op in ops):
+        report.add("history", head, "the workload did not finish, so not everything was read back")
+    for op in ops:
+        if op["kind"] not in _NOTES and (op["kind"] not in _CALLS or op["collection"] not in shapes):
+            report.add("history", op, "an unknown kind of operation, or an unknown collection")
+        if op.get("end", math.inf) < op["start"]:
+            report.add("history", op, "it ended before it started")
+        if op["kind"] in ("insert", "delete") and len(set(op["numbers"])) != len(op["numbers"]):
+            report.add("history", op, "it names a row twice")
+
+
+def _check_errors(ops, single_faults, report):
+    for op in ops:
+        if "error" not in op:
+            continue
+        if op["error"] not in ("Unavailable", "Busy"):
+            report.add("errors", op, f"{op['error']}: {op['message']}")
+        elif single_faults and not op.get("impatient"):
+            report.add("available", op, f"refused after {op['end'] - op['start']:.1f} s: {op['message']}")
+
+
+def _check_collection(shape, ops, report):
+    """Checks what ties operations together, and returns each snapshot with its results."""
+    done = [op for op in ops if succeeded(op)]
+    exports, digests, answers, results = {}, {}, {}, defaultdict(list)
+    for op in done:
+        if op["kind"] == "export":
+            first = exports.setdefault(op["snapshot"], op)
+            if any(not np.array_equal(op[key], first[key]) for key in ("numbers", "versions", "fingerprint")):
+                report.add("2", op, f"snapshot {op['snapshot']} has changed since operation {first['op']}")
+    takings, repeats = [], 0
+    for op in (op for op in done if op["kind"] in ("snapshot", "select", "score")):
+        name = op["snapshot"]
+        if name not in exports:
+            report.add("history", op, f"the rows of snapshot {name} were never read")
+            continue
+        if digests.setdefault(name, op["snapshot_digest"]) != op["snapshot_digest"]:
+            report.add("2", op, f"the digest of snapshot {name} has changed")
+        if op.get("asked") is None:
+            takings.append((op, exports[name]))
+        elif op["asked"] != name:
+            report.add("2", op, f"it ran on {name}, not on {op['asked']}")
+        if op["kind"] == "snapshot":
+            if op["rows"] != exports[name]["rows"]:
+                report.add("1", op, f"it claims {op['rows']} rows, and holds {exports[name]['rows']}")
+            continue
+        results[name].append(op)
+        first = answers.setdefault((name, json.dumps(op["request"], sort_keys=True)), op)
+        repeats += first is not op and op["recompute"]
+        if any(op[key] != first[key] for key in ("ids", "gains", "represents", "value")):
+            report.add("2", op, f"operation {first['op']} got another answer to the same request")
+
+    writes = [op for op in ops if op["kind"] in ("insert", "delete")]
+    last_write = max((op["end"] for op in writes if succeeded(op)), default=math.inf)
+    if not repeats or not any(op["start"] > last_write for op, _ in takings):
+        head = {"op": 0, "start": 0, "collection": shape.name}
+        report.add("history", head, "no job was recomputed, or no snapshot follows the last write")
+    if writes:
+        for op, complaint in check_rows(writes, takings):
+            report.add("1", op, complaint)
+    return [(shape, export, results[name]) for name, export in exports.items()]
+
+
+def _check_snapshot(work):
+    shape, export, results = work
+    report, rows = Report(), shape.make(export["numbers"], export["versions"])
+    if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
+        report.add("1", export, f"vectors or attributes in {export['snapshot']} are not those that were sent")
+    if not results:
+        return report.violations
+    run, expected = in_process(shape, rows), {}
+    optimum = planted_optimum(rows) if shape.planted else None
+    for op in results:
+        complaints = list(check_result(shape, rows, op))
+        if not complaints:
+            key = json.dumps(op["request"], sort_keys=True)
+            result = expected[key] = expected.get(key) or run(op["request"])
+            if (op["ids"], op["gains"], op["value"]) != (result.ids, result.gains, result.value):
+                complaints.append(("2", f"in process, {op['request']} gives another answer"))
+        if shape.planted and optimum != model.PLANTED_CLUSTERS * model.PLANTED_SIZE:
+            complaints.append(("history", "the planted clusters are not as planted"))
+        elif shape.planted and op["value"] < optimum / 2:
+            complaints.append(("5", f"{op['request']} reaches {op['value']}, and greedy {optimum}"))
+        for promise, complaint in complaints:
+            report.add(promise, op, complaint)
+    return report.violations
+
+
+def waits(ops, kind="insert"):
+    """Each call's seconds and the call, longest first. One that gave up counts until it did."""
+    calls = [op for op in ops if op["kind"] == kind and "end" in op and not op.get("loading")]
+    return sorted(((op["end"] - op["start"], op) for op in calls), key=lambda wait: -wait[0])
+
+
+def faults_during(ops, call):
+    faults = (op for op in ops if op["kind"] == "fault")
+    return [op for op in faults if op["start"] < call["end"] and call["start"] < op.get("end", math.inf)]
+
+
+def _figures(ops, shapes):
+    selects = [op for op in ops if op["kind"] == "select" and succeeded(op)]
+    planted = [op["value"] for op in selects if shapes[op["collection"]].planted]
+    figures = {
+        "faults": sum(op["kind"] == "fault" for op in ops),
+        "answered": dict(Counter(op["kind"] for op in ops if op["kind"] in _CALLS and succeeded(op))),
+        "refused or unknown": dict(
+            Counter(op["kind"] for op in ops if op["kind"] in _CALLS and not succeeded(op))
+        ),
+        "selects by routing and rounds": dict(
+            Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)
+        ),
+        "selects with a retried task": sum(any(stage[2] for stage in op["stages"]) for op in selects),
+        "lowest share of the planted optimum": min(planted, default=math.nan)
+        / (model.PLANTED_CLUSTERS * model.PLANTED_SIZE),
+    }
+    for kind in ("insert", "snapshot", "select"):
+        if found := waits(ops, kind):
+            seconds, op = found[0]
+            during = "".join(f", during {fault['fault']}" for fault in faults_during(ops, op))
+            figures[f"{kind} wait"] = (
+                f"median {found[len(found) // 2][0]:.3f} s, 99% {found[len(found) // 100][0]:.2f} s, "
+                f"longest {seconds:.2f} s (operation {op['op']} at {op['start']:.1f}{during})"
+            )
+    return figures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("history")
+    parser.add_argument("--single-faults", action="store_true", help="count a refusal as a violation too")
+    parser.add_argument("--workers", type=int, default=min(4, os.cpu_count()))
+    args = parser.parse_args()
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    report = check(read_history(args.history), single_faults=args.single_faults, workers=args.workers)
+    print(report)
+    sys.exit(bool(report.violations))
+
+
+if __name__ == "__main__":
+    main()

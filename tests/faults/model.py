@@ -1,0 +1,127 @@
+"""The workload's rows. A row follows from its number and version alone, so a history need hold no vectors."""
+
+import hashlib
+from dataclasses import dataclass
+
+import numpy as np
+
+ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": "float64"}
+SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
+PERMANENT = 600
+"""Rows numbered below this are replaced but never deleted, so every snapshot holds them."""
+PLANTED_CLUSTERS, PLANTED_SIZE, PLANTED_THRESHOLD = 40, 12, 0.95
+
+# Each filter, and the same in NumPy. A null source is number 4, and fails every comparison.
+FILTERS = {
+    "source = 'web'": lambda rows: rows.source == 0,
+    "source != 'web' and day >= 100": lambda rows: np.isin(rows.source, (1, 2, 3)) & (rows.day >= 100),
+    "source in ('books', 'it''s rare') or source is null": lambda rows: np.isin(rows.source, (1, 3, 4)),
+    "day < 15": lambda rows: rows.day < 15,
+    "not (clicks > 2 or day between 10 and 50)": lambda rows: (
+        (rows.clicks <= 2) & ((rows.day < 10) | (rows.day > 50))
+    ),
+}
+
+
+@dataclass(frozen=True)
+class Rows:
+    numbers: np.ndarray
+    versions: np.ndarray
+    vectors: np.ndarray
+    source: np.ndarray
+    day: np.ndarray
+    clicks: np.ndarray
+
+    def attributes(self):
+        source = SOURCES[self.source].tolist()
+        return {"version": self.versions, "source": source, "day": self.day, "clicks": self.clicks}
+
+
+@dataclass(frozen=True)
+class Shape:
+    """A collection. It starts with `rows` rows, and its numbers stay below twice that."""
+
+    name: str
+    team: str
+    rows: int
+    dim: int
+    partitions: int
+    traffic: int
+    id_type: str = "int64"
+    vector_type: str = "float32"
+    planted: bool = False
+
+    def ids(self, numbers):
+        if self.id_type == "string":
+            return [f"é/{number}" for number in numbers]
+        return [(int(number) - 1000) * 2**40 for number in numbers]
+
+    def numbers(self, ids):
+        """The inverse of `ids`. An ID that the workload could not have written is -1."""
+        if self.id_type == "string":
+            found = [int(text[2:]) if text[2:].isdecimal() else -1 for text in ids]
+            return np.where([a == b for a, b in zip(self.ids(found), ids, strict=True)], found, -1).astype(
+                int
+            )
+        ids = np.asarray(ids, np.int64)
+        return np.where(ids % 2**40 == 0, ids // 2**40 + 1000, -1)
+
+    def make(self, numbers, versions):
+        numbers = np.asarray(numbers, np.int64)
+        versions = np.broadcast_to(np.asarray(versions, np.int64), numbers.shape).copy()
+        key = numbers << 32 | versions
+        kind, cluster, source, day, clicks = _uniform(key, 5, salt=1).T
+        noise = _uniform(key, self.dim, salt=2) - 0.5
+        if self.planted:
+            cluster, spread = planted_cluster(numbers), np.full(len(key), 0.02)
+        else:
+            # A few clusters hold most rows, and a third of the rows are exact copies, so ties are everywhere.
+            cluster, spread = (cluster * cluster * cluster * 200).astype(np.int64), (kind > 0.33) * kind
+        vectors = _uniform(cluster, self.dim, salt=3) - 0.5 + spread[:, None] * noise
+        return Rows(
+            numbers,
+            versions,
+            vectors.astype(self.vector_type),
+            np.searchsorted([0.6, 0.8, 0.93, 0.95], source),
+            (day * 365).astype(np.int64),
+            np.floor(clicks * 16) / 4,
+        )
+
+
+def shapes(prefix, scale=1.0):
+    def rows(count):
+        return max(int(count * scale), 2 * PERMANENT)
+
+    return [
+        Shape(f"{prefix}-images", "vision", rows(20_000), 32, 16, traffic=3, vector_type="float16"),
+        Shape(f"{prefix}-pages", "search", rows(5_000), 24, 8, traffic=6, id_type="string"),
+        Shape(f"{prefix}-clips", "speech", rows(1_500), 7, 31, traffic=2),
+        Shape(f"{prefix}-planted", "search", 2_000, 64, 24, traffic=1, planted=True),
+    ]
+
+
+def planted_cluster(numbers):
+    """Tight clusters with fewer points than there are partitions, among points that stand alone."""
+    return np.where(numbers < PLANTED_CLUSTERS * PLANTED_SIZE, numbers // PLANTED_SIZE, numbers)
+
+
+def fingerprint(vectors, attributes):
+    """Of rows in the order of their numbers."""
+    digest = hashlib.sha256(np.ascontiguousarray(vectors).tobytes())
+    digest.update(np.asarray(attributes["day"], np.int64).tobytes())
+    digest.update(np.asarray(attributes["clicks"], np.float64).tobytes())
+    digest.update(repr(list(attributes["source"])).encode())
+    return digest.hexdigest()[:24]
+
+
+def _uniform(keys, columns, salt):
+    """SplitMix64, so that every CPU and every NumPy draws the same numbers."""
+    x = _mix(keys.astype(np.uint64) + np.uint64(salt << 56))[:, None] + np.arange(columns, dtype=np.uint64)
+    return (_mix(x) >> np.uint64(40)) / 2.0**24
+
+
+def _mix(x):
+    x = x * np.uint64(0x9E3779B97F4A7C15) + np.uint64(1)
+    x = (x ^ x >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    return x ^ x >> np.uint64(31)

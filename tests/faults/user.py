@@ -1,0 +1,113 @@
+"""What a user of one collection does, through the real client, with every call recorded."""
+
+import time
+
+import numpy as np
+import pyarrow as pa
+
+import medoid
+from medoid.client.discovery import connect
+from medoid.client.streams import download
+from medoid.client.transport import path_of
+from tests.faults.model import fingerprint
+
+JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
+_RESULT_FIELDS = (
+    *("snapshot", "snapshot_digest", "k", "points", "rounds", "value", "given_value"),
+    *("ids", "gains", "represents", "columns", "certified_share"),
+)
+
+
+class JobStuck(Exception):
+    pass
+
+
+class User:
+    """Each method returns its recorded reply, which has an `error` if the call failed."""
+
+    def __init__(self, recorder, shape, urls, token, ca_file, patience=None):
+        self.recorder, self.shape = recorder, shape
+        self.client = medoid.Client(urls, token, ca_file, **({"patience": patience} if patience else {}))
+        self._transport = connect(urls, token, ca_file)
+        self._collection = None
+        self._labels = {"collection": shape.name} | ({"impatient": True} if patience else {})
+
+    @property
+    def collection(self):
+        self._collection = self._collection or self.client.collection(self.shape.name)
+        return self._collection
+
+    def _operation(self, kind, **fields):
+        return self.recorder.operation(kind, **self._labels, **fields)
+
+    def insert(self, numbers, **labels):
+        """The rows' version is the operation's number."""
+        with self._operation("insert", numbers=numbers, **labels) as reply:
+            rows = self.shape.make(numbers, reply["op"])
+            attributes = rows.attributes()
+            attributes["source"] = pa.array(attributes["source"], pa.string())
+            reply["rows"] = self.collection.insert(self.shape.ids(numbers), rows.vectors, **attributes)
+        return reply
+
+    def delete(self, numbers, find_snapshots=False):
+        with self._operation("delete", numbers=numbers) as reply:
+            self.collection.delete(self.shape.ids(numbers), find_snapshots=find_snapshots)
+        return reply
+
+    def snapshot(self, **labels):
+        with self._operation("snapshot", **labels) as reply:
+            info = self.collection.snapshot(f"s{reply['op']}")
+            reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
+        return reply
+
+    def delete_snapshot(self, name):
+        with self._operation("delete_snapshot", snapshot=name) as reply:
+            self.collection.delete_snapshot(name)
+        return reply
+
+    def export(self, snapshot, **labels):
+        with self._operation("export", snapshot=snapshot, **labels) as reply:
+            path = path_of("collections", self.shape.name, "snapshots", snapshot, "rows")
+            table = pa.concat_tables(download(self._transport, path))
+            numbers = self.shape.numbers(table["$id"].to_pylist())
+            order = np.argsort(numbers)
+            table = table.take(order)
+            vectors = table["$vector"].combine_chunks().flatten().to_numpy()
+            attributes = {name: table[name].to_pylist() for name in ("day", "clicks", "source")}
+            reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, attributes)}
+            self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
+        return reply
+
+    def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None, **labels):
+        """Select or, if the request has `ids`, score. Its lists hold row numbers."""
+        kind = "score" if "ids" in request else "select"
+        fields = {"request": request, "asked": snapshot, "recompute": recompute, **labels}
+        with self._operation(kind, **fields) as reply:
+            options = as_options(self.shape, request)
+            options |= {"snapshot": snapshot, "recompute": recompute, "timeout": timeout}
+            job = (self.collection.submit_score if kind == "score" else self.collection.submit)(
+                options.pop("ids" if kind == "score" else "k"), **options
+            )
+            reply["job"] = job.id
+            result = _outcome(job, progress)
+            reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
+            reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
+        return reply
+
+
+def as_options(shape, request):
+    lists = {name: shape.ids(request[name]) for name in ("ids", "given", "exclude") if name in request}
+    return request | lists
+
+
+def _outcome(job, progress):
+    """An accepted job must end, so losing touch with the cluster is no reason to stop waiting."""
+    deadline = time.monotonic() + JOB_LIMIT
+    while time.monotonic() < deadline:
+        try:
+            return job.wait(timeout=deadline - time.monotonic(), progress=progress)
+        except medoid.Unavailable:
+            if job.info.state in ("refused", "cancelled"):
+                raise
+            time.sleep(0.5)
+    raise JobStuck(f"{job.info}")

@@ -1,0 +1,225 @@
+"""Several teams use a cluster at once, and all that they send and get is recorded.
+
+    python -m tests.faults.workload history.jsonl --seconds 600
+    python -m tests.faults.checker history.jsonl
+
+It finds the cluster as `medoid` does, and needs an admin's token to make the teams' tokens. After the time is
+up, or on SIGTERM, it reads everything back, for which the cluster must become whole within --settle seconds.
+"""
+
+import argparse
+import dataclasses
+import math
+import os
+import random
+import secrets
+import signal
+import threading
+import time
+
+from medoid.client.discovery import connect
+from tests.faults import model
+from tests.faults.history import Recorder
+from tests.faults.user import User
+
+_REREAD = 6  # old snapshots, and as many old jobs, that each collection answers for again at the end
+
+
+class Workload:
+    def __init__(self, recorder, urls, token, ca_file, *, seed=0, scale=1.0, pace=1.0):
+        self.recorder, self.seed, self.pace = recorder, seed, pace
+        self.shapes = model.shapes(f"check-{secrets.token_hex(3)}", scale)
+        self._admin = connect(urls, token, ca_file)
+        self._ca_file = ca_file
+        self._stop = threading.Event()
+        self._threads = []
+        self._tokens = {}
+        self._seen = {shape.name: {} for shape in self.shapes}  # snapshot: whether its rows are recorded
+        self._jobs = {shape.name: [] for shape in self.shapes}
+
+    def user(self, shape, team=None, patience=None):
+        token = self._tokens[team or shape.team]
+        return User(self.recorder, shape, self._admin.urls, token, self._ca_file, patience)
+
+    def prepare(self):
+        for team, role in ({shape.team: "write" for shape in self.shapes} | {"guests": "read"}).items():
+            asked = {"team": team, "role": role, "request_id": secrets.token_hex(12)}
+            self._tokens[team] = self._admin.call("POST", "/v1/tokens", message=asked)["token"]
+        for shape in self.shapes:
+            self.recorder.note("collection", shape=dataclasses.asdict(shape))
+            user = self.user(shape)
+            user.client.create_collection(
+                shape.name,
+                shape.dim,
+                id_type=shape.id_type,
+                vector_type=shape.vector_type,
+                attributes=model.ATTRIBUTES,
+                partitions=shape.partitions,
+            )
+            for start in range(0, shape.rows, 5000):
+                numbers = list(range(start, min(start + 5000, shape.rows)))
+                _until_done(lambda: user.insert(numbers, loading=True), time.monotonic() + 300)  # noqa: B023
+            self.observe(user, _until_done(user.snapshot, time.monotonic() + 300))
+
+    def start(self, writers=5, readers=3):
+        # Writers who give up early leave writes whose outcome nobody knows.
+        roles = [(self._write, None, None)] * writers + [(self._write, None, 0.3)] * 2
+        roles += [(self._read, None, None)] * (readers - 1) + [(self._read, "guests", None)]
+        roles += [(self._keep_snapshots, None, None)]
+        for number, role in enumerate(roles):
+            self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
+            self._threads[-1].start()
+
+    def stop(self):
+        self._stop.set()
+        for thread in self._threads:
+            thread.join()
+
+    def finish(self, settle=300):
+        """Stop, and read back the last state, some old ones, and every snapshot that is not yet recorded."""
+        self.stop()
+        deadline, rng = time.monotonic() + settle, random.Random(self.seed)
+        for shape in self.shapes:
+            self._read_back(self.user(shape), rng, deadline)
+        self.recorder.note("finished")
+
+    def _read_back(self, user, rng, deadline):
+        seen, jobs = self._seen[user.shape.name], self._jobs[user.shape.name]
+        if not user.shape.planted:
+            _until_done(lambda: user.insert([0]), deadline)
+        last = _until_done(lambda: user.snapshot(final=True), deadline)["snapshot"]
+        old = [next(iter(seen)), *rng.sample(list(seen), min(_REREAD, len(seen)))]
+        for name in [last, *old, *(name for name, recorded in seen.items() if not recorded)]:
+            _until_done(lambda name=name: user.export(name), deadline)
+        again = [(draw_request(rng, user.shape), last)] * 2 + rng.sample(jobs, min(_REREAD, len(jobs)))
+        for job in again:
+            _until_done(lambda job=job: user.job(*job, recompute=True), deadline)
+
+    def observe(self, user, reply):
+        """Record the rows of the snapshot that a reply names, unless that is done."""
+        seen = self._seen[user.shape.name]
+        if "error" not in reply and not seen.setdefault(reply["snapshot"], False):
+            seen[reply["snapshot"]] |= "error" not in user.export(reply["snapshot"])
+
+    def _act(self, number, act, team, patience):
+        rng = random.Random(f"{self.seed}/{number}")
+        users = [self.user(shape, team, patience) for shape in self.shapes]
+        while not self._stop.is_set():
+            (user,) = rng.choices(users, [shape.traffic for shape in self.shapes])
+            rest = act(rng, user)
+            # Bursts and lulls: most steps follow at once.
+            self._stop.wait(rng.expovariate(self.pace / rest) * (0.2 if rng.random() < 0.7 else 2.9))
+
+    def _write(self, rng, user):
+        if not user.shape.planted:
+            numbers = draw_numbers(rng, user.shape)
+            if rng.random() < 0.75:
+                user.insert(numbers)
+            elif numbers := [number for number in numbers if number >= model.PERMANENT]:
+                user.delete(numbers, find_snapshots=rng.random() < 0.05)
+        return 0.3
+
+    def _read(self, rng, user):
+        jobs, chance = self._jobs[user.shape.name], rng.random()
+        if jobs and chance < 0.3:
+            user.job(*rng.choice(jobs), recompute=rng.random() < 0.8)
+            return 0.5
+        snapshot = rng.choice(list(self._seen[user.shape.name])) if chance < 0.55 else None
+        request = draw_request(rng, user.shape)
+        reply = user.job(request, snapshot)
+        self.observe(user, reply)
+        if "error" not in reply:
+            jobs.append((request, reply["snapshot"]))
+        return 0.5
+
+    def _keep_snapshots(self, rng, user):
+        reply = user.snapshot()
+        if "error" in reply or rng.random() < 0.5:
+            self.observe(user, reply)
+        elif "error" in user.export(reply["snapshot"]):
+            self._seen[user.shape.name][reply["snapshot"]] = False
+        else:
+            # Deleted snapshots give the garbage collector work, next to files that others still need.
+            user.delete_snapshot(reply["snapshot"])
+        return 1.0
+
+
+def draw_numbers(rng, shape):
+    """Rows that everyone fights over, a run of neighbours, or rows from anywhere."""
+    count, space, chance = min(int(rng.lognormvariate(2, 1.5)) + 1, 1000), 2 * shape.rows, rng.random()
+    if chance < 0.3:
+        return rng.sample(range(model.PERMANENT - 15, model.PERMANENT + 25), min(count, 20))
+    if chance < 0.6:
+        first = rng.randrange(space - count)
+        return list(range(first, first + count))
+    return rng.sample(range(space), count)
+
+
+def draw_request(rng, shape):
+    if shape.planted:
+        request = {"objective": "coverage", "threshold": model.PLANTED_THRESHOLD}
+        return request | draw_picking(rng, shape, model.PLANTED_CLUSTERS)
+    request = rng.choice(
+        [
+            {"objective": "cosine"},
+            {"objective": "rbf", "gamma": rng.choice([0.3, 4.0])},
+            {"objective": "coverage", "threshold": rng.choice([0.7, 0.97])},
+        ]
+    )
+    extras = {
+        "where": (0.4, rng.choice(list(model.FILTERS))),
+        "weight": (0.15, "clicks"),
+        "given": (0.15, rng.sample(range(model.PERMANENT // 2), 10)),
+        "exclude": (0.15, rng.sample(range(2 * shape.rows), 50)),
+    }
+    request |= {name: value for name, (chance, value) in extras.items() if rng.random() < chance}
+    if rng.random() < 0.15:
+        return request | {"ids": rng.sample(range(model.PERMANENT // 2, model.PERMANENT), rng.randint(1, 40))}
+    if rng.random() < 0.3:
+        request["columns"] = ["version"]
+    return request | draw_picking(rng, shape, rng.choice([1, 5, 10, 10, 30, 30, 100, 300]))
+
+
+def draw_picking(rng, shape, k):
+    request = {"k": k, "seed": rng.randrange(1000), "routing": rng.choice(["hash", "region"])}
+    if k > 1 and rng.random() < 0.5:
+        request["merge_capacity"] = tight_capacity(shape, k)
+    return request
+
+
+def tight_capacity(shape, k):
+    """Too little for one merger, and enough for two levels."""
+    return k * (math.ceil(math.sqrt(1.25 * shape.partitions)) + 1)
+
+
+def _until_done(call, deadline):
+    while "error" in (reply := call()):
+        if time.monotonic() > deadline or reply["error"] not in ("Unavailable", "Busy"):
+            raise RuntimeError(f"the cluster does not serve: {reply}")
+        time.sleep(1)
+    return reply
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("history")
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--settle", type=float, default=300)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
+    parser.add_argument("--pace", type=float, default=1.0, help="divides the users' rests")
+    args = parser.parse_args()
+    recorder, ended = Recorder(args.history), threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: ended.set())
+    options = {"seed": args.seed, "scale": args.scale, "pace": args.pace}
+    workload = Workload(recorder, None, None, os.environ.get("MEDOID_CA"), **options)
+    workload.prepare()
+    workload.start()
+    print("running", flush=True)
+    ended.wait(args.seconds)
+    workload.finish(args.settle)
+    print("finished", flush=True)
+
+
+if __name__ == "__main__":
+    main()
