@@ -1,12 +1,19 @@
 """A collection on a real cluster, driven over plain HTTP, beside a model of what it should hold."""
 
+import asyncio
+import contextlib
+import os
 import secrets
 
 import numpy as np
 import pyarrow as pa
 
 from medoid.api.jobs import ARROW
-from medoid.catalog.data import COLLECTIONS, HEADS
+from medoid.catalog.lease import Lease
+from medoid.coordinator.context import Context, CoordinatorConfig
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.members import Members
+from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import from_matrix, to_matrix
 
@@ -75,10 +82,32 @@ class Tracked:
             assert len(ids) == len(self.snapshots[name])
             assert dict(zip(ids, map(bytes, vectors), strict=True)) == self.snapshots[name]
 
-    async def head(self):
-        async with self.cluster.etcd() as store:
-            collection = await COLLECTIONS.get(store, self.name)
-            return (await HEADS.get(store, collection.record.uid)).record
+    def layout(self):
+        async def read():
+            async with coordinator(self.cluster) as data:
+                collection = (await data.collections.get(self.name)).record
+                return await data.layouts.load(collection.uid, (await data.layouts.head(collection)).record)
+
+        return asyncio.run(read())
+
+
+@contextlib.asynccontextmanager
+async def coordinator(cluster):
+    """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
+    config = CoordinatorConfig(name="test", machine="test", url="", etcd=(), security=cluster.security)
+    async with cluster.etcd() as store, Peers(cluster.security) as peers:
+        members = Members(store, peers)
+        await members.refresh()
+        yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members), None)
+
+
+def flip(path):
+    """Change one bit, and leave the file's times as they were."""
+    before, data = path.stat(), bytearray(path.read_bytes())
+    data[len(data) * 3 // 4] ^= 1
+    with path.open("r+b") as file:
+        file.write(data)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 def copies(cluster, kind="", nodes=("node",)):

@@ -53,7 +53,8 @@ def horizon_allows(ticket: int) -> Compare:
     return etcd.not_above(_HORIZON, records.encode(sortable(ticket)))
 
 
-def _write(moment: Time) -> list[Op]:
+def setting(moment: Time) -> list[Op]:
+    """Sets the clock and its fences together."""
     return [
         _TIME.put("", moment),
         etcd.put(_FLOOR, records.encode(sortable(moment.floor))),
@@ -105,7 +106,7 @@ class Clock:
         except etcd.Refused:  # the lease has run out, and its mark with it
             stored = await _TIME.get(self._etcd, "")
         if stored is None:
-            await self._etcd.txn([_TIME.absent("")], _write(Time(secrets.token_hex(3))))
+            await self._etcd.txn([_TIME.absent("")], setting(Time(secrets.token_hex(3))))
             return await self.refresh()
         self._marked = marked
         if stored.revision >= self._stored.revision:
@@ -121,5 +122,5 @@ class Clock:
         horizon = max(old.horizon, int(now - request_window))
         expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))
         await self._etcd.txn(
-            [_TIME.unchanged(stored)], [*_write(Time(old.catalog, now, floor, horizon)), expired]
+            [_TIME.unchanged(stored)], [*setting(Time(old.catalog, now, floor, horizon)), expired]
         )

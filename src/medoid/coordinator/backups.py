@@ -38,7 +38,7 @@ class Backups:
         """A backup that holds every write acknowledged before this call."""
         for stored in await COLLECTIONS.scan(self._etcd):
             with contextlib.suppress(NotFound):
-                await self._data._sealer.seal(stored.record)
+                await self._data.sealer.seal(stored.record)
         tokens, request = Tokens(self._etcd), asked.request_id or secrets.token_hex(8)
         await tokens.refresh()
         for _ in range(_ATTEMPTS):

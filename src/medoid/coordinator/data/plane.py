@@ -31,12 +31,12 @@ class Data:
         replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
         self.layouts = Layouts(context.etcd, replicas)
-        self._sealer = Sealer(context, clock, backlog, replicas, self.layouts)
+        self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
         self.collections = Collections(context.etcd)
         self.intake = Intake(context, clock, replicas, backlog)
-        self.imports = Imports(context, self._sealer)
+        self.imports = Imports(context, self.sealer)
         self.blobs = Blobs(context.etcd, clock, replicas)
-        self.snapshots = Snapshots(context, clock, replicas, self.layouts, self._sealer, self.blobs)
+        self.snapshots = Snapshots(context, clock, replicas, self.layouts, self.sealer, self.blobs)
         self.search = Search(context.peers, replicas, self.layouts)
         self._steward = Steward(context, clock, replicas, self.layouts)
 
@@ -50,5 +50,5 @@ class Data:
 
     async def background(self) -> None:
         await asyncio.gather(
-            every(0.5, self.clock.refresh), every(0.5, self._sealer.seal_what_is_due), self._steward.run()
+            every(0.5, self.clock.refresh), every(0.5, self.sealer.seal_what_is_due), self._steward.run()
         )

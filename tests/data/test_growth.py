@@ -1,0 +1,55 @@
+"""What is replaced, expired or dropped goes away, and nothing else does."""
+
+import asyncio
+
+from medoid.catalog import etcd
+from tests.data.helpers import Tracked, coordinator, copies
+from tests.support.cluster import eventually
+
+
+def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
+    cluster = start_cluster(nodes=4, snapshot_ttl=3)
+    stranger = cluster.data_dir("node-0") / "files" / "000000-segment-of-another-catalog.0"
+    stranger.write_bytes(b"")
+    points, dropped = Tracked(cluster, partitions=2, dim=64), Tracked(cluster)
+    dropped.insert(range(100))
+    dropped.snapshot("v1")
+    dropped.call("DELETE")
+    for round in range(6):
+        points.insert(range(10_000))
+        points.snapshot(f"v{round}")
+    for step in range(60):
+        points.insert([step, 10_000 + step])
+        last = points.snapshot()
+    assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
+    for round in (0, 1, 3, 4, 5):
+        points.call("DELETE", f"/snapshots/v{round}")
+
+    async def pinned(change):
+        async with coordinator(cluster) as data:
+            snapshot = await data.snapshots.take(points.name, last)
+            if change == "pin":
+                assert (await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job"))).succeeded
+            else:
+                await data.context.etcd.txn((), data.snapshots.unpin(snapshot.uid, last, "job"))
+
+    last = points.snapshot()
+    asyncio.run(pinned("pin"))
+    eventually(lambda: [found["name"] for found in points.call("GET", "/snapshots")] == ["v2", last])
+    versions = 10_000 + 10_060
+    eventually(lambda: sum(s.versions for p in points.layout().partitions for s in p.segments) == versions)
+    # Two segments, the layout, two manifests and v2's frame, three times each.
+    eventually(lambda: len(copies(cluster)) == 6 * 3 + 1, timeout=120, what="garbage collection")
+    assert stranger.exists()
+    points.check("v2", last)
+    asyncio.run(pinned("unpin"))
+    eventually(lambda: len(points.call("GET", "/snapshots")) == 1)
+
+    async def history_is_gone():
+        async with cluster.etcd() as store:
+            try:
+                await store.call("kv/range", {"key": "YQ==", "revision": 2})
+            except etcd.Refused:
+                return True
+
+    eventually(lambda: asyncio.run(history_is_gone()))

@@ -1,0 +1,124 @@
+"""Requests that run long after their callers gave up."""
+
+import asyncio
+import base64
+
+import pytest
+
+from medoid.api.collections import Write
+from medoid.errors import Conflict
+from medoid.rows.batches import from_arrays
+from medoid.rows.checks import check_rows
+from tests.data.helpers import Tracked, coordinator, copies
+from tests.support.cluster import eventually
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=4)
+
+
+class HeldCommits:
+    """Holds back a coordinator's transactions that write under a prefix, and remembers them."""
+
+    def __init__(self, data, prefix):
+        self.reached, self.release, self.held = asyncio.Event(), asyncio.Event(), []
+        self.send = data.context.etcd.txn
+
+        async def txn(when, then, otherwise=()):
+            keys = [base64.b64decode(op["request_put"]["key"]).decode() for op in then if "request_put" in op]
+            if any(key.startswith(f"/medoid/{prefix}") for key in keys):
+                self.held.append((when, then))
+                self.reached.set()
+                await self.release.wait()
+            return await self.send(when, then, otherwise)
+
+        data.context.etcd.txn = txn
+
+
+async def insert(data, points, ids, write):
+    vectors = points.vectors(len(ids))
+    stored = await data.collections.get(points.name)
+    await data.intake.write(
+        stored, write, lambda schema: check_rows(from_arrays(ids, vectors), schema), 0, ""
+    )
+    points.rows.update(zip(ids, map(bytes, vectors), strict=True))
+
+
+async def test_a_commit_that_etcd_runs_again_after_the_seal_changes_nothing(cluster):
+    points = Tracked(cluster)
+    async with coordinator(cluster) as data:
+        commits = HeldCommits(data, "batches/")
+        commits.release.set()
+        await insert(data, points, [1], Write())
+        points.insert([1])
+        points.snapshot()
+        assert not (await commits.send(*commits.held[0])).succeeded
+    points.check()
+
+
+async def test_a_batch_that_is_collected_before_its_commit_arrives_is_written_again(cluster):
+    points = Tracked(cluster)
+    async with coordinator(cluster) as data:
+        commits = HeldCommits(data, "batches/")
+        late = asyncio.create_task(
+            insert(data, points, [1], Write(request_id="r", ticket=points.info["ticket"]))
+        )
+        await commits.reached.wait()
+        assert copies(cluster, "batch")
+        await asyncio.to_thread(eventually, lambda: not copies(cluster, "batch"), 120)
+        commits.release.set()
+        await late
+        assert len(commits.held) == 2
+    assert len(points.rows) == 1
+    points.check()
+
+
+async def test_a_sealer_that_wakes_after_another_has_sealed_publishes_nothing(cluster):
+    points = Tracked(cluster)
+    points.insert(range(100))
+    async with coordinator(cluster) as data:
+        await data.context.lease.renew()  # once: it runs out, as in a pause
+        commits = HeldCommits(data, "heads/")
+        late = asyncio.create_task(data.snapshots.take(points.name, None))
+        await commits.reached.wait()
+        points.delete(range(50))
+        points.snapshot()
+        commits.release.set()
+        assert sum((await late).rows) == 50
+    points.check()
+
+
+async def test_every_read_that_decides_a_seal_or_a_snapshot_goes_through_the_log(cluster):
+    points = Tracked(cluster)
+    points.insert(range(100))
+    async with coordinator(cluster) as data:
+        await data.context.lease.renew()
+        store, calls = data.context.etcd, []
+        send = store.call
+
+        async def call(path, body, *rest):
+            calls.append((path, body))
+            return await send(path, body, *rest)
+
+        store.call = call
+        await data.snapshots.partitions(await data.snapshots.take(points.name, None))
+        await data.health()
+        await data.health()
+    assert {path for path, _ in calls} == {"kv/txn", "kv/range"}
+    for path, body in calls:
+        if path == "kv/txn":
+            assert any("request_range" not in op for op in body["success"])
+        else:
+            assert body["revision"] > 0  # one that the log has given
+
+
+def test_a_retry_after_the_window_is_refused(start_cluster):
+    points = Tracked(start_cluster(nodes=3, request_ttl=3))
+    once, vectors = {"request_id": "r", "ticket": points.call("GET")["ticket"]}, points.vectors(1)
+    points.send([1], vectors, **once)
+    points.insert([1])
+    eventually(lambda: points.call("GET")["ticket"] > once["ticket"] + 5)
+    with pytest.raises(Conflict, match="no longer known"):
+        points.send([1], vectors, **once)
+    points.check()

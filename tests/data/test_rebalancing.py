@@ -1,0 +1,61 @@
+"""Copies follow the nodes that come and go."""
+
+import asyncio
+from collections import Counter
+
+from tests.data.helpers import Tracked, coordinator
+from tests.support.cluster import eventually
+
+
+def is_at_home_on(points, nodes):
+    partitions = points.layout().partitions
+    firsts = Counter(partition.homes[0] for partition in partitions)
+    return firsts == dict.fromkeys(nodes, len(partitions) // len(nodes)) and all(
+        set(segment.file.holders) == set(partition.homes) <= set(nodes)
+        for partition in partitions
+        for segment in partition.segments
+    )
+
+
+def test_nodes_drain_and_fill_while_rows_are_written(start_cluster):
+    cluster = start_cluster(nodes=6, machines=3)
+    points, nodes = Tracked(cluster, partitions=12), [f"node-{number}" for number in range(6)]
+    points.insert(range(30_000))
+    points.snapshot("v1")
+
+    async def drain(names, draining):
+        async with coordinator(cluster) as data:
+            for name in names:
+                await data.context.members.set_draining(name, draining)
+
+    def settled(on):
+        points.insert(points.random.integers(0, 40_000, 20).tolist())
+        points.call("POST", "/snapshots", {})
+        return is_at_home_on(points, on)
+
+    def left_to_drain():
+        gauges = cluster.status()["gauges"]
+        return sum(gauge["value"] for gauge in gauges if gauge["name"] == "copies_on_draining_node")
+
+    asyncio.run(drain(nodes[4:], True))
+    eventually(lambda: settled(nodes[:4]))
+    eventually(lambda: not left_to_drain())
+    cluster.wipe(*nodes[4:])
+    points.check()
+    cluster.up()
+    asyncio.run(drain(nodes[4:], False))
+    eventually(lambda: settled(nodes))
+    cluster.wait_healthy()
+    points.check()
+
+
+def test_the_copies_of_a_node_that_stays_dead_are_made_elsewhere(start_cluster):
+    cluster = start_cluster(nodes=4)
+    points = Tracked(cluster, partitions=6)
+    points.insert(range(30_000))
+    points.snapshot("v1")
+    cluster.kill("node-3")
+    eventually(lambda: is_at_home_on(points, ["node-0", "node-1", "node-2"]), timeout=150)
+    eventually(lambda: {"name": "missing_copies", "value": 0, "labels": {}} in cluster.status()["gauges"])
+    cluster.kill("node-1", "node-2")
+    points.check("v1")
