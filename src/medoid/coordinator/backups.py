@@ -15,8 +15,7 @@ import msgspec
 from medoid.api.operations import MakeBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
-from medoid.catalog.clock import Time
-from medoid.catalog.clock import _write as setting
+from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import COLLECTIONS, File
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
