@@ -12,10 +12,12 @@ import pytest
 from aiohttp import web
 
 from bench.corpus import Corpus
+from medoid.api.operations import Status
 from medoid.net.loops import running
 from medoid.node.config import NodeConfig
 from medoid.node.server import run_node
 from medoid.node.tasks import calls
+from tests.support.cluster import eventually
 
 DATA = Corpus(24_000, dim=32, seed=5)
 PARTITIONS = 12
@@ -86,7 +88,7 @@ async def test_a_job_takes_two_or_three_rounds(start_cluster, routing):
     cluster.kill("node")
 
     def use_cluster():
-        cluster.wait_healthy()
+        eventually(lambda: cluster.transport().call("GET", "/v1/status", Status).healthy)
         points = cluster.client().create_collection("points", dim=DATA.dim, partitions=PARTITIONS)
         points.insert(range(len(DATA)), DATA[:])
         points.snapshot("v1")

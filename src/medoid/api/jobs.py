@@ -97,6 +97,8 @@ class Result(msgspec.Struct, kw_only=True):
     seed: int
     k: int
     points: int
+    excluded: int = 0
+    """Rows of the snapshot that the list `exclude` names."""
     rounds: int
     seconds: float
     value: float
