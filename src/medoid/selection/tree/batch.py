@@ -67,6 +67,11 @@ class Batch:
     def is_paired(self) -> bool:
         return len(self.groups) == len(self)
 
+    @property
+    def stands_for(self) -> np.ndarray:
+        """The weight that came with each pick."""
+        return self.weight + self.groups.weight if self.is_paired else self.weight
+
     def to_rows(self) -> pa.Table:
         return pa.table({ID: self.ids, HASH: self.hashes, VECTOR: from_matrix(self.vectors)})
 

@@ -57,7 +57,7 @@ class Contest:
             blurred(self.objective, batch.groups),
             count,
             given=self.given,
-            stands_for=batch.weight + batch.groups.weight if batch.is_paired else batch.weight,
+            stands_for=batch.stands_for,
             effort=effort,
             threads=self.threads,
         )

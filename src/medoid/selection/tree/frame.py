@@ -56,12 +56,12 @@ def run_frame(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return Output(pa.table({"unit": np.repeat(views, cell_count(job)), "centre": from_matrix(centres)}))
 
 
-def cells_of(frame: pa.Table, vectors: np.ndarray, unit: bool, threads: int) -> np.ndarray:
-    """The cell of each stored vector."""
+def cells_of(frame: pa.Table, vectors: np.ndarray, unit: bool, threads: int) -> tuple[np.ndarray, np.ndarray]:
+    """The cell of each stored vector, and the squared distance to its centre."""
     centres, for_unit = to_matrix(frame["centre"]), frame["unit"].to_numpy()
     centres = centres[for_unit == (unit or for_unit.all())]
     space = Space(unit, Space.around(centres, False).centre)
-    return nearest(space.encode(vectors, threads), space.encode_means(centres), threads)[0]
+    return nearest(space.encode(vectors, threads), space.encode_means(centres), threads)
 
 
 def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> np.ndarray:

@@ -27,12 +27,12 @@ def run_leaf(
         contest = Contest.of(share, job.request, order.picks, given, inputs.threads)
         picks = summarise(contest, contest.pick(order.picks))
         finalist = job.request.k if task.partition == 0 and order.sample else 0
-    bucket = _buckets(job, picks, order.buckets, inputs)
+    bucket, needs = _route(job, picks, order.buckets, inputs)
     counts = np.bincount(bucket, minlength=order.buckets)
     routed = picks.reorder(sort_by_cell(bucket, order.buckets)) if order.buckets > 1 else picks
     # A share is in hash order, so its first rows are a uniform sample.
     extras = [share.take(np.arange(min(order.sample, len(share)))), picks.take(np.arange(finalist))]
-    report = LeafReport.of(task.partition, len(inputs.share), len(share), counts)
+    report = LeafReport.of(task.partition, len(inputs.share), len(share), counts, needs)
     return Output(
         pa.concat_tables([pack(routed), *(pack(extra) for extra in extras if len(extra))]),
         msgspec.msgpack.encode(report),
@@ -40,11 +40,13 @@ def run_leaf(
     )
 
 
-def _buckets(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> np.ndarray:
+def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
+    """The bucket of each pick and, by region, each bucket's need."""
     if buckets == 1:
-        return np.zeros(len(picks), np.int64)
-    if job.request.routing == "region":
-        unit = objective_of(job.request).unit
-        return cells_of(inputs.attachments["frame"], picks.vectors, unit, inputs.threads)
-    # Another key than the one that settles ties.
-    return partition_of(mix(picks.hashes, ~job.request.seed), buckets)
+        return np.zeros(len(picks), np.int64), np.empty(0)
+    if job.request.routing == "hash":
+        # Another key than the one that settles ties.
+        return partition_of(mix(picks.hashes, ~job.request.seed), buckets), np.empty(0)
+    objective = objective_of(job.request)
+    cell, distance = cells_of(inputs.attachments["frame"], picks.vectors, objective.unit, inputs.threads)
+    return cell, np.bincount(cell, picks.stands_for * objective.loss(distance), buckets)

@@ -3,6 +3,8 @@
 import msgspec
 import numpy as np
 
+_LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
+
 
 class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     limit: int
@@ -20,11 +22,20 @@ class LeafReport(msgspec.Struct, frozen=True, array_like=True):
     candidates: int
     width: int
     packed_counts: bytes
+    packed_needs: bytes
 
     @staticmethod
-    def of(partition: int, scanned: int, candidates: int, counts: np.ndarray) -> "LeafReport":
+    def of(
+        partition: int, scanned: int, candidates: int, counts: np.ndarray, needs: np.ndarray
+    ) -> "LeafReport":
         counts = counts.astype(np.min_scalar_type(counts.max()))
-        return LeafReport(partition, scanned, candidates, counts.itemsize, counts.tobytes())
+        packed_needs = needs.astype("<f8").tobytes() if partition < _LEAVES_WITH_NEEDS else b""
+        return LeafReport(partition, scanned, candidates, counts.itemsize, counts.tobytes(), packed_needs)
+
+    @property
+    def needs(self) -> np.ndarray:
+        """The loss that each cell would have with one pick at its centre. Most leaves leave it empty."""
+        return np.frombuffer(self.packed_needs, "<f8")
 
     @property
     def counts(self) -> np.ndarray:

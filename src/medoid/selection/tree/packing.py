@@ -1,5 +1,6 @@
 """Deals the leaves' buckets out to mergers."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,6 +30,20 @@ def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
         pieces = -(-rows // target)
         loads += [Load((a, b), (first, stop), n) for a, b, n in _runs(by_leaf, -(-rows // pieces), limit)]
     return loads
+
+
+def dues(loads: list[Load], counts: np.ndarray, needs: np.ndarray) -> list[float]:
+    """The part of the root's input that each load may fill: half by its rows, half by its buckets' needs.
+
+    Rows alone would spend it on copies of one point, and pass over a small region of great weight.
+    """
+    totals, need = counts.sum(axis=0, dtype=np.int64), math.fsum(needs)
+    rows, parts = int(totals.sum()), []
+    for load in loads:
+        buckets = slice(*load.buckets)
+        by_need = math.fsum(needs[buckets]) / need * load.rows / int(totals[buckets].sum()) if need else None
+        parts.append(load.rows / rows if by_need is None else (load.rows / rows + by_need) / 2)
+    return parts
 
 
 def _runs(sizes: np.ndarray, target: int, limit: int) -> list[tuple[int, int, int]]:

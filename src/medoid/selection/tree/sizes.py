@@ -8,11 +8,20 @@ import numpy as np
 from medoid.errors import BadRequest
 from medoid.selection.graph import Job
 
-MAX_MERGERS = 8192
-_MAX_NUMBERS = 1 << 29  # in the vectors of one task's picks, whatever the request allows
+_MAX_MERGERS = 8192
+_MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
 _WHOLE_SHARE = 8  # points for each of the k picks, up to which a leaf drops nothing
 _LEAF_PICKS = 1 << 17  # from all leaves together, when k alone would ask for fewer
 _FILL = 0.8  # mergers take whole buckets, so they are not full
+
+
+def row_memory(dim: int, picking: bool) -> int:
+    """The most bytes that a task needs for each row that it takes, if it picks or if it only routes."""
+    return 18 * dim + (2176 if picking else 128)
+
+
+def _most_rows(job: Job) -> int:
+    return max(_MAX_MEMORY // row_memory(job.schema.dim, picking=True), job.request.k)
 
 
 @dataclass(frozen=True)
@@ -26,7 +35,7 @@ class Sizes:
     def of(job: Job) -> "Sizes":
         request = job.request
         assert request.merge_capacity is not None
-        capacity = min(request.merge_capacity, max(_MAX_NUMBERS // job.schema.dim, request.k))
+        capacity = min(request.merge_capacity, _most_rows(job))
         return Sizes(request.k, capacity, request.routing == "region", np.array(job.rows, np.int64))
 
     @property
@@ -34,7 +43,7 @@ class Sizes:
         """The most mergers that the root can hear. By hash each sends k picks; by region a part of them."""
         if self.capacity < self.k:
             return 1
-        return max(1, min(MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
+        return max(1, min(_MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
 
     @property
     def room(self) -> int:
@@ -66,7 +75,7 @@ class Sizes:
         enough = bisect.bisect(range(self.sent(self.k) + 1), False, key=fits)
         enough = max(enough, self.capacity) * 5 // 4 + 1
         advice = f"a merge capacity of {enough} would do"
-        if enough > max(_MAX_NUMBERS // job.schema.dim, self.k):
+        if enough > _most_rows(job):
             advice = f"the {enough:,} that they need would not fit in memory; route by region or lower k"
         return BadRequest(
             f"two levels of mergers that take {self.capacity:,} picks each cannot merge the "

@@ -10,10 +10,10 @@ from medoid.selection import eligible
 from medoid.selection.graph import Job, Pull, Reports, Stage, Task
 from medoid.selection.tree.frame import cell_count
 from medoid.selection.tree.messages import LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
-from medoid.selection.tree.packing import Load, deal
-from medoid.selection.tree.sizes import Sizes
+from medoid.selection.tree.packing import Load, deal, dues
+from medoid.selection.tree.sizes import Sizes, row_memory
 
-_HASH_BUCKETS = 1024
+_BUCKETS_PER_MERGER = 16
 _SAMPLE = 4096  # rows on which the root compares the finalists
 _MERGERS = 256  # more would cost more in requests than they save
 _MERGER_ROWS = 1 << 14  # fewer are not worth a task
@@ -53,7 +53,9 @@ class _Planner:
     def leaves(self) -> Stage:
         sizes = self.sizes
         limit, picks = sizes.leaf_quota()
-        buckets = cell_count(self.job) if sizes.by_region else _HASH_BUCKETS
+        buckets = (
+            cell_count(self.job) if sizes.by_region else _BUCKETS_PER_MERGER * min(sizes.mergers, _MERGERS)
+        )
         if sizes.sent(limit) <= sizes.capacity:
             buckets = 1
         params = msgspec.msgpack.encode(LeafOrder(limit, picks, buckets, 0 if sizes.by_region else _SAMPLE))
@@ -82,7 +84,7 @@ class _Planner:
         loads = deal(counts, min(sizes.capacity, -(-total // max(wanted, 2))), sizes.capacity)
         if len(loads) > sizes.mergers:
             loads = deal(counts, sizes.capacity, sizes.capacity)
-        orders = self._regional(loads, total) if sizes.by_region else self._hashed(loads)
+        orders = self._regional(loads, leaves, counts) if sizes.by_region else self._hashed(loads)
         offered = sum(order.picks for order in orders)
         if (
             sizes.capacity < sizes.k
@@ -101,17 +103,18 @@ class _Planner:
         picks = max(k, min(4 * k, self.sizes.capacity // len(loads)))
         return [MergeOrder(load.rows, min(load.rows, picks), None) for load in loads]
 
-    def _regional(self, loads: list[Load], total: int) -> list[MergeOrder]:
+    def _regional(self, loads: list[Load], leaves: list[LeafReport], counts: np.ndarray) -> list[MergeOrder]:
         k = self.sizes.k
         offered = max(_OFFERED * k, _MIN_POOL)
         groups = min(max(_GROUPS * k, _MIN_GROUPS), self.sizes.capacity) - len(loads)
+        needs = np.stack([leaf.needs for leaf in leaves if leaf.packed_needs]).cumsum(axis=0)[-1]
         return [
             MergeOrder(
                 load.rows,
-                min(load.rows, max(offered * load.rows // total + 1, min(k, _MIN_OFFERED))),
-                min(load.rows, groups * load.rows // total + 1),
+                min(load.rows, max(int(offered * due) + 1, min(k, _MIN_OFFERED))),
+                min(load.rows, int(groups * due) + 1),
             )
-            for load in loads
+            for load, due in zip(loads, dues(loads, counts, needs), strict=True)
         ]
 
     def root_over_mergers(self, leaves: list[LeafReport], mergers: list[MergeReport]) -> Stage:
@@ -148,7 +151,7 @@ class _Planner:
     def _cost(self, rows: int, picks: int) -> tuple[int, float]:
         """Bytes and seconds for choosing `picks` of `rows`, or just for routing them if `picks` is 0."""
         dim = self.job.schema.dim
-        memory = (32 << 20) + (rows + self.given_rows) * (18 * dim + 128)
+        memory = (96 << 20) + rows * row_memory(dim, picks > 0) + self.given_rows * 6 * dim
         if not picks:
             return memory, rows * (1 + dim / 64) * 4e-7
-        return memory + rows * 2048, rows * (2 + dim / 64) * 5e-6
+        return memory, rows * (2 + dim / 64) * 5e-6

@@ -21,6 +21,11 @@ def summarise(contest: Contest, picks: Picks, count: int | None = None) -> Batch
     seeds = picks.index
     if count is None:
         group = picks.owner.copy()
+        if not contest.objective.smooth:
+            # With so few groups, the points that no pick covers would blur them all.
+            contest = replace(
+                contest, demand=replace(contest.demand, weight=contest.demand.weight * (group >= 0))
+            )
         if len(stray := np.flatnonzero(group < 0)):
             group[stray] = nearest(codes[stray], contest.candidates[seeds], threads)[0]
     elif count < len(codes):
@@ -41,6 +46,7 @@ def summarise(contest: Contest, picks: Picks, count: int | None = None) -> Batch
 
 def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
     batch, threads = contest.batch, contest.threads
+    group = np.where(contest.demand.weight > 0, group, -1)
     of_groups, of_points = np.split(group, [len(batch.groups)])
     of_picks = np.full(len(batch), -1)
     of_picks[contest.points] = of_points
@@ -48,8 +54,8 @@ def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
     if len(old := batch.groups):
         old_sums, old_squares = group_sums(old.mean, False, of_groups, count, old.weight, threads)
         sums += old_sums
-        squares += old_squares + np.bincount(of_groups, old.weight * old.variance, count)
-    weight = np.bincount(group, contest.demand.weight, count).astype(np.float64)
+        squares += old_squares + np.bincount(of_groups + 1, old.weight * old.variance, count + 1)[1:]
+    weight = np.bincount(group + 1, contest.demand.weight, count + 1)[1:].astype(np.float64)
     divisor = np.where(weight > 0, weight, 1)
     sums /= divisor[:, None]
     variance = np.maximum(squares / divisor - (sums * sums).sum(axis=1), 0)
