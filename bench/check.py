@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 from joblib import Parallel, delayed
+from threadpoolctl import ThreadpoolController
 
 PICKS_AT_ONCE, POINTS_AT_ONCE, POINTS_A_TASK = 256, 1024, 32_768
 PAIRS_WORTH_PROCESSES = 2e9
@@ -18,6 +19,8 @@ def _unit(vectors: np.ndarray) -> np.ndarray:
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
 
 
+# The products are small, so on a busy machine BLAS's threads would mostly wait for each other.
+@ThreadpoolController().wrap(limits=1, user_api="blas")
 def _largest_product(points: np.ndarray, picks: np.ndarray) -> np.ndarray:
     """For each point, the index of the pick with the largest dot product."""
     tiles = [slice(i, i + PICKS_AT_ONCE) for i in range(0, len(picks), PICKS_AT_ONCE)]
