@@ -48,8 +48,13 @@ not another approximation. Lazy greedy does not make that cheap. Counted in pass
 | coverage | 1.0 | 1.0 | 1.2 | 1.9 |
 
 That is three more passes for each tenfold k, and one pass over 4M points has 1.6e13 pairs. So the values are computed
-once, on a GPU, and stored. One run to the largest k gives every smaller k as a prefix. The suite's vectors are rounded
-to float16, which makes the tensor cores' products exact, so the GPU runs the same float32 greedy as the NumPy version.
+once and stored. One run to the largest k gives every smaller k as a prefix.
+
+The full-size sets need a GPU. The suite's vectors are rounded to float16, which makes the tensor cores' products exact,
+so a GPU can run the same float32 greedy as NumPy. No GPU was to be had when the suite was written: that kernel compiles
+but has not run. The options on a CPU were an int8 kernel, faster but no longer exact and too like the code under test,
+or less data. We thinned each set to between 30,000 and 134,000 rows, where NumPy takes 1 to 4 minutes for most
+objectives on one core. The cost is that a job with 1,000 partitions has a k of only 20 to 33.
 
 Stored values are tied to the data by a fingerprint compared to 1e-5, not by a hash: an embedding model's last bits may
 differ between CPUs, and a hash would then discard values that are still right.
@@ -59,7 +64,7 @@ differ between CPUs, and a hash would then discard values that are still right.
 A test with 8 partitions of 50,000 points and k = 100 gives each leaf 500 points a pick, and hides the real difficulty:
 at full size there are 4. So the partition count follows from k, as points / 4k. For the same reason each job runs again
 with the merge capacity scaled down, as the default would give most of them a single merger. The 9M-point jobs are there
-because their 2.25M picks pass the default capacity unaided.
+because their picks pass the default capacity unaided; they too wait for a GPU's yardstick.
 
 ## Placement by source without a switch in the product
 
