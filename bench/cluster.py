@@ -23,7 +23,7 @@ def command(*arguments: object) -> None:
 
 
 @contextmanager
-def local_cluster(nodes: int) -> Iterator[None]:
+def local_cluster(nodes: int, *options: str) -> Iterator[None]:
     """Inside, `medoid.Client()` reaches a new cluster. Its data goes in TMPDIR and is removed afterwards."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # so that a time-out cleans up too
     with tempfile.TemporaryDirectory(prefix="medoid-") as folder:
@@ -31,7 +31,7 @@ def local_cluster(nodes: int) -> Iterator[None]:
         for name in "MEDOID_URL", "MEDOID_TOKEN":
             os.environ.pop(name, None)
         try:
-            command("up", "--nodes", nodes)
+            command("up", "--nodes", nodes, *options)
             yield
         finally:
             command("down")
