@@ -10,7 +10,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 _RETENTION = {
     "snapshot_ttl": "Keep automatic snapshots this long.  [default: 7 days]",
-    "job_ttl": "Keep finished jobs and their results this long.  [default: 30 days]",
+    "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",
     "request_ttl": "Let a write be retried under its request ID for this long.  [default: 1 hour]",
 }
 

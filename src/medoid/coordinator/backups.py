@@ -19,12 +19,12 @@ from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import COLLECTIONS, File
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.garbage import GRACE, HOLDS
 from medoid.errors import Conflict, Error, NotFound, Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import INVENTORY
 
-HOLDS = "holds/"
-_HOLD_WITHIN = 10.0  # seconds; a replaced file stays for three times as long
+_HOLD_WITHIN = GRACE / 3
 _ATTEMPTS = 3
 
 

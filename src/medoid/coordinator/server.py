@@ -32,7 +32,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, JOIN, members.join)
         serve(app, PROGRESS, jobs.progress)
         routes = [*collection_routes(data), *JobRoutes(data, queries, jobs).routes()]
-        api = PublicApi(app, context, routes=routes, checks=[data.health, jobs.health])
+        api = PublicApi(app, data, routes=routes, checks=[data.health, jobs.health])
         async with running(
             every(RENEW_EVERY, context.lease.renew),
             every(0.5, members.refresh),

@@ -9,7 +9,6 @@ from aiohttp import web
 from medoid.api.operations import Status, StatusQuery
 from medoid.catalog import coordinators
 from medoid.coordinator.backups import Backups
-from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
@@ -24,9 +23,9 @@ _ANNOUNCE_EVERY = 1.0
 
 class PublicApi:
     def __init__(
-        self, app: web.Application, context: Context, routes: Sequence[Route], checks: Sequence[Check]
+        self, app: web.Application, data: Data, routes: Sequence[Route], checks: Sequence[Check]
     ) -> None:
-        self._context = context
+        self._context = context = data.context
         self._checks = checks
         self._surveyor = Surveyor(context)
         access = Access(context)
@@ -34,6 +33,8 @@ class PublicApi:
         self._router.add(
             *routes,
             *access.routes,
+            *NodeRoutes(context, data.health).routes(),
+            *BackupRoutes(Backups(data)).routes(),
             Route(
                 method="GET",
                 path="/v1/status",
@@ -47,12 +48,6 @@ class PublicApi:
         # These two need no token: they say nothing about this cluster.
         app.router.add_get("/openapi.json", self._describe)
         app.router.add_get("/ping", _ping)
-
-    def manage(self, data: Data) -> None:
-        """Add the operator's routes that act on the stored data."""
-        self._router.add(
-            *NodeRoutes(self._context, data.health).routes(), *BackupRoutes(Backups(data)).routes()
-        )
 
     async def run(self) -> None:
         await every(_ANNOUNCE_EVERY, self._announce)
