@@ -18,6 +18,10 @@ _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
 _SWAP_PASSES = 3
+_RIVALS_PER_PICK = 8
+_RIVALS_EXTRA = 100
+_POLISH_PAIRS = 1 << 30
+_POLISH_ROOM = 1 << 24
 
 
 @dataclass(frozen=True)
@@ -85,6 +89,25 @@ class Budget:
     @property
     def swap_passes(self) -> int:
         return 0 if self.exact else _SWAP_PASSES
+
+    @property
+    def rivals(self) -> int:
+        return _RIVALS_PER_PICK * self.k + _RIVALS_EXTRA
+
+    @property
+    def polish_rows(self) -> int:
+        """None, unless the polish is cheap and would see at least what the last phase did."""
+        most = min(self._scaled(_POLISH_PAIRS) // self.rivals, self.polish_room * self.k // (8 * self.rivals))
+        rows = min(self.rows, most)
+        return (
+            rows
+            if self.effort >= 1 and not self.exact and rows >= min(self.rows, 2 * self.sample(self.k))
+            else 0
+        )
+
+    @property
+    def polish_room(self) -> int:
+        return self._scaled(_POLISH_ROOM)
 
     def _scaled(self, *amounts: int) -> int:
         return int(max(amounts) * self.effort) + 1

@@ -13,6 +13,7 @@ from medoid.selection.codes import Codes
 from medoid.selection.demand import Demand, Need
 from medoid.selection.objectives import Objective
 from medoid.selection.phases import Phases
+from medoid.selection.polish import polish
 from medoid.selection.sparse import Picks
 from medoid.selection.survey import shortlist
 
@@ -55,14 +56,31 @@ def greedy(
         if not budget.exact and 2 * budget.shortlist < len(candidates):
             sites = shortlist(candidates, rank, need, budget, threads)
         sites = sites[~np.isin(sites, picks.index, kind="table")]
-        more = Phases(candidates[sites], rank[sites], sites if paired else None, need, budget, threads).run()
-        picks, need = picks.then(replace(more, index=sites[more.index])), replace(need, loss=more.loss)
+        more = _best_of(sites, candidates, rank, need, budget, threads)
+        picks, need = picks.then(more), replace(need, loss=more.loss)
         if budget.exact or not len(more.index):
             break
 
     spare = by_rank[~np.isin(by_rank, picks.index, kind="table")][: k - len(picks.index)]
     gain = np.append(picks.gain * weight_unit, np.zeros(len(spare)))
     return replace(picks, index=np.append(picks.index, spare), gain=gain)
+
+
+def _best_of(
+    sites: np.ndarray, candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, threads: int
+) -> Picks:
+    def run(sites: np.ndarray) -> tuple[Picks, np.ndarray]:
+        own_rows = sites if len(candidates) == len(need) else None
+        phases = Phases(candidates[sites], rank[sites], own_rows, need, budget, threads)
+        picks = phases.run()
+        return replace(picks, index=sites[picks.index]), sites[phases.rivals]
+
+    picks, rivals = run(sites)
+    if not len(rivals) or len(picks.index) < budget.k:
+        return picks
+    sites = np.union1d(picks.index, rivals)
+    better = polish(candidates[sites], np.searchsorted(sites, picks.index), need, budget, threads)
+    return run(sites[better])[0]
 
 
 def _need(demand: Demand, objective: Objective) -> tuple[Need, float]:

@@ -13,7 +13,7 @@ from medoid.selection.budget import Budget
 from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes
 from medoid.selection.demand import Need, draw
-from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, swap_picks
+from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 
 _GROWTH = 4
 _DENSE_SHARE = 0.6
@@ -32,6 +32,7 @@ class Phases:
         self.sites, self.rank, self.own_rows = sites, rank, own_rows
         self.need, self.budget, self.threads = need, budget, threads
         self.picks = Picks.none(need)
+        self.rivals = np.empty(0, np.int32)
 
     def run(self) -> Picks:
         """The budget's k picks, or fewer if the sites have no more to give."""
@@ -42,8 +43,15 @@ class Phases:
             picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
             if not len(picks.index):
                 break
-            if goal == k and self.budget.swap_passes:
-                picks = swap_picks(graph, sample, picks, self.rank, self.budget.swap_passes, self.threads)
+            if goal == k and len(self.sites) > k and self.budget.polish_rows:
+                count = self.budget.rivals
+                step = min(1, 2 * len(picks.index) / count)
+                self.rivals = lazy_greedy(
+                    graph, sample, count, self.rank, step=step, threads=self.threads
+                ).index
+            if goal == k and len(self.sites) > k and self.budget.swap_passes:
+                index = swapped(graph, sample, picks.index, self.budget.swap_passes, self.threads)
+                picks = ranked(graph, sample, index, self.rank, self.threads)
             whole = len(rows) == live
             self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
             self.need = replace(self.need, loss=self.picks.loss)

@@ -1,6 +1,6 @@
 """A graph of the pairs that can still gain, and lazy greedy on it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -48,9 +48,12 @@ def gain_graph(
     room: int,
     probes: kernels.Probes | None = None,
     threads: int = 1,
+    limit: np.ndarray | None = None,
 ) -> Graph | None:
-    """The edges that would lower a row's loss, or None if there are more than `room`."""
-    pairs = kernels.pairs(need.codes, candidates, need.limit, room, probes, threads)
+    """The edges that would lower a row's loss, and are within `limit`; or None if there are more than `room`."""
+    pairs = kernels.pairs(
+        need.codes, candidates, need.limit if limit is None else limit, room, probes, threads
+    )
     if pairs is None:
         return None
     for start in range(0, len(pairs.point), _CHUNK):
@@ -87,16 +90,19 @@ def lazy_greedy(
     return Picks(index[:count], gain[:count], owner, loss)
 
 
-def swap_picks(
-    graph: Graph, need: Need, picks: Picks, rank: np.ndarray, passes: int, threads: int = 1
-) -> Picks:
-    """The picks after local search, in greedy order again. A pick that is left with no gain is dropped."""
+def swapped(graph: Graph, need: Need, picks: np.ndarray, passes: int, threads: int = 1) -> np.ndarray:
+    """The picks after local search: a candidate takes a pick's place whenever that lowers the total loss."""
     total = need.weight.cumsum(dtype=np.float64)[-1]
     weight = np.ldexp(need.weight, 61 - np.frexp(total)[1])
-    index = picks.index.astype(np.int32)
+    picks = picks.astype(np.int32)
     loops(reference_search).swap_picks(
-        graph.begin, graph.end, graph.row, graph.loss, weight, need.loss, index, passes, threads
+        graph.begin, graph.end, graph.row, graph.loss, weight, need.loss, picks, passes, threads
     )
-    chosen = Graph(graph.begin[index], graph.end[index], graph.row, graph.loss)
-    ranked = lazy_greedy(chosen, need, len(index), rank[index], threads=threads)
-    return Picks(index[ranked.index], ranked.gain, ranked.owner, ranked.loss)
+    return picks
+
+
+def ranked(graph: Graph, need: Need, picks: np.ndarray, rank: np.ndarray, threads: int = 1) -> Picks:
+    """The picks in greedy order. One that is left with no gain is dropped."""
+    chosen = Graph(graph.begin[picks], graph.end[picks], graph.row, graph.loss)
+    order = lazy_greedy(chosen, need, len(picks), rank[picks], threads=threads)
+    return replace(order, index=picks[order.index])
