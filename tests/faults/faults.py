@@ -1,0 +1,143 @@
+"""The faults. Each is a context manager on some seats: it strikes on entry, and lets go on exit."""
+
+import contextlib
+import functools
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+
+from tests.faults import network
+from tests.faults.rig import MACHINES
+
+_CALLS = "tcp dport 7400-7402"  # packets from a caller, as against replies to one
+
+
+@contextlib.contextmanager
+def kill(rig, seats, rng):
+    rig.kill(seats)
+    yield
+    rig.start(seats)
+
+
+@contextlib.contextmanager
+def restart(rig, seats, rng):
+    rig.kill(seats)
+    rig.start(seats)
+    yield
+
+
+@contextlib.contextmanager
+def pause(rig, seats, rng):
+    rig.signal(seats, signal.SIGSTOP)
+    yield
+    rig.signal(seats, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def wipe(rig, seats, rng):
+    with kill(rig, seats, rng):
+        for seat in seats:
+            shutil.rmtree(seat.data, ignore_errors=True)
+        yield
+
+
+def back_up(rig, seats):
+    """Keep what the disks would hold after a crash now, for `old_disk`."""
+    with pause(rig, seats, None):
+        for seat in seats:
+            if seat.data.exists():
+                _replace(_backup(seat), seat.data)
+
+
+@contextlib.contextmanager
+def old_disk(rig, seats, rng):
+    with kill(rig, seats, rng):
+        for seat in seats:
+            if seat.data.exists():
+                _replace(seat.data, _backup(seat))
+        yield
+
+
+def _backup(seat):
+    return seat.disk.with_name(f"old-{seat.name}")
+
+
+def _replace(folder, source):
+    shutil.rmtree(folder, ignore_errors=True)
+    subprocess.run(["cp", "-a", "--sparse=always", source, folder], check=True)
+
+
+@contextlib.contextmanager
+def flip(rig, seats, rng):
+    """Flip a bit in each of many files, under the running process."""
+    for seat in seats:
+        files = sorted(path for path in seat.data.rglob("*") if path.is_file())
+        for path in rng.sample(files, min(len(files), rng.choice([3, 30, 300]))):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                # Logs and databases are mostly unused space, where a flip would test nothing.
+                if len(used := np.flatnonzero(content := np.frombuffer(file.read(), np.uint8))):
+                    at = used[rng.randrange(len(used))]
+                    file.seek(at)
+                    file.write(bytes([content[at] ^ 1 << rng.randrange(8)]))
+    yield
+
+
+@contextlib.contextmanager
+def flip_offline(rig, seats, rng):
+    with kill(rig, seats, rng), flip(rig, seats, rng):
+        yield
+
+
+@contextlib.contextmanager
+def full_disk(rig, seats, rng):
+    with contextlib.ExitStack() as stack:
+        for seat in seats:
+            stack.enter_context(network.filled(seat.disk))
+        yield
+
+
+def _cut(rig, seats, rng, *, out=None, back=None, link=False):
+    """`out` and `back` match the packets to drop each way. Half the time, users still reach the seats."""
+    inside = [seat.host for seat in seats]
+    other = rng.choice([machine for machine in MACHINES if machine != seats[0].machine]) if link else None
+    outside = [seat.host for seat in rig.seats(machine=other) if seat not in seats]
+    if not link and rng.random() < 0.5:
+        outside.append(network.CLIENT)
+    flows = [(inside, outside, out), (outside, inside, back)]
+    return network.dropping(*(flow for flow in flows if flow[2] is not None))
+
+
+@contextlib.contextmanager
+def replace_node(rig, seats, rng):
+    """Add a node. Then drain an old one of its machine, and destroy that as soon as `drain` returns."""
+    (old,) = seats
+    new = next(seat for seat in rig.all_seats if seat.machine == old.machine and not seat.name)
+    new.name = rig.new_name(new.machine)
+    rig.start([new])
+    yield
+    rig.wait_healthy()
+    back_up(rig, [new])
+    rig.run("nodes", "drain", f"{old.name}-0")
+    rig.kill([old])
+    shutil.rmtree(old.data)
+    rig.run("nodes", "remove", f"{old.name}-0")
+    old.name = None
+
+
+CUTS = {
+    "cut": functools.partial(_cut, out="", back=""),
+    "cut_link": functools.partial(_cut, out="", back="", link=True),
+    "mute": functools.partial(_cut, out=""),
+    "deaf": functools.partial(_cut, back=""),
+    "cannot_call": functools.partial(_cut, out=_CALLS),
+    "cannot_be_called": functools.partial(_cut, back=_CALLS),
+}
+FAULTS = CUTS | {
+    fault.__name__: fault
+    for fault in (kill, restart, pause, wipe, old_disk, flip, flip_offline, full_disk, replace_node)
+}
+NEED_ISOLATION = {*CUTS, "full_disk"}
+LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline"}
+NEED_A_DISK = LOSE_DATA | {"full_disk"}

@@ -1,0 +1,165 @@
+"""A cluster of four machines on one box, made of the foreground commands, each with a disk of its own."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+import medoid
+from medoid.cli.launcher.planning import record
+from medoid.cli.launcher.ports import choosing_ports
+from medoid.client.discovery import connect
+from medoid.client.layout import Home, Layout, Slot
+from tests.faults import network
+from tests.support.cluster import MEDOID, clean_env, run_medoid
+
+MACHINES = ("m0", "m1", "m2", "m3")
+NODES_EACH = 2
+HEAL_LIMIT = 300
+
+
+class NotHealed(Exception):
+    pass
+
+
+@dataclass(eq=False)
+class Seat:
+    """A place for one process. Each machine has a spare one, without a name, for a node that is added."""
+
+    role: str
+    machine: str
+    name: str | None
+    disk: Path
+    host: str = "127.0.0.1"
+    port: int = 7400
+    enter: tuple = ()
+    process: subprocess.Popen | None = None
+
+    @property
+    def data(self):
+        return self.disk / "data"
+
+    @property
+    def address(self):
+        return f"{self.host}:{self.port}"
+
+
+class Rig:
+    """With `isolated`, each process has its own network namespace and tmpfs; see `network`."""
+
+    def __init__(self, folder, isolated):
+        self.folder, self._home = folder, Home(folder)
+        self._serials = itertools.count()
+        (folder / "logs").mkdir(parents=True)
+        places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[:3]]
+        places += [("coordinator", machine, f"coordinator-{machine}") for machine in MACHINES[1:]]
+        places += [("node", machine, self.new_name(machine)) for machine in MACHINES * NODES_EACH]
+        places += [("node", machine, None) for machine in MACHINES]
+        self.all_seats = [Seat(*place, folder / "disks" / str(number)) for number, place in enumerate(places)]
+        for seat in self.all_seats:
+            seat.disk.mkdir(parents=True)
+        self._isolate() if isolated else self._reserve_ports()
+        hosts = sorted({seat.host for seat in self.all_seats})
+        run_medoid("certs", folder / "certs", *hosts, env=clean_env())
+        self.urls = [f"http{'s' * isolated}://{seat.address}" for seat in self.seats("coordinator")]
+        self.token = (folder / "certs" / hosts[0] / "secret").read_text().strip()
+        self.ca_file = str(folder / "certs" / "ca.pem")
+        self._transport = connect(self.urls, self.token, self.ca_file)
+
+    def _isolate(self):
+        network.open_router()
+        for number, seat in enumerate(self.all_seats):
+            seat.host, seat.enter = network.attach(number, self.folder / "disks" / f"net-{number}")
+            network.mount_disk(seat.disk)
+
+    def _reserve_ports(self):
+        with choosing_ports(self._home) as ports:
+            for seat in self.all_seats:
+                seat.port = ports.take(seat.role)
+            record(self._home, Layout(slots=[Slot("", seat.role, "", seat.port) for seat in self.all_seats]))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(self.seats())
+        self._home.record.unlink(missing_ok=True)
+        shutil.rmtree(self.folder / "disks", ignore_errors=True)
+
+    def new_name(self, machine):
+        return f"node-{machine}-{next(self._serials)}"
+
+    def seats(self, role=None, machine=None):
+        taken = [seat for seat in self.all_seats if seat.name]
+        return [seat for seat in taken if role in (None, seat.role) and machine in (None, seat.machine)]
+
+    def run(self, *args):
+        env = {"MEDOID_URL": ",".join(self.urls), "MEDOID_TOKEN": self.token, "MEDOID_CA": self.ca_file}
+        return run_medoid(*args, env=clean_env() | env, timeout=HEAL_LIMIT)
+
+    def start(self, seats):
+        """Start those that are not running, as a service manager would."""
+        for seat in seats:
+            if seat.process is None or seat.process.poll() is not None:
+                with (self.folder / "logs" / f"{seat.name}.log").open("a") as log:
+                    seat.process = subprocess.Popen(self._command(seat), stdout=log, stderr=log, env=clean_env())
+
+    def _command(self, seat):
+        members, coordinators = (
+            ",".join(each.address for each in self.seats(role)) for role in ("etcd", "coordinator")
+        )
+        labels = ["--machine", seat.machine, "--name", seat.name]
+        own = {
+            "etcd": ["--members", members, "--data-dir", seat.data],
+            "coordinator": ["--etcd", members, *labels],
+            "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
+        }[seat.role] + ["--cores", 1, "--memory", "2G"] * (seat.role == "node")
+        place = ["--credentials", self.folder / "certs" / seat.host, "--host", seat.host, "--port", seat.port]
+        return list(map(str, [*seat.enter, *MEDOID, seat.role, *own, *place]))
+
+    def signal(self, seats, number):
+        """Signal the seats' processes with their children, and return them all."""
+        running = [seat.process for seat in seats if seat.process and seat.process.poll() is None]
+        parents = [psutil.Process(process.pid) for process in running]
+        for parent in parents:
+            parent.suspend()  # so that it starts no child meanwhile
+        family = parents + [child for parent in parents for child in parent.children(recursive=True)]
+        for process in family:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+        return family
+
+    def kill(self, seats):
+        for process in self.signal(seats, signal.SIGKILL):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    time.sleep(0.01)
+        for seat in seats:
+            if seat.process:
+                seat.process.wait()
+
+    def wait_healthy(self):
+        """Until the cluster says, twice in a row, that all is up and everything has all its copies."""
+        deadline, streak = time.monotonic() + HEAL_LIMIT, 0
+        while streak < 2:
+            time.sleep(0.3)
+            problems = self._problems()
+            streak = 0 if problems else streak + 1
+            if problems and time.monotonic() > deadline:
+                raise NotHealed(problems)
+
+    def _problems(self):
+        if ended := [seat.name for seat in self.seats() if seat.process.poll() is not None]:
+            raise NotHealed(f"{ended} ended by themselves")
+        try:
+            status = self._transport.call("GET", "/v1/status", patience=2, limit=15)
+        except medoid.Unavailable as error:
+            return [str(error)]
+        up = sum(process["up"] for process in status["processes"])
+        return [] if status["healthy"] and up == len(self.seats()) else [f"{up} up", *status["problems"]]

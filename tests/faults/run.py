@@ -1,0 +1,142 @@
+"""One run: a fresh cluster, the workload, and one seed's faults. It leaves history.jsonl and logs/.
+
+python -m tests.faults.run FOLDER --seed 1 --faults 20 [--kinds kill,pause] [--overlap]
+"""
+
+import argparse
+import contextlib
+import os
+import random
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+from tests.faults import network
+from tests.faults.faults import FAULTS, NEED_ISOLATION, back_up
+from tests.faults.history import Recorder
+from tests.faults.rig import Rig
+from tests.faults.schedule import draw_schedule
+from tests.faults.workload import Workload, tight_capacity
+
+PROBE_K = 500
+
+
+class Probe(threading.Thread):
+    """A snapshot or a three-round job, which tells when it has reached a given moment."""
+
+    def __init__(self, workload, moment, rng):
+        super().__init__(daemon=True)
+        self._workload, self._moment, self._rng = workload, moment, random.Random(rng.random())
+        self._user = workload.user(workload.shapes[0])
+        self._reached = threading.Event()
+        self.stage = None
+        """What the probe is doing, as far as a user can see."""
+
+    def reach(self):
+        self.start()
+        self._reached.wait()
+
+    def run(self):
+        try:
+            reply = self._seal() if self._moment == "seal" else self._job()
+        finally:
+            self.stage = None
+            self._reached.set()
+        self._workload.observe(self._user, reply)
+
+    def _seal(self):
+        """A seal shows no stages. So time one, and strike at a random point of the next."""
+        seconds = 0.0
+        for timed in (True, False):
+            self._user.insert(self._rng.sample(range(2 * self._user.shape.rows), 300))
+            if not timed:
+                self.stage = "seal"
+                threading.Timer(self._rng.random() * seconds, self._reached.set).start()
+            began = time.monotonic()
+            reply = self._user.snapshot()
+            seconds = time.monotonic() - began
+            if timed:
+                self._workload.observe(self._user, reply)
+        return reply
+
+    def _job(self):
+        request = {
+            "objective": "cosine",
+            "k": PROBE_K,
+            "seed": self._rng.randrange(1000),
+            "routing": self._rng.choice(["hash", "region"]),
+            "merge_capacity": tight_capacity(self._user.shape, PROBE_K),
+        }
+        return self._user.job(request, recompute=True, progress=self._watch)
+
+    def _watch(self, info):
+        self.stage = current_stage(info)
+        if self.stage == self._moment or any(stage.name == self._moment and stage.done for stage in info.trace):
+            self._reached.set()
+
+
+def current_stage(info):
+    unfinished = (stage.name for stage in info.trace if stage.done < stage.tasks)
+    return next(unfinished, None) if info.state == "running" else None
+
+
+def take_step(rig, workload, step, rng):
+    for strike in step.strikes:
+        if strike.kind == "old_disk" and rng.random() < 0.5:  # seconds old; else from some time before
+            back_up(rig, strike.seats(rig))
+            time.sleep(1)
+    probe = Probe(workload, step.moment, rng)
+    probe.reach()
+    with contextlib.ExitStack() as records:
+        with contextlib.ExitStack() as faults:
+            for strike in step.strikes:
+                seats = strike.seats(rig)
+                fields = {"fault": str(strike), "seats": [seat.name for seat in seats], "stage": probe.stage}
+                records.enter_context(workload.recorder.operation("fault", (), held=step.seconds, **fields))
+                faults.enter_context(FAULTS[strike.kind](rig, seats, random.Random(rng.random())))
+                time.sleep(step.seconds / len(step.strikes))
+        rig.wait_healthy()
+    probe.join()
+
+
+def run(folder, seed, steps, isolated, scale):
+    with Rig(folder, isolated) as rig:
+        rig.start(rig.seats())
+        rig.wait_healthy()
+        recorder = Recorder(folder / "history.jsonl")
+        workload = Workload(recorder, rig.urls, rig.token, rig.ca_file, seed=seed, scale=scale)
+        workload.prepare()
+        back_up(rig, rig.seats())
+        rig.wait_healthy()
+        workload.start()
+        rng = random.Random(f"faults {seed}")
+        for step in steps:
+            print(f"{recorder.now():7.1f} {step.moment}: {', '.join(map(str, step.strikes))}", flush=True)
+            take_step(rig, workload, step, rng)
+        workload.finish()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--faults", type=int, default=20)
+    parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
+    parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
+    parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
+    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    kinds = args.kinds.split(",")
+    if NEED_ISOLATION.intersection(kinds) and not args.inside:
+        if not network.can_isolate():
+            parser.error("cuts and full disks need root, namespaces, ip and nft; choose other --kinds")
+        os.execvp("unshare", network.isolated([sys.executable, "-m", __spec__.name, *sys.argv[1:], "--inside"]))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    steps = draw_schedule(args.seed, args.faults, kinds, args.overlap)
+    run(args.folder.resolve(), args.seed, steps, args.inside, args.scale)
+
+
+if __name__ == "__main__":
+    main()
