@@ -10,7 +10,7 @@ from medoid.errors import Unavailable
 
 DATA = Corpus(24_000, dim=32, seed=5)
 PARTITIONS = 12
-TREES = [{"routing": "hash", "merge_capacity": 4_000}, {"routing": "region", "merge_capacity": 4_000}, {}]
+TREES = [{"routing": "hash", "merge_capacity": 2_000}, {"routing": "region", "merge_capacity": 4_000}, {}]
 
 
 def load(cluster, name="points", order=slice(None)):

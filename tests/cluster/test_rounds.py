@@ -73,13 +73,15 @@ def count_rounds(traffic):
     reads = Counter(partition for _, partition in {(run.stage, run.task.partition) for run in runs})
     assert [reads[partition] for partition in range(PARTITIONS)] == [2] * PARTITIONS
 
-    keys = [
-        call.keys[0] if isinstance(call, calls.Slices) else getattr(call, "key", "file/") for call in traffic
-    ]
-    senders = [key.split("/")[1] for key in keys if not key.startswith("file/")]
-    waves = [stage for stage, _ in itertools.groupby(senders)]
+    receivers, running_now = [], None
+    for call in traffic:
+        if isinstance(call, calls.RunTask):
+            running_now = call.stage
+        elif isinstance(call, calls.Slices) or call.file is None:  # a file is the snapshot's frame
+            receivers.append(running_now)
+    waves = [stage for stage, _ in itertools.groupby(receivers)]
     scoring = [stage for stage, reads_data in reading.items() if reads_data][-1]
-    return waves.index(scoring)
+    return waves.index(scoring) + 1
 
 
 @pytest.mark.parametrize("routing", ["hash", "region"])
@@ -92,7 +94,7 @@ async def test_a_job_takes_two_or_three_rounds(start_cluster, routing):
         points = cluster.client().create_collection("points", dim=DATA.dim, partitions=PARTITIONS)
         points.insert(range(len(DATA)), DATA[:])
         points.snapshot("v1")
-        for capacity, rounds in (None, 2), (4_000, 3):
+        for capacity, rounds in (None, 2), (2_000, 3):
             traffic.clear()
             result = points.select(200, snapshot="v1", routing=routing, merge_capacity=capacity)
             assert count_rounds(traffic) == result.rounds == rounds
