@@ -15,6 +15,7 @@ from medoid.catalog.member.disk import Disk
 from medoid.catalog.member.seats import PROGRESS
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import running
+from tests.support.cluster import eventually
 from tests.support.foreground import Machines
 
 KEYS = itertools.count()
@@ -120,6 +121,26 @@ async def test_a_bad_disk_rejoins_as_a_learner(local, tmp_path, fault, whole_clu
         await asyncio.to_thread(local.up)
         assert (await member_ids(store))[1] != before[1]
     shutil.rmtree(tmp_path / "old")
+
+
+async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local):
+    async with local.etcd() as store, under_writes(store):
+        before = await member_ids(store)
+        await store.txn([], [etcd.put("precious", b"the right value")])
+        database = local.data_dir("etcd-2") / "member/snap/db"
+        eventually(lambda: b"the right value" in database.read_bytes())
+        await asyncio.sleep(0.5)  # until etcd has committed those pages, and will not replay the write
+        local.kill("etcd-2")
+        database.write_bytes(database.read_bytes().replace(b"the right value", b"the sight value"))
+        await asyncio.to_thread(local.up)
+
+        async def replaced():
+            return (await member_ids(store))[2] != before[2]
+
+        await until(replaced)
+        assert (await etcd.Etcd(store.urls[2:], store._session).get("precious")).value == b"the right value"
+        assert (await member_ids(store))[:2] == before[:2]
+    assert any("records differ" in line["message"] for line in local.log("etcd-2"))
 
 
 async def progress_passes(store, slot, disk):

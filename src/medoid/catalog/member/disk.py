@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
-_LEARNING = "learning"
+_UNTRUSTED = "untrusted"
 _ONES = 0xFFFFFFFF
 _CRC_TABLE = [
     functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
@@ -45,7 +45,7 @@ class Disk:
 
     def read(self) -> Contents | None:
         """None if this member has never been part of a working cluster."""
-        if (self._folder / _LEARNING).exists():
+        if (self._folder / _UNTRUSTED).exists():
             return UNUSABLE
         try:
             for path in sorted(self._folder.glob("member/wal/*.wal"), reverse=True):
@@ -55,18 +55,18 @@ class Disk:
             return UNUSABLE
         return UNUSABLE if (self._folder / "member/snap/db").exists() else None
 
-    def erase(self, learning: bool) -> None:
-        """Empty the disk. While it is marked as `learning`, nothing on it is trusted after a restart."""
+    def erase(self, untrusted: bool) -> None:
+        """Empty the disk. While it is marked as `untrusted`, it is never started from again."""
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self.mark(learning)
+        self.mark(untrusted)
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
 
-    def mark(self, learning: bool) -> None:
-        if learning:
-            (self._folder / _LEARNING).touch()
+    def mark(self, untrusted: bool) -> None:
+        if untrusted:
+            (self._folder / _UNTRUSTED).touch()
         else:
-            (self._folder / _LEARNING).unlink(missing_ok=True)
+            (self._folder / _UNTRUSTED).unlink(missing_ok=True)
         descriptor = os.open(self._folder, os.O_RDONLY)
         try:
             os.fsync(descriptor)

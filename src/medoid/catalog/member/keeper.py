@@ -6,8 +6,11 @@ import time
 from collections.abc import Callable, Coroutine
 from typing import Any, Literal, TypeVar
 
+import aiohttp
+
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.admission import STANCE, Stance, next_step
+from medoid.catalog.member.audit import until_damaged
 from medoid.catalog.member.config import PORTS, MemberConfig, client_url, keeper_address, name_of, raft_url
 from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import etcd_process
@@ -35,7 +38,7 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
     for port in range(PORTS - 1):  # or a port that is taken would look like a bad disk
         config.bind.plus(port).listen().close()
     async with Peers(security) as peers, open_session(security) as session:
-        keeper = _Keeper(config, peers, Etcd([client_url(other) for other in config.others], session), on_pid)
+        keeper = _Keeper(config, peers, session, on_pid)
         app = make_app(security)
         serve(app, STANCE, keeper.tell_stance)
         await _first(run_until_signalled(app, listener), keeper.run())
@@ -43,13 +46,19 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
 
 class _Keeper:
     def __init__(
-        self, config: MemberConfig, peers: Peers, others: Etcd, on_pid: Callable[[int | None], None]
+        self,
+        config: MemberConfig,
+        peers: Peers,
+        session: aiohttp.ClientSession,
+        on_pid: Callable[[int | None], None],
     ) -> None:
         self._config = config
         self._peers = peers
         self._on_pid = on_pid
         self._name = name_of(config.address)
         self._disk = Disk(config.data_dir)
+        self._session = session
+        others = Etcd([client_url(other) for other in config.others], session)
         self._seat = Seat(config, others)
         self._upkeep = Upkeep(config, others, self._seat)
         self._wait_with(self._disk.read())
@@ -133,7 +142,7 @@ class _Keeper:
             log.info("starting %s", "a new catalog" if way == "found" else "on this disk")
             self._stance = Stance(self._name, "voting")
         if way != "start":  # a disk is erased only after the others have committed its member's removal
-            self._disk.erase(learning=way == "learn")
+            self._disk.erase(untrusted=way == "learn")
         try:
             async with etcd_process(self._config, cluster, founding=way == "found") as process:
                 self._on_pid(process.pid)
@@ -149,14 +158,19 @@ class _Keeper:
                 log.info("cannot rejoin yet: %s", error)
                 await asyncio.sleep(0.3)
 
-    async def _tend(self, learner: str | None) -> Any:
+    async def _tend(self, learner: str | None) -> int:
+        """Returns, as if etcd had failed, only if its database is damaged."""
         if learner:
             await self._seat.promote(learner)
-            self._disk.mark(learning=False)
+            self._disk.mark(untrusted=False)
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
         await asyncio.sleep(1)
-        await every(1, self._upkeep.step)
+        async with running(every(1, self._upkeep.step)):
+            await until_damaged(self._config, self._session)
+        log.error("this member's records differ from those of both others")
+        self._disk.mark(untrusted=True)
+        return 1
 
 
 async def _first(*work: Coroutine[Any, Any, T]) -> T:
