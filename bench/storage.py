@@ -72,7 +72,8 @@ def speed(options: argparse.Namespace) -> None:
         sealed = timed(points.snapshot)
         megabytes = len(starts) * vectors.nbytes / 1e6
         print(
-            f"{megabytes:.0f} MB: {sent:.1f} s to send, {sealed:.1f} s to seal, {megabytes / (sent + sealed):.0f} MB/s"
+            f"{megabytes:.0f} MB: {sent:.1f} s to send, {sealed:.1f} s to seal, "
+            f"{megabytes / (sent + sealed):.0f} MB/s"
         )
     report("snapshot, nothing changed", [timed(points.snapshot) for _ in range(50)])
     time.sleep(options.settle)
@@ -121,8 +122,9 @@ def growth(options: argparse.Namespace) -> None:
                 sizes.append(path.stat().st_size)
         catalog = max(path.stat().st_size for path in folder.glob("etcd-*/**/snap/db"))
         print(
-            f"{done:6} {time.perf_counter() - start:8.0f} {len(sizes):6} {sum(sizes) / 1e6:10.1f} {catalog / 1e6:8.1f}"
-            f" {len(points.snapshots()):10} {1000 * np.median(cycles):9.0f} {1000 * np.median(jobs):7.0f}",
+            f"{done:6} {time.perf_counter() - start:8.0f} {len(sizes):6} {sum(sizes) / 1e6:10.1f}"
+            f" {catalog / 1e6:8.1f} {len(points.snapshots()):10}"
+            f" {1000 * np.median(cycles):9.0f} {1000 * np.median(jobs):7.0f}",
             flush=True,
         )
 

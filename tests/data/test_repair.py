@@ -1,6 +1,7 @@
 """Lost, old, damaged and full disks, and nodes that stop."""
 
 import asyncio
+import contextlib
 import resource
 import shutil
 
@@ -39,6 +40,14 @@ def segment_copies(points, partition=0):
     return [path for path in copies(points.cluster, "segment") if path.stem == name]
 
 
+def wait_until_mended(points, sound):
+    def mended():
+        with contextlib.suppress(FileNotFoundError):  # a mended copy gets a new stamp
+            return [path.read_bytes() for path in segment_copies(points)] == [sound] * 3
+
+    eventually(mended, timeout=120)
+
+
 def test_a_wiped_machine_is_refilled_and_can_then_stand_alone(cluster, points):
     cluster.wipe("node-0", "node-3")
     cluster.up().wait_healthy()
@@ -64,8 +73,15 @@ def test_flipped_bytes_never_reach_a_job_and_are_mended(points):
     for path in rotten:
         flip(path)
     assert select(points) == expected
-    eventually(lambda: len({path.read_bytes() for path in segment_copies(points)}) == 1, what="the scrub")
-    assert sound.name.partition(".")[0] in {path.stem for path in segment_copies(points)}
+    wait_until_mended(points, sound.read_bytes())
+
+
+def test_the_scrub_finds_rot_that_nobody_reads(points):
+    points.snapshot()
+    rotten = segment_copies(points)[0]
+    sound = rotten.read_bytes()
+    flip(rotten)
+    wait_until_mended(points, sound)
 
 
 def test_a_partition_with_no_sound_copy_is_refused(cluster, points):

@@ -1,6 +1,7 @@
 """The file format and a node's folder."""
 
 import errno
+import itertools
 import os
 import stat
 
@@ -46,10 +47,10 @@ def test_a_write_syncs_the_file_then_renames_it_then_syncs_the_folder(tmp_path, 
 
 @pytest.mark.parametrize("failing", [0, 1])
 def test_a_failed_fsync_is_a_refused_write(tmp_path, monkeypatch, failing):
-    disk, calls = Disk(tmp_path), iter(range(9))
+    disk, calls = Disk(tmp_path), itertools.count()
 
     def fsync(_):
-        if next(calls) == failing:
+        if next(calls) >= failing:
             raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(os, "fsync", fsync)
@@ -57,7 +58,7 @@ def test_a_failed_fsync_is_a_refused_write(tmp_path, monkeypatch, failing):
         disk.write("a", 5, FILE.data)
     assert disk.is_full()
     assert not disk.has("a") and not list(tmp_path.iterdir())
-    disk.write("a", 5, FILE.data)
+    monkeypatch.undo()
     assert not disk.is_full()
 
 

@@ -106,7 +106,11 @@ class Files:
         await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)
 
     async def _inventory(self, since: str, _: memoryview) -> Inventory:
-        await self._shelf.work(self._disk.rescan)
+        def look() -> bool:
+            self._disk.rescan()
+            return self._disk.is_full()
+
+        full = await self._shelf.work(look)
         names, before = frozenset(self._disk.sizes()), self._inventories.pop(since, None)
         self._inventories[version := secrets.token_hex(8)] = names
         if len(self._inventories) > _REMEMBERED:
@@ -117,5 +121,5 @@ class Files:
             added=list(names.difference(before or ())),
             removed=list(before - names) if before else [],
             damaged=self._disk.damaged(),
-            full=self._disk.is_full(),
+            full=full,
         )

@@ -23,6 +23,7 @@ from medoid.storage.container import Container, Damaged
 _NAME = re.compile(r"[a-z0-9-]{1,64}")
 _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _UNFINISHED = ".tmp"
+_PROBE, _PROBE_SIZE = "probe", 1 << 20
 _MOST_RESERVED = 1 << 30
 
 
@@ -57,7 +58,11 @@ class Disk:
         return [name for name, copy in self._copies.copy().items() if copy.damaged]
 
     def is_full(self) -> bool:
-        """Whether the last write failed or only the reserve is left."""
+        """Whether writes fail or only the reserve is left."""
+        if self._write_failed:  # nobody sends files to a full node, so it must find out for itself
+            with contextlib.suppress(Unavailable):
+                self.write(_PROBE, 0, memoryview(bytes(_PROBE_SIZE)))
+                self.delete([_PROBE], 1)
         return self._write_failed or self._spare() < 0
 
     def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
@@ -111,7 +116,6 @@ class Disk:
                 if copy and copy.stamp < stamped_before:
                     self._path(name, copy).unlink(missing_ok=True)
                     del self._copies[name]
-                    self._write_failed = False
 
     def read(self, name: str, digest: str | None, sections: Sequence[int] | None = None) -> list[memoryview]:
         """Verified sections, in memory of their own."""
