@@ -50,7 +50,6 @@ class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     cpu_seconds: float = 0.0
     peak_memory: int = 0
     bytes_moved: int = 0
-    bytes_held: int = 0
     copies: list[tuple[str, int, str]] = []
     """Relayed outputs, each with a node that now holds it too: (stage, task, URL)."""
 

@@ -77,7 +77,7 @@ class Runner:
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
         if output := self._cache.get(key, call.job):
-            return Done(report=output.report, cached=True, bytes_held=output.table.get_total_buffer_size())
+            return Done(report=output.report, cached=True)
         outcome = await self._flights.run(key, lambda: self._take_turn(key, call))
         self._cache.get(key, call.job)
         return outcome
@@ -101,7 +101,7 @@ class Runner:
         return msgspec.structs.replace(
             await asyncio.shield(work),
             cpu_seconds=time.process_time() - cpu_start,
-            bytes_moved=sum(table.get_total_buffer_size() for table in pulled.tables.values()),
+            bytes_moved=sum(table.nbytes for table in pulled.tables.values()),
             copies=pulled.copies,
         )
 
@@ -165,7 +165,7 @@ class Runner:
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             await self._cache.put(key, call.job, output, keep=30)
         log.debug("ran %s task %d", call.stage, call.task.index, extra={"job": call.job})
-        return Done(report=output.report, peak_memory=peak, bytes_held=output.table.get_total_buffer_size())
+        return Done(report=output.report, peak_memory=peak)
 
 
 def _run(job: Job, call: RunTask, inputs: Inputs) -> Output:
