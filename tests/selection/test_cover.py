@@ -81,6 +81,18 @@ def test_long_vectors(dim):
     assert_exact(Request(objective="rbf", gamma=1 / dim), *draw("outliers", 1, 300, 200, dim))
 
 
+@pytest.mark.parametrize(("rank", "noise"), [(12, 0), (24, 0.3), (24, 1.5)])
+def test_long_vectors_near_a_subspace_and_enough_of_them_to_be_sketched(rank, noise, monkeypatch):
+    rng = np.random.default_rng(rank)
+    vectors = rng.normal(size=(24_000, rank)) @ rng.normal(size=(rank, 130))
+    vectors = (vectors + noise * rng.random((24_000, 1)) * rng.normal(size=vectors.shape)).astype(np.float32)
+    points, picks = vectors[:16_000], vectors[16_000:]
+    expected = sum(plain.gains(COSINE, block, picks) for block in np.split(points, 16))
+    for kernel in KERNELS[:-1]:
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        np.testing.assert_allclose(cover(COSINE, points, picks, None, 2).gains, expected, 1e-9, 1e-12)
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize("dtype", [np.float16, np.float32])
 def test_same_bytes_on_every_kernel_thread_count_and_order(shape, dtype, monkeypatch):

@@ -4,7 +4,7 @@
 // those picks, with a few more, and float64 decides. Grids, groups and threads change only the time.
 #include <numeric>
 
-#include "screen.h"
+#include "sketch.h"
 
 MEDOID_BEGIN
 
@@ -60,15 +60,13 @@ struct Pass {
 
     MEDOID_INLINE double reach(int32_t place) const { return pass.reach(gridded.rows[place].index); }
 
-    MEDOID_INLINE void expect(int32_t, int32_t pick) const {
-      const char* row = reinterpret_cast<const char*>(pass.picks.row(pick));
-      for (size_t byte = 0; byte < std::min<size_t>(pass.picks.dim * sizeof(Stored), 512); byte += 64)
-        __builtin_prefetch(row + byte);
+    MEDOID_INLINE void expect(int32_t pick) const { prefetch(pass.picks.row(pick), pass.picks.dim * sizeof(Stored)); }
+    MEDOID_INLINE double measure(int32_t place, int32_t pick) const {
+      return pass.points.closeness(gridded.rows[place].index, pass.picks, pick);
     }
 
-    MEDOID_INLINE bool visit(int32_t place, int32_t pick) {
+    MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
       const int32_t point = gridded.rows[place].index;
-      const double close = pass.points.closeness(point, pass.picks, pick);
       if (!(close > pass.closeness[point])) return false;
       const double rise = pass.score(close), before = pass.scores[point];
       if (rise > before) {
@@ -96,11 +94,10 @@ struct Pass {
     size_t most_picks;
   };
 
-  struct Collector {
+  struct Collector : Visitor {
     std::vector<Group>& groups;
     double reach(int32_t place) const { return groups[place].reach; }
-    void expect(int32_t, int32_t) const {}
-    bool visit(int32_t place, int32_t pick) {
+    bool visit(int32_t place, int32_t pick, double) {
       Group& group = groups[place];
       group.picks.push_back(pick);
       if (group.picks.size() <= group.most_picks) return false;
@@ -120,14 +117,21 @@ struct Pass {
     for (size_t place = 0; place < point_rows.size(); place++)
       (gridded.rows[place].length * gridded.step > kFar * grid.radius() ? far : open).push_back(place);
     if (int64_t(far.size()) < kSmallestGroup || open.size() < far.size() / 4)
-      open.insert(open.end(), far.begin(), far.end());
+      open = all_rows(point_rows.size());
     else
       scan(rows_at(gridded, far), pick_rows, threads);
 
-    const Strips strips(grid.encode(picks, pick_rows, threads));
+    const Gridded gridded_picks = grid.encode(picks, pick_rows, threads);
+    const Strips strips(gridded_picks);
+    const auto judge = [&] { return Judge(*this, gridded); };
+    std::unique_ptr<Sketch> sketch;
     for (int64_t first = 0, last = kFirstStop / kTilePicks; first < strips.count; first = last, last *= 4) {
       if (2 * last > strips.count) last = strips.count;
-      screen(gridded, open, strips, first, last, threads, [&] { return Judge(*this, gridded); });
+      // Once, when reaches are near their final size but most of the work is still ahead.
+      if (16 * first >= strips.count && 4 * first < strips.count)
+        sketch = Sketch::if_worthwhile(gridded, open, gridded_picks, first * kTilePicks, judge(), threads);
+      const Rows unsketched = sketch ? sketch->screen_some(open, first, last, threads, judge) : open;
+      screen(gridded, unsketched, strips, first, last, threads, judge);
       if (last < strips.count) open = split_off(grid, gridded, open, strips, last, threads);
     }
   }
@@ -148,6 +152,7 @@ struct Pass {
         rest.push_back(place);
     }
     std::sort(tight.begin(), tight.end());
+    const size_t loose = rest.size();
 
     std::vector<Group> groups;
     for (size_t i = 0; i < tight.size();) {
@@ -167,7 +172,7 @@ struct Pass {
       groups.push_back(std::move(group));
     }
     screen(grid.encode(picks, centres, threads), all_rows(centres.size()), strips, first, strips.count, threads,
-           [&] { return Collector{groups}; });
+           [&] { return Collector{{}, groups}; });
 
     parallel(groups.size(), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
@@ -175,7 +180,8 @@ struct Pass {
     });
     for (const Group& group : groups)
       if (group.reach < 0) rest.insert(rest.end(), group.places.begin(), group.places.end());
-    std::sort(rest.begin(), rest.end());
+    std::sort(rest.begin() + loose, rest.end());
+    std::inplace_merge(rest.begin(), rest.begin() + loose, rest.end());
     return rest;
   }
 

@@ -58,6 +58,17 @@ struct Strips {
   const int32_t* strip(int64_t number) const { return words.data() + number * (steps + 1) * kTilePicks; }
 };
 
+// What a visitor of `Screen::run` may leave out.
+struct Visitor {
+  void expect(int32_t) const {}
+  double measure(int32_t, int32_t) const { return 0; }
+};
+
+MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
+  for (int64_t byte = 0; byte < std::min<int64_t>(bytes, 1024); byte += 64)
+    __builtin_prefetch(static_cast<const char*>(start) + byte);
+}
+
 struct Hit {
   int32_t lane, place;
 };
@@ -117,11 +128,12 @@ class Screen {
   }
 
   // Screens the points at `places` against the strips from `first` up to `last`. The visitor has:
-  //   reach(place)          the distance within which a pick matters; negative if none does
-  //   expect(place, pick)   a chance to prefetch
-  //   visit(place, pick)    called in rank order for each point; true if its reach has changed
-  template <class Visitor>
-  void run(const int32_t* places, int64_t count, int64_t first, int64_t last, Visitor& visitor) {
+  //   reach(place)                   the distance within which a pick matters; negative if none does
+  //   expect(pick)                   a chance to prefetch
+  //   measure(place, pick)           a number, which may be taken some pairs ahead of
+  //   visit(place, pick, measured)   called in rank order for each point; true if its reach has changed
+  template <class AnyVisitor>
+  void run(const int32_t* places, int64_t count, int64_t first, int64_t last, AnyVisitor& visitor) {
     const int64_t steps = picks_.steps, lanes = divide_up(count, kTilePoints) * kTilePoints;
     int32_t* words = storage_.data() + (-reinterpret_cast<uintptr_t>(storage_.data()) % 64) / 4;
     for (int64_t lane = 0; lane < count; lane++) {
@@ -139,11 +151,7 @@ class Screen {
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
         end = screen_tile(words + lane * steps, &bars_[lane], lane, picks_, first, stop, end);
         if (end - hits_.get() < kHitsAtOnce && lane + kTilePoints < lanes) continue;
-        for (const Hit* hit = hits_.get(); hit < end; hit++) {
-          if (hit + kAhead < end) visitor.expect(places[hit[kAhead].lane], picks_.index[hit[kAhead].place]);
-          const int32_t place = places[hit->lane];
-          if (visitor.visit(place, picks_.index[hit->place])) bars_[hit->lane] = bar(place, visitor.reach(place));
-        }
+        decide(places, end - hits_.get(), visitor);
         end = hits_.get();
       }
     }
@@ -151,6 +159,28 @@ class Screen {
 
  private:
   static constexpr int64_t kBatchBytes = 384 << 10, kRunBytes = 128 << 10, kHitsAtOnce = 1024, kAhead = 6;
+
+  // In three loops, so that a mispredicted branch never waits for a long chain of arithmetic.
+  template <class AnyVisitor>
+  MEDOID_INLINE void decide(const int32_t* places, int64_t count, AnyVisitor& visitor) {
+    const int32_t* picks = picks_.index.data();
+    for (int64_t first = 0; first < count; first += kHitsAtOnce) {
+      const Hit* hits = hits_.get() + first;
+      const int64_t size = std::min(kHitsAtOnce, count - first);
+      double measured[kHitsAtOnce];
+      int32_t changed[kHitsAtOnce], changes = 0;
+      for (int64_t i = 0; i < std::min(size, kAhead); i++) visitor.expect(picks[hits[i].place]);
+      for (int64_t i = 0; i < size; i++) {
+        if (i + kAhead < size) visitor.expect(picks[hits[i + kAhead].place]);
+        measured[i] = visitor.measure(places[hits[i].lane], picks[hits[i].place]);
+      }
+      for (int64_t i = 0; i < size; i++) {
+        changed[changes] = hits[i].lane;
+        changes += visitor.visit(places[hits[i].lane], picks[hits[i].place], measured[i]);
+      }
+      for (int i = 0; i < changes; i++) bars_[changed[i]] = bar(places[changed[i]], visitor.reach(places[changed[i]]));
+    }
+  }
 
   MEDOID_INLINE int32_t bar(int32_t place, double reach) const {
     if (reach < 0) return INT32_MAX;
