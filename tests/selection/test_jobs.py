@@ -65,6 +65,7 @@ def test_select(case, k, routing):
     assert len(picks) == len(set(picks)) == min(k, len(candidates)) and set(picks) <= candidates
     assert output.table.column_names == [ID, "$gain", "$represents", "row", "label"]
     assert output.table["row"].to_pylist() == picks
+    assert summary_of(output).excluded == len(set(lists.get("exclude", [])))
     assert output.table["label"].to_pylist() == [data.labels[row] for row in picks]
     assert_scored_exactly(data, job.request, output, eligible, given_rows)
 
@@ -171,7 +172,7 @@ def test_the_order_of_the_given_points_changes_nothing():
 def test_excluding_an_unknown_id_changes_nothing():
     data = Snapshot(50, partitions=3)
     job = data.job("select", k=5)
-    assert local.run(job, data.share, {"exclude": data.id_list([10**9])}).table == data.run(job).table
+    assert local.run(job, data.share, {"exclude": data.id_list([10**9])}) == data.run(job)
 
 
 @pytest.mark.parametrize("bad", [None, -1.0, float("nan"), float("inf")])

@@ -41,11 +41,11 @@ def gains_over(
 
 
 def cover_bytes(points: int, picks: int, dim: int) -> int:
-    return points * (2 * dim + 128) + picks * (5 * dim + 128)
+    return points * (2 * dim + 128) + picks * (8 * dim + 128)
 
 
 def cover_seconds(points: int, picks: int, dim: int) -> float:
-    return (points * picks / 3e11 + (points + picks) * 1e-8) * dim
+    return (points * picks / 3e11 + points * 1.5e-8 + picks * 4e-9) * dim
 
 
 def _pass(

@@ -6,6 +6,7 @@ with IDs and stored vectors in rank order.
 
 import math
 from collections.abc import Sequence
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -37,20 +38,34 @@ def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
     centres = round.picks + job.attachments.get("given", 0)
     sample = estimates.sample_size(round.picks) + len(job.rows)
 
-    def task(index: int, partition: int | None, rows: int, reply_bytes: int) -> Task:
+    share_counted = min((round.candidates + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
+    dim, lists = job.schema.dim, eligible.id_lists(job)
+
+    @cache  # partitions are nearly equal, so there are few sizes
+    def cost(rows: int) -> tuple[int, float]:
+        seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
+        return _memory(job, rows, centres * round.finalists), seconds + rows * 3e-8 + 0.001
+
+    def scan_task(partition: int) -> Task:
+        memory, seconds = cost(job.rows[partition])
         return Task(
-            index=index,
+            index=partition,
             partition=partition,
             pulls=pulls,
-            attachments=() if partition is None else eligible.id_lists(job),
+            attachments=lists,
             params=params,
-            memory=_memory(job, rows, centres * round.finalists) + reply_bytes,
-            seconds=round.finalists * cover_seconds(rows, centres, job.schema.dim),
+            memory=memory,
+            seconds=seconds,
         )
 
-    replies = FAN_IN * 16 * centres * round.finalists + 2 * share_bytes(job, sample)
-    last_task = task(0, None, estimates.PROBES, replies)
-    return SWEEP.next_stage(job, reports, round.number, lambda p: task(p, p, job.rows[p], 0), last_task)
+    last_task = Task(
+        index=0,
+        pulls=pulls,
+        params=params,
+        memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * round.finalists,
+        seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
+    )
+    return SWEEP.next_stage(job, reports, round.number, scan_task, last_task)
 
 
 def assign_stage(job: Job, round: int) -> Stage:
@@ -107,6 +122,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
     given, finalists = _subsets(inputs.pulled)
     reply = estimates.survey(points, weights, eligible.given(inputs)[keep], round.picks, round.candidates)
+    reply["excluded"] = pa.table({"rows": [eligible.excluded(inputs).sum()]})
     for name, picks in finalists.items():
         centres = to_matrix(_after(given, picks)[VECTOR])
         result = cover(job.request, to_matrix(points[VECTOR]), centres, weights, inputs.threads)
@@ -152,6 +168,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
     summary = Summary(
         points=survey.points,
+        excluded=sum(replies["excluded"]["rows"].to_pylist()),
         value=values[winner],
         given_value=sums["gain"][0].as_py(),
         rounds=round.number,

@@ -16,6 +16,8 @@ class MapPoints(msgspec.Struct, frozen=True, kw_only=True):
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
     points: int
     """Rows that passed the filter and were not excluded."""
+    excluded: int = 0
+    """Rows of the snapshot that the list "exclude" names, whatever the filter says."""
     value: float
     given_value: float = 0.0
     rounds: int
