@@ -5,6 +5,8 @@
 MEDOID_BEGIN
 
 constexpr int kKnown = 3;
+constexpr int64_t kAhead = 12;          // edges by which a prefetch leads
+constexpr int64_t kRowsPerTask = 1 << 15;  // about what the cache holds
 
 // A row's best picks, by slot. Spare places hold its loss with no pick, and a slot that is never given up.
 // A row that has forgotten a pick only overstates its loss, so a swap gains at least what it seems to.
@@ -16,6 +18,12 @@ struct alignas(32) Row {
   // Costs are integers, so that sums of them are exact in any order.
   int64_t cost(float at) const { return int64_t(double(at) * weight); }
   int64_t margin() const { return cost(loss[1]) - cost(loss[0]); }
+
+  void learn(float offer, int32_t from) {
+    int place = kKnown - 1;
+    for (; place && offer < loss[place - 1]; place--) loss[place] = loss[place - 1], slot[place] = slot[place - 1];
+    loss[place] = offer, slot[place] = from;
+  }
 };
 
 struct Move {
@@ -35,13 +43,10 @@ struct Search {
   void add(int32_t slot) {
     for (int64_t edge = begin[picks[slot]], stop = end[picks[slot]]; edge < stop; edge++) {
       Row& row = rows[edge_row[edge]];
-      const float offer = edge_loss[edge];
-      int place = kKnown - 1;
-      if (!(offer < row.loss[place])) continue;
+      __builtin_prefetch(&rows[edge_row[std::min(edge + kAhead, stop - 1)]]);
+      if (!(edge_loss[edge] < row.loss[kKnown - 1])) continue;
       price[row.slot[0]] -= row.margin();
-      for (; place && offer < row.loss[place - 1]; place--)
-        row.loss[place] = row.loss[place - 1], row.slot[place] = row.slot[place - 1];
-      row.loss[place] = offer, row.slot[place] = slot;
+      row.learn(edge_loss[edge], slot);
       price[row.slot[0]] += row.margin();
     }
   }
@@ -49,6 +54,7 @@ struct Search {
   void remove(int32_t slot) {
     for (int64_t edge = begin[picks[slot]], stop = end[picks[slot]]; edge < stop; edge++) {
       Row& row = rows[edge_row[edge]];
+      __builtin_prefetch(&rows[edge_row[std::min(edge + kAhead, stop - 1)]]);
       int place = std::find(row.slot, row.slot + kKnown, slot) - row.slot;
       if (place == kKnown) continue;
       price[row.slot[0]] -= row.margin();
@@ -58,10 +64,31 @@ struct Search {
     }
   }
 
-  void refresh() {
-    for (Row& row : rows) std::fill_n(row.loss, kKnown, row.base), std::fill_n(row.slot, kKnown, slots);
+  // Rebuilds every row's list, as adding the picks in order of slot would. Each thread takes a range of rows.
+  void refresh(const float* weight, const float* base, int threads) {
+    const int64_t count = rows.size(), ranges = std::min<int64_t>(std::max(threads, 1), divide_up(count, kRowsPerTask));
     price.assign(slots + 1, 0);
-    for (int32_t slot = 0; slot < slots; slot++) add(slot);
+    std::mutex adding;
+    parallel(ranges, threads, [&](Tasks& tasks) {
+      for (int64_t task; tasks.next(task);) {
+        const int32_t low = count * task / ranges, high = count * (task + 1) / ranges;
+        for (int32_t i = low; i < high; i++) rows[i] = {{base[i], base[i], base[i]}, {slots, slots, slots}, weight[i], base[i]};
+        for (int32_t slot = 0; slot < slots; slot++) {
+          const int64_t stop = end[picks[slot]];
+          int64_t edge = begin[picks[slot]];
+          while (edge < stop && edge_row[edge] < low) edge++;
+          for (; edge < stop && edge_row[edge] < high; edge++) {
+            __builtin_prefetch(&rows[std::min(edge_row[std::min(edge + kAhead, stop - 1)], high - 1)]);
+            Row& row = rows[edge_row[edge]];
+            if (edge_loss[edge] < row.loss[kKnown - 1]) row.learn(edge_loss[edge], slot);
+          }
+        }
+        std::vector<int64_t> part(slots + 1);
+        for (int32_t i = low; i < high; i++) part[rows[i].slot[0]] += rows[i].margin();
+        const std::lock_guard<std::mutex> lock(adding);
+        for (int32_t slot = 0; slot < slots; slot++) price[slot] += part[slot];
+      }
+    });
   }
 };
 
@@ -109,10 +136,9 @@ void swap_picks(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<flo
   const int32_t candidates = begin.size(), slots = picks.size();
   if (!slots) return;
   Search search{begin.data(), end.data(), edge_row.data(), edge_loss.data(), picks.data(), slots, std::vector<Row>(loss.size()), {}};
-  for (size_t i = 0; i < loss.size(); i++) search.rows[i].weight = weight(i), search.rows[i].base = loss(i);
 
   for (int pass = 0; pass < passes; pass++) {
-    search.refresh();
+    search.refresh(weight.data(), loss.data(), threads);
     const std::vector<int64_t> opening = search.price;
     std::vector<int32_t> by_price(slots);
     for (int32_t slot = 0; slot < slots; slot++) by_price[slot] = slot;

@@ -10,6 +10,8 @@ from medoid.selection import kernels
 from medoid.selection.codes import Codes, scramble, spread
 from medoid.selection.objectives import Objective
 
+_LARGEST = 1 << 31
+
 
 @dataclass(frozen=True)
 class Demand:
@@ -63,6 +65,10 @@ class Need:
         least = 0 if self.offset is None else self.objective.loss(self.offset)
         return self.weight * np.maximum(self.loss - least, 0)
 
+    @cached_property
+    def urn(self) -> "Urn":
+        return Urn(self.at_stake)
+
     def served(self, sites: Codes, threads: int) -> tuple["Need", np.ndarray]:
         """The need once the sites are picked; and each row's best site, or -1 if its loss stays."""
         nearest, distance = kernels.nearest(self.codes, sites, threads)
@@ -77,14 +83,14 @@ class Need:
 
     def draw_within(self, sites: Codes, count: int, edges: float, salt: int) -> tuple[np.ndarray, np.ndarray]:
         """A draw of `count` rows by what is at stake, or of as many as have about that many edges."""
-        best = draw(self.at_stake, count, salt)
+        best = self.urn.draw(count, salt)
         low, high, found = 1, len(best[0]), self.edges(sites, best[0])
         if found <= edges:
             return best
         # Edges need not grow in step with rows: a crowd of near-copies has little at stake, and enters late.
-        count, best = max(1, int(0.9 * high * edges / found)), draw(self.at_stake, 1, salt)
+        count, best = max(1, int(0.9 * high * edges / found)), self.urn.draw(1, salt)
         while low < count:
-            drawn = draw(self.at_stake, count, salt)
+            drawn = self.urn.draw(count, salt)
             found = self.edges(sites, drawn[0])
             if found > edges:
                 high = count
@@ -96,25 +102,38 @@ class Need:
         return best
 
 
-def draw(importance: np.ndarray, count: int, salt: int) -> tuple[np.ndarray, np.ndarray]:
-    """About `count` rows, in order, drawn in proportion to importance; and how many rows each stands for.
+class Urn:
+    """Draws rows in proportion to their importance, in integers.
 
-    The draw is systematic, so each stretch of rows gets its due share. It is made in integers.
+    A draw is systematic: it takes evenly spaced places in the running total, so no stretch of rows is missed.
     """
-    if np.count_nonzero(importance) <= count:
-        rows = np.flatnonzero(importance)
-        return rows, np.ones(len(rows))
-    size = np.ceil(importance * (np.float64(1 << 31) / importance.max())).astype(np.int64)
-    gap = int(size.sum()) // count
-    # A row as large as the gap is certain, and leaves more draws for the rest.
-    for _ in range(8):
-        certain = np.flatnonzero(size >= gap)
-        narrower = max(1, int(size.sum() - size[certain].sum()) // max(1, count - len(certain)))
-        if narrower > 0.97 * gap:
-            break
-        gap = narrower
-    size = np.minimum(size, gap)
-    ends = size.cumsum()
-    start = int(scramble(np.array([salt]))[0]) % gap
-    rows = np.searchsorted(ends, np.arange(start, ends[-1], gap), side="right")
-    return rows, gap / size[rows]
+
+    def __init__(self, importance: np.ndarray) -> None:
+        self.importance = importance
+        self.count = int(np.count_nonzero(importance > 0))
+        """The rows that can be drawn."""
+
+    @cached_property
+    def _sizes(self) -> tuple[np.ndarray, np.ndarray]:
+        size = np.ceil(self.importance * (np.float64(_LARGEST) / self.importance.max())).astype(np.int64)
+        return size, size.cumsum()
+
+    def draw(self, count: int, salt: int = 0) -> tuple[np.ndarray, np.ndarray]:
+        """About `count` rows, in order, and how many rows each stands for."""
+        if self.count <= count:
+            return np.flatnonzero(self.importance > 0), np.ones(self.count)
+        size, ends = self._sizes
+        gap = int(ends[-1]) // count
+        if gap <= _LARGEST:
+            # A row as large as the gap is certain, and leaves more draws for the rest.
+            for _ in range(8):
+                certain = size[size >= gap]
+                narrower = max(1, int(ends[-1] - certain.sum()) // max(1, count - len(certain)))
+                if narrower > 0.97 * gap:
+                    break
+                gap = narrower
+            size = np.minimum(size, gap)
+            ends = size.cumsum()
+        start = int(scramble(np.array([salt]))[0]) % gap
+        rows = np.searchsorted(ends, np.arange(start, ends[-1], gap), side="right")
+        return rows, gap / size[rows]

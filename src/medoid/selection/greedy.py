@@ -49,7 +49,7 @@ def greedy(
     picks = Picks.none(need)
     # A shortlist can run dry while other candidates still gain, and then another is drawn up.
     for _ in range(_ATTEMPTS):
-        if len(picks.index) == k or not need.at_stake.any():
+        if len(picks.index) == k or not need.urn.count:
             break
         budget = Budget(k - len(picks.index), len(candidates), len(demand), effort)
         sites = np.arange(len(candidates))

@@ -12,10 +12,11 @@ import numpy as np
 from medoid.selection.budget import Budget
 from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes
-from medoid.selection.demand import Need, draw
+from medoid.selection.demand import Need
 from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 
 _GROWTH = 4
+_NEGLIGIBLE = 128
 _DENSE_SHARE = 0.6
 
 
@@ -37,8 +38,8 @@ class Phases:
     def run(self) -> Picks:
         """The budget's k picks, or fewer if the sites have no more to give."""
         k = self.budget.k
-        while (done := len(self.picks.index)) < k and (live := np.count_nonzero(self.need.at_stake)):
-            goal, count = self._next_phase(done, int(live))
+        while (done := len(self.picks.index)) < k and (live := self.need.urn.count):
+            goal, count = self._next_phase(done, live)
             rows, sample, graph = self._graph(goal, count)
             picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
             if not len(picks.index):
@@ -62,14 +63,15 @@ class Phases:
     def _next_phase(self, done: int, live: int) -> tuple[int, int]:
         """How many picks there will be after it, and how many demand rows it should use."""
         k = self.budget.k
-        rows, _ = draw(self.need.at_stake, self.budget.sample(k), 0)
+        rows, _ = self.need.urn.draw(self.budget.sample(k))
         excess = self.need.edges(self.sites, rows) / self.budget.edges(k)
         if excess * live <= len(rows):
             return k, live
         if excess <= 1.25 or k < _GROWTH * (done + 1):
             return k, self.budget.sample(k)
         goal = min(k // _GROWTH, max(int(excess * max(done, 1)), 2 * done) + 1)
-        while goal > (_GROWTH + 1) * (done + 1):
+        # The very first picks of many matter too little for a phase to each quadrupling.
+        while goal > (_GROWTH + 1) * (done + 1) * (_GROWTH if goal * _NEGLIGIBLE < k else 1):
             goal //= _GROWTH
         return goal, self.budget.sample(goal)
 

@@ -9,7 +9,7 @@ import numpy as np
 from medoid.selection import kernels
 from medoid.selection.budget import Budget
 from medoid.selection.codes import Codes
-from medoid.selection.demand import Need, draw
+from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, swapped
 
 _DEPTH = 3
@@ -18,7 +18,7 @@ _PASSES = 8
 
 def polish(sites: Codes, picks: np.ndarray, need: Need, budget: Budget, threads: int) -> np.ndarray:
     """As many of the sites as `picks` names, and no worse. `need` is the demand before any of them."""
-    sample = need.take(*draw(need.at_stake, budget.polish_rows, 1))
+    sample = need.take(*need.urn.draw(budget.polish_rows, 1))
     # A row's edges reach just past its third pick, so it has somewhere to go when one or two are swapped out.
     _, distance = kernels.top(sample.codes, sites[picks], _DEPTH, threads)
     limit = np.minimum(np.nextafter(distance[:, -1], np.inf), sample.limit)

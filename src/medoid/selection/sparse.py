@@ -50,7 +50,7 @@ def gain_graph(
     threads: int = 1,
     limit: np.ndarray | None = None,
 ) -> Graph | None:
-    """The edges that would lower a row's loss, and are within `limit`; or None if there are more than `room`."""
+    """The edges that would lower a row's loss, or else those within `limit`. None if they exceed `room`."""
     pairs = kernels.pairs(
         need.codes, candidates, need.limit if limit is None else limit, room, probes, threads
     )

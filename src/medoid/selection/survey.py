@@ -12,7 +12,7 @@ from medoid.selection import kernels
 from medoid.selection.budget import Budget
 from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes
-from medoid.selection.demand import Need, draw
+from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, lazy_greedy
 
 _BATCH = 4096
@@ -28,13 +28,13 @@ def shortlist(candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, t
 
     def scaffolded(need: Need, rows: np.ndarray, share: float) -> Need:
         """Draws picks where the loss is, as k-means++ does, but many at a time."""
-        drawn, _ = draw(need.at_stake, int(budget.scaffold * share) + 1, len(scaffold))
+        drawn, _ = need.urn.draw(int(budget.scaffold * share) + 1, len(scaffold))
         scaffold.append(rows[drawn] if paired else kernels.nearest(need.codes[drawn], candidates, threads)[0])
         return need.served(candidates[scaffold[-1]], threads)[0]
 
     for share in (1 / 32, 1 / 8):
         need = scaffolded(need, np.arange(len(need)), share)
-    rows, times = draw(need.at_stake, budget.survey_rows, 0)
+    rows, times = need.urn.draw(budget.survey_rows, 0)
     sample = scaffolded(need.take(rows, times), rows, 7 / 8)
     kept, more_times = sample.draw_within(candidates, len(sample), budget.survey_edges, 0)
     sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
