@@ -1,4 +1,4 @@
-"""Forty teams on one collection of `bench.scale`'s corpus, a few far busier than the rest, with inserts running.
+"""Forty teams on a collection of the corpus, a few far busier than the rest, with inserts running.
 
     python -m bench.teams big@v1 --per-hour 1000 --seconds 300      jobs arrive at random
     python -m bench.teams big@v1 --at-once 8 --seconds 120          the most jobs an hour: 8 are always open
