@@ -46,7 +46,7 @@ def test_every_tree_closes_most_of_the_gap(corpus, objective):
     for routing, capacity, rounds in TREES:
         result = points.select(k, routing=routing, merge_capacity=capacity, **objective)
         assert result.rounds == rounds
-        assert (result.value - random) / (greedy - random) >= (0.9 if routing == "region" else 0.75), routing
+        assert (result.value - random) / (greedy - random) >= (0.9 if routing == "region" else 0.5), routing
 
 
 @pytest.mark.parametrize(("routing", "capacity", "rounds"), TREES)

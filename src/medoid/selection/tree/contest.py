@@ -19,13 +19,14 @@ _PLACE_BITS = 28
 @dataclass(frozen=True)
 class Contest:
     batch: Batch
-    """In keyed-hash order, which settles the last ties."""
     objective: Objective
     space: Space
+    order: np.ndarray
+    """The batch's row behind each candidate. This is keyed-hash order, and settles the last ties."""
     candidates: Codes
     demand: Demand
-    """The batch's groups, then the picks in `points`."""
-    points: np.ndarray | slice
+    """The batch's groups, then its rows listed in `points`."""
+    points: np.ndarray
     given: Codes | None
     threads: int
 
@@ -33,21 +34,24 @@ class Contest:
     def of(batch: Batch, request: Request, picks: int, given: np.ndarray | None, threads: int) -> "Contest":
         keys = mix(batch.hashes, request.seed) >> _PLACE_BITS << _PLACE_BITS
         keys |= np.arange(len(batch), dtype=np.uint64)
-        batch = batch.reorder((np.sort(keys) & ((1 << _PLACE_BITS) - 1)).astype(np.int64))
+        order = (np.sort(keys) & ((1 << _PLACE_BITS) - 1)).astype(np.int64)
         objective = objective_of(request)
         space = fit_space(batch.vectors, objective, picks, threads)
-        codes = space.encode(batch.vectors, threads)
-        points: np.ndarray | slice = slice(None)
-        demand = Demand(codes, batch.weight)
+        codes = space.encode(batch.vectors, threads)[order]
+        points, weight = order, batch.weight[order]
+        demand = Demand(codes, weight)
         if len(groups := batch.groups):
-            points = np.flatnonzero(batch.weight)
+            points = order[weight > 0]
             demand = Demand(
-                Codes.concatenate([space.encode_means(groups.mean, threads), codes[points]]),
+                Codes.concatenate([space.encode_means(groups.mean, threads), codes[np.flatnonzero(weight)]]),
                 np.append(groups.weight, batch.weight[points]),
                 np.pad(groups.variance, (0, len(points))),
             )
         given_codes = space.encode(given, threads) if given is not None and len(given) else None
-        return Contest(batch, objective, space, codes, demand, points, given_codes, threads)
+        return Contest(batch, objective, space, order, codes, demand, points, given_codes, threads)
+
+    def chosen(self, picks: Picks) -> Batch:
+        return self.batch.take(self.order[picks.index])
 
     def pick(self, count: int, effort: float = 1.0) -> Picks:
         batch = self.batch
@@ -57,7 +61,7 @@ class Contest:
             blurred(self.objective, batch.groups),
             count,
             given=self.given,
-            stands_for=batch.stands_for,
+            stands_for=batch.stands_for[self.order],
             effort=effort,
             threads=self.threads,
         )

@@ -12,7 +12,7 @@ from medoid.selection.tree.batch import Batch, pack
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.frame import cells_of
 from medoid.selection.tree.messages import LeafOrder, LeafReport
-from medoid.selection.tree.summary import summarise
+from medoid.selection.tree.summary import with_own_groups
 
 
 def run_leaf(
@@ -25,7 +25,7 @@ def run_leaf(
     finalist = 0
     if len(share) > order.limit:
         contest = Contest.of(share, job.request, order.picks, given, inputs.threads)
-        picks = summarise(contest, contest.pick(order.picks))
+        picks = with_own_groups(contest, contest.pick(order.picks, order.effort))
         finalist = job.request.k if task.partition == 0 and order.sample else 0
     bucket, needs = _route(job, picks, order.buckets, inputs)
     counts = np.bincount(bucket, minlength=order.buckets)

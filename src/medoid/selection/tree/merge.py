@@ -11,15 +11,17 @@ from medoid.selection.graph import Inputs, Job, Output, Task
 from medoid.selection.tree.batch import Batch, pack, unpack
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.messages import MergeOrder, MergeReport
-from medoid.selection.tree.summary import summarise
+from medoid.selection.tree.summary import with_groups, with_own_groups
 
 
 def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Output:
     order = msgspec.msgpack.decode(task.params, type=MergeOrder)
     batch = receive(job, inputs.pulled[0], order.rows)
     contest = Contest.of(batch, job.request, order.picks, given, inputs.threads)
-    picks = contest.pick(order.picks)
-    offer = summarise(contest, picks, order.groups)
+    picks = contest.pick(order.picks, order.effort)
+    offer = (
+        with_own_groups(contest, picks) if order.groups is None else with_groups(contest, picks, order.groups)
+    )
     groups = 0 if order.groups is None else len(offer.groups)
     table = pack(offer, groups)
     # The root takes a prefix, so a pick is worth as much as the best one after it.

@@ -11,6 +11,7 @@ class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     """A share of up to this many rows goes on whole."""
     picks: int
     """How many picks stand for a larger one."""
+    effort: float
     buckets: int
     """The picks are sorted into this many. Then come a bucket for the sample and one for the finalist."""
     sample: int
@@ -47,6 +48,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
     rows: int
     """What the pulls must add up to."""
     picks: int
+    effort: float
     groups: int | None
     """How many groups to send apart from the picks. None sends each pick with its own."""
 

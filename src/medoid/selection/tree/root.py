@@ -31,7 +31,7 @@ def run_root(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> 
     if not len(batch):
         return Picked({"root": batch.to_rows()}, order.candidates)
     contest = Contest.of(batch, job.request, job.request.k, given, inputs.threads)
-    own = contest.batch.take(contest.pick(job.request.k).index)
+    own = contest.chosen(contest.pick(job.request.k))
     finalists = {"root": own}
     if order.rivals:
         *rivals, sample = (

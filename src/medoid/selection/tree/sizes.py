@@ -11,7 +11,7 @@ from medoid.selection.graph import Job
 _MAX_MERGERS = 8192
 _MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
 _WHOLE_SHARE = 8  # points for each of the k picks, up to which a leaf drops nothing
-_LEAF_PICKS = 1 << 17  # from all leaves together, when k alone would ask for fewer
+_LEAF_PICKS = 1 << 16  # from all leaves together, when k alone would ask for fewer
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 
 
@@ -49,6 +49,16 @@ class Sizes:
     def room(self) -> int:
         """The picks that the leaves can send in all."""
         return max(self.capacity, int(_FILL * self.mergers * self.capacity))
+
+    @property
+    def pool(self) -> int:
+        """By region: the picks that the root takes from the mergers."""
+        return min(self.capacity, max(4 * self.k, min(8 * self.k, 200_000), 1 << 14))
+
+    @property
+    def groups(self) -> int:
+        """By region: the groups that the root takes. Quality hangs on these far more than on the pool."""
+        return min(self.capacity, max(64 * self.k, 1 << 17))
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""

@@ -18,8 +18,8 @@ _SAMPLE = 4096  # rows on which the root compares the finalists
 _MERGERS = 256  # more would cost more in requests than they save
 _MERGER_ROWS = 1 << 14  # fewer are not worth a task
 _PICKS_PER_REGION = 32
-_POOL, _OFFERED, _GROUPS = 4, 8, 20  # for each of the k picks: pulled by the root, offered to it, groups
-_MIN_POOL, _MIN_OFFERED, _MIN_GROUPS = 1 << 14, 512, 1 << 17
+_MIN_OFFERED = 512
+_EFFORT = 0.25  # below the root, greedy only draws up a shortlist
 
 
 def picking_stage(
@@ -58,7 +58,9 @@ class _Planner:
         )
         if sizes.sent(limit) <= sizes.capacity:
             buckets = 1
-        params = msgspec.msgpack.encode(LeafOrder(limit, picks, buckets, 0 if sizes.by_region else _SAMPLE))
+        params = msgspec.msgpack.encode(
+            LeafOrder(limit, picks, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE)
+        )
         attachments = (*(["frame"] if sizes.by_region and buckets > 1 else []), *eligible.id_lists(self.job))
         tasks = []
         for partition, rows in enumerate(self.job.rows):
@@ -101,17 +103,18 @@ class _Planner:
     def _hashed(self, loads: list[Load]) -> list[MergeOrder]:
         k = self.sizes.k
         picks = max(k, min(4 * k, self.sizes.capacity // len(loads)))
-        return [MergeOrder(load.rows, min(load.rows, picks), None) for load in loads]
+        return [MergeOrder(load.rows, min(load.rows, picks), _EFFORT, None) for load in loads]
 
     def _regional(self, loads: list[Load], leaves: list[LeafReport], counts: np.ndarray) -> list[MergeOrder]:
         k = self.sizes.k
-        offered = max(_OFFERED * k, _MIN_POOL)
-        groups = min(max(_GROUPS * k, _MIN_GROUPS), self.sizes.capacity) - len(loads)
+        offered = max(2 * k, 3 * self.sizes.pool // 2)
+        groups = self.sizes.groups - len(loads)
         needs = np.stack([leaf.needs for leaf in leaves if leaf.packed_needs]).cumsum(axis=0)[-1]
         return [
             MergeOrder(
                 load.rows,
                 min(load.rows, max(int(offered * due) + 1, min(k, _MIN_OFFERED))),
+                _EFFORT,
                 min(load.rows, int(groups * due) + 1),
             )
             for load, due in zip(loads, dues(loads, counts, needs), strict=True)
@@ -121,8 +124,7 @@ class _Planner:
         sizes, gains = self.sizes, [merger.gains for merger in mergers]
         taken = np.array([len(offer) for offer in gains])
         if sizes.by_region:
-            pool = min(max(_POOL * sizes.k, _MIN_POOL), sizes.capacity)
-            best = np.argsort(-np.concatenate(gains), kind="stable")[:pool]
+            best = np.argsort(-np.concatenate(gains), kind="stable")[: sizes.pool]
             taken = np.bincount(np.repeat(np.arange(len(gains)), taken)[best], minlength=len(gains))
         pulls = [Pull("merge", (i, i + 1), (0, 1 + picks)) for i, picks in enumerate(taken.tolist())]
         rivals = {}

@@ -11,50 +11,50 @@ from medoid.selection.tree.batch import Batch, Groups
 from medoid.selection.tree.blur import blurred
 from medoid.selection.tree.contest import Contest
 
-_REGROUP_PAIRS_PER_ROW = 8192
+_MOST_REGROUPED = 8192  # groups, above which a step of k-means costs more than it is worth
 _LEAST_HIDDEN = 0.1  # of what a pick gives its points
 
 
-def summarise(contest: Contest, picks: Picks, count: int | None = None) -> Batch:
-    """The picks and at most `count` groups; by default one for each pick, in the same order."""
-    codes, threads = contest.demand.codes, contest.threads
-    seeds = picks.index
-    if count is None:
-        group = picks.owner.copy()
-        if not contest.objective.smooth:
-            # With so few groups, the points that no pick covers would blur them all.
-            contest = replace(
-                contest, demand=replace(contest.demand, weight=contest.demand.weight * (group >= 0))
-            )
-        if len(stray := np.flatnonzero(group < 0)):
-            group[stray] = nearest(codes[stray], contest.candidates[seeds], threads)[0]
-    elif count < len(codes):
-        seeds = np.append(seeds, np.setdiff1d(np.arange(min(count, len(contest.candidates))), seeds))[:count]
-        group = nearest(codes, contest.candidates[seeds], threads)[0]
-    else:
-        seeds = group = np.arange(len(codes))
-    groups = _groups(contest, group, len(seeds))
-    if len(seeds) <= min(_REGROUP_PAIRS_PER_ROW, len(codes) // 2) and groups.weight.any():
-        used = np.flatnonzero(groups.weight)
-        group = used[nearest(codes, contest.space.encode_means(groups.mean[used]), threads)[0]]
-        groups = _groups(contest, group, len(seeds))
-    weight = _hidden(contest, picks, group, groups)
-    if count is not None:
-        groups = groups[np.flatnonzero(groups.weight)]
-    return replace(contest.batch.take(picks.index), weight=weight, groups=groups)
+def with_own_groups(contest: Contest, picks: Picks) -> Batch:
+    """The picks, each with a group of the demand around it."""
+    group = picks.owner.copy()
+    # With so few groups, the points outside every threshold would blur them all. They are left out.
+    if contest.objective.smooth and len(stray := np.flatnonzero(group < 0)):
+        sites = contest.candidates[picks.index]
+        group[stray] = nearest(contest.demand.codes[stray], sites, contest.threads)[0]
+    return _summary(contest, picks, group, len(picks.index))
+
+
+def with_groups(contest: Contest, picks: Picks, count: int) -> Batch:
+    """The picks, and all the demand in at most `count` groups. These form around the best picks first."""
+    group = np.arange(len(contest.demand))
+    if count < len(group):
+        others = np.setdiff1d(np.arange(min(count, len(contest.candidates))), picks.index)
+        sites = contest.candidates[np.append(picks.index, others)[:count]]
+        group = nearest(contest.demand.codes, sites, contest.threads)[0]
+    summary = _summary(contest, picks, group, int(group.max(initial=0)) + 1)
+    return replace(summary, groups=summary.groups[np.flatnonzero(summary.groups.weight)])
+
+
+def _summary(contest: Contest, picks: Picks, group: np.ndarray, count: int) -> Batch:
+    groups = _groups(contest, group, count)
+    if count <= min(_MOST_REGROUPED, len(group) // 2) and len(used := np.flatnonzero(groups.weight)):
+        centres = contest.space.encode_means(groups.mean[used])
+        group = np.where(group < 0, -1, used[nearest(contest.demand.codes, centres, contest.threads)[0]])
+        groups = _groups(contest, group, count)
+    return replace(contest.chosen(picks), weight=_hidden(contest, picks, group, groups), groups=groups)
 
 
 def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
-    batch, threads = contest.batch, contest.threads
-    group = np.where(contest.demand.weight > 0, group, -1)
-    of_groups, of_points = np.split(group, [len(batch.groups)])
-    of_picks = np.full(len(batch), -1)
-    of_picks[contest.points] = of_points
+    """Demand rows in group -1 are left out."""
+    batch, old, threads = contest.batch, contest.batch.groups, contest.threads
+    of_old, of_picks = group[: len(old)], np.full(len(batch), -1, np.int32)
+    of_picks[contest.points] = group[len(old) :]
     sums, squares = group_sums(batch.vectors, contest.objective.unit, of_picks, count, batch.weight, threads)
-    if len(old := batch.groups):
-        old_sums, old_squares = group_sums(old.mean, False, of_groups, count, old.weight, threads)
+    if len(old):
+        old_sums, old_squares = group_sums(old.mean, False, of_old, count, old.weight, threads)
         sums += old_sums
-        squares += old_squares + np.bincount(of_groups + 1, old.weight * old.variance, count + 1)[1:]
+        squares += old_squares + np.bincount(of_old + 1, old.weight * old.variance, count + 1)[1:]
     weight = np.bincount(group + 1, contest.demand.weight, count + 1)[1:].astype(np.float64)
     divisor = np.where(weight > 0, weight, 1)
     sums /= divisor[:, None]
