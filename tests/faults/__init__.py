@@ -1,1 +1,1 @@
-"""The promises, tested from outside: a workload, a checker of its history, and faults. See docs/promises.md."""
+"""The promises, tested from outside by a workload, a checker and faults. See docs/promises.md."""

@@ -1,7 +1,6 @@
 """Promises 2 to 5, for one result. The arithmetic is plain float64, written from docs/objectives.md."""
 
 import numpy as np
-import pyarrow as pa
 
 import medoid
 from tests.faults import model
@@ -11,7 +10,7 @@ TOLERANCE = 1e-9
 
 
 def check_result(shape, rows, op):
-    """Yields (promise, complaint). `rows` are those of the result's snapshot, in the order of their numbers."""
+    """Yields (promise, complaint). `rows` are the snapshot's, in the order of their numbers."""
     request, picked = op["request"], shape.numbers(op["ids"])
     if len(set(op["ids"])) != len(picked) or not np.isin(picked, rows.numbers).all():
         yield (
@@ -105,10 +104,8 @@ def planted_optimum(rows):
 
 def in_process(shape, rows):
     """A function from a request to its result with no cluster, and so with no fault."""
-    attributes = rows.attributes()
-    attributes["source"] = pa.array(attributes["source"], pa.string())
     points = medoid.Points(
-        rows.vectors, shape.ids(rows.numbers), attributes, partitions=shape.partitions, threads=1
+        rows.vectors, shape.ids(rows.numbers), rows.attributes(), partitions=shape.partitions, threads=1
     )
 
     def run(request):

@@ -103,7 +103,7 @@ def _check_snapshot(writes, op, export, gone_by, before):
 
 
 def _cycle(writes, before):
-    """Among the orders that snapshots showed and those of real time, which pass through a chain of moments."""
+    """Among the orders that snapshots showed and that of real time, which is a chain of moments."""
     graph = graphlib.TopologicalSorter()
     for early, late in before:
         graph.add(late, early)

@@ -29,8 +29,8 @@ _NOTES = ("history", "collection", "fault", "finished")
 @dataclass(frozen=True)
 class Violation:
     promise: str
-    """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for one
-    that is refused though only one machine failed; or "history"."""
+    """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
+    one that is refused though only one machine failed; or "history"."""
     op: int
     complaint: str
 
@@ -175,7 +175,8 @@ def waits(ops, kind="insert"):
 
 def faults_during(ops, call):
     faults = (op for op in ops if op["kind"] == "fault")
-    return [op for op in faults if op["start"] < call["end"] and call["start"] < op.get("end", math.inf)]
+    end = call.get("end", math.inf)
+    return [op for op in faults if op["start"] < end and call["start"] < op.get("end", math.inf)]
 
 
 def _figures(ops, shapes):

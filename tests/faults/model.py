@@ -4,6 +4,7 @@ import hashlib
 from dataclasses import dataclass
 
 import numpy as np
+import pyarrow as pa
 
 ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": "float64"}
 SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
@@ -33,7 +34,7 @@ class Rows:
     clicks: np.ndarray
 
     def attributes(self):
-        source = SOURCES[self.source].tolist()
+        source = pa.array(SOURCES[self.source], pa.string())
         return {"version": self.versions, "source": source, "day": self.day, "clicks": self.clicks}
 
 
@@ -110,7 +111,7 @@ def fingerprint(vectors, attributes):
     digest = hashlib.sha256(np.ascontiguousarray(vectors).tobytes())
     digest.update(np.asarray(attributes["day"], np.int64).tobytes())
     digest.update(np.asarray(attributes["clicks"], np.float64).tobytes())
-    digest.update(repr(list(attributes["source"])).encode())
+    digest.update(repr(attributes["source"].to_pylist()).encode())
     return digest.hexdigest()[:24]
 
 

@@ -108,7 +108,9 @@ class Rig:
         for seat in seats:
             if seat.process is None or seat.process.poll() is not None:
                 with (self.folder / "logs" / f"{seat.name}.log").open("a") as log:
-                    seat.process = subprocess.Popen(self._command(seat), stdout=log, stderr=log, env=clean_env())
+                    seat.process = subprocess.Popen(
+                        self._command(seat), stdout=log, stderr=log, env=clean_env()
+                    )
 
     def _command(self, seat):
         members, coordinators = (

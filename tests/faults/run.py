@@ -18,6 +18,7 @@ from tests.faults.faults import FAULTS, NEED_ISOLATION, back_up
 from tests.faults.history import Recorder
 from tests.faults.rig import Rig
 from tests.faults.schedule import draw_schedule
+from tests.faults.user import Access
 from tests.faults.workload import Workload, tight_capacity
 
 PROBE_K = 500
@@ -73,7 +74,9 @@ class Probe(threading.Thread):
 
     def _watch(self, info):
         self.stage = current_stage(info)
-        if self.stage == self._moment or any(stage.name == self._moment and stage.done for stage in info.trace):
+        if self.stage == self._moment or any(
+            stage.name == self._moment and stage.done for stage in info.trace
+        ):
             self._reached.set()
 
 
@@ -106,7 +109,7 @@ def run(folder, seed, steps, isolated, scale):
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
-        workload = Workload(recorder, rig.urls, rig.token, rig.ca_file, seed=seed, scale=scale)
+        workload = Workload(recorder, Access(rig.urls, rig.token, rig.ca_file), seed=seed, scale=scale)
         workload.prepare()
         back_up(rig, rig.seats())
         rig.wait_healthy()
@@ -132,7 +135,9 @@ def main():
     if NEED_ISOLATION.intersection(kinds) and not args.inside:
         if not network.can_isolate():
             parser.error("cuts and full disks need root, namespaces, ip and nft; choose other --kinds")
-        os.execvp("unshare", network.isolated([sys.executable, "-m", __spec__.name, *sys.argv[1:], "--inside"]))
+        os.execvp(
+            "unshare", network.isolated([sys.executable, "-m", __spec__.name, *sys.argv[1:], "--inside"])
+        )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     steps = draw_schedule(args.seed, args.faults, kinds, args.overlap)
     run(args.folder.resolve(), args.seed, steps, args.inside, args.scale)

@@ -1,5 +1,7 @@
 """What a user of one collection does, through the real client, with every call recorded."""
 
+import os
+import secrets
 import time
 
 import numpy as np
@@ -22,13 +24,33 @@ class JobStuck(Exception):
     pass
 
 
+class Access:
+    """The way into a cluster, given an admin's token. Without arguments, the one that `medoid` finds."""
+
+    def __init__(self, urls=None, token=None, ca_file=None):
+        self._ca_file = ca_file or os.environ.get("MEDOID_CA")
+        self._admin = connect(urls, token, self._ca_file)
+        self._tokens = {}
+
+    def admit(self, team, role):
+        asked = {"team": team, "role": role, "request_id": secrets.token_hex(12)}
+        self._tokens[team] = self._admin.call("POST", "/v1/tokens", message=asked)["token"]
+
+    def client(self, team, **options):
+        return medoid.Client(self._admin.urls, self._tokens[team], self._ca_file, **options)
+
+    def rows(self, collection, snapshot):
+        path = path_of("collections", collection, "snapshots", snapshot, "rows")
+        return pa.concat_tables(download(self._admin, path))
+
+
 class User:
     """Each method returns its recorded reply, which has an `error` if the call failed."""
 
-    def __init__(self, recorder, shape, urls, token, ca_file, patience=None):
+    def __init__(self, recorder, shape, access, team, patience=None):
         self.recorder, self.shape = recorder, shape
-        self.client = medoid.Client(urls, token, ca_file, **({"patience": patience} if patience else {}))
-        self._transport = connect(urls, token, ca_file)
+        self.client = access.client(team, **({"patience": patience} if patience else {}))
+        self._access = access
         self._collection = None
         self._labels = {"collection": shape.name} | ({"impatient": True} if patience else {})
 
@@ -44,9 +66,7 @@ class User:
         """The rows' version is the operation's number."""
         with self._operation("insert", numbers=numbers, **labels) as reply:
             rows = self.shape.make(numbers, reply["op"])
-            attributes = rows.attributes()
-            attributes["source"] = pa.array(attributes["source"], pa.string())
-            reply["rows"] = self.collection.insert(self.shape.ids(numbers), rows.vectors, **attributes)
+            reply["rows"] = self.collection.insert(self.shape.ids(numbers), rows.vectors, **rows.attributes())
         return reply
 
     def delete(self, numbers, find_snapshots=False):
@@ -54,8 +74,8 @@ class User:
             self.collection.delete(self.shape.ids(numbers), find_snapshots=find_snapshots)
         return reply
 
-    def snapshot(self, **labels):
-        with self._operation("snapshot", **labels) as reply:
+    def snapshot(self):
+        with self._operation("snapshot") as reply:
             info = self.collection.snapshot(f"s{reply['op']}")
             reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
         return reply
@@ -65,23 +85,21 @@ class User:
             self.collection.delete_snapshot(name)
         return reply
 
-    def export(self, snapshot, **labels):
-        with self._operation("export", snapshot=snapshot, **labels) as reply:
-            path = path_of("collections", self.shape.name, "snapshots", snapshot, "rows")
-            table = pa.concat_tables(download(self._transport, path))
+    def export(self, snapshot):
+        with self._operation("export", snapshot=snapshot) as reply:
+            table = self._access.rows(self.shape.name, snapshot)
             numbers = self.shape.numbers(table["$id"].to_pylist())
             order = np.argsort(numbers)
             table = table.take(order)
             vectors = table["$vector"].combine_chunks().flatten().to_numpy()
-            attributes = {name: table[name].to_pylist() for name in ("day", "clicks", "source")}
-            reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, attributes)}
+            reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, table)}
             self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
         return reply
 
-    def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None, **labels):
+    def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None):
         """Select or, if the request has `ids`, score. Its lists hold row numbers."""
         kind = "score" if "ids" in request else "select"
-        fields = {"request": request, "asked": snapshot, "recompute": recompute, **labels}
+        fields = {"request": request, "asked": snapshot, "recompute": recompute}
         with self._operation(kind, **fields) as reply:
             options = as_options(self.shape, request)
             options |= {"snapshot": snapshot, "recompute": recompute, "timeout": timeout}

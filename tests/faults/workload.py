@@ -10,41 +10,35 @@ up, or on SIGTERM, it reads everything back, for which the cluster must become w
 import argparse
 import dataclasses
 import math
-import os
 import random
 import secrets
 import signal
 import threading
 import time
 
-from medoid.client.discovery import connect
 from tests.faults import model
 from tests.faults.history import Recorder
-from tests.faults.user import User
+from tests.faults.user import Access, User
 
 _REREAD = 6  # old snapshots, and as many old jobs, that each collection answers for again at the end
 
 
 class Workload:
-    def __init__(self, recorder, urls, token, ca_file, *, seed=0, scale=1.0, pace=1.0):
+    def __init__(self, recorder, access, *, seed=0, scale=1.0, pace=1.0):
         self.recorder, self.seed, self.pace = recorder, seed, pace
         self.shapes = model.shapes(f"check-{secrets.token_hex(3)}", scale)
-        self._admin = connect(urls, token, ca_file)
-        self._ca_file = ca_file
+        self._access = access
         self._stop = threading.Event()
         self._threads = []
-        self._tokens = {}
         self._seen = {shape.name: {} for shape in self.shapes}  # snapshot: whether its rows are recorded
         self._jobs = {shape.name: [] for shape in self.shapes}
 
     def user(self, shape, team=None, patience=None):
-        token = self._tokens[team or shape.team]
-        return User(self.recorder, shape, self._admin.urls, token, self._ca_file, patience)
+        return User(self.recorder, shape, self._access, team or shape.team, patience)
 
     def prepare(self):
         for team, role in ({shape.team: "write" for shape in self.shapes} | {"guests": "read"}).items():
-            asked = {"team": team, "role": role, "request_id": secrets.token_hex(12)}
-            self._tokens[team] = self._admin.call("POST", "/v1/tokens", message=asked)["token"]
+            self._access.admit(team, role)
         for shape in self.shapes:
             self.recorder.note("collection", shape=dataclasses.asdict(shape))
             user = self.user(shape)
@@ -63,9 +57,9 @@ class Workload:
 
     def start(self, writers=5, readers=3):
         # Writers who give up early leave writes whose outcome nobody knows.
-        roles = [(self._write, None, None)] * writers + [(self._write, None, 0.3)] * 2
-        roles += [(self._read, None, None)] * (readers - 1) + [(self._read, "guests", None)]
-        roles += [(self._keep_snapshots, None, None)]
+        roles = [(self.write, None, None)] * writers + [(self.write, None, 0.3)] * 2
+        roles += [(self.read, None, None)] * (readers - 1) + [(self.read, "guests", None)]
+        roles += [(self.keep_snapshots, None, None)]
         for number, role in enumerate(roles):
             self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
             self._threads[-1].start()
@@ -87,7 +81,7 @@ class Workload:
         seen, jobs = self._seen[user.shape.name], self._jobs[user.shape.name]
         if not user.shape.planted:
             _until_done(lambda: user.insert([0]), deadline)
-        last = _until_done(lambda: user.snapshot(final=True), deadline)["snapshot"]
+        last = _until_done(user.snapshot, deadline)["snapshot"]
         old = [next(iter(seen)), *rng.sample(list(seen), min(_REREAD, len(seen)))]
         for name in [last, *old, *(name for name, recorded in seen.items() if not recorded)]:
             _until_done(lambda name=name: user.export(name), deadline)
@@ -110,7 +104,8 @@ class Workload:
             # Bursts and lulls: most steps follow at once.
             self._stop.wait(rng.expovariate(self.pace / rest) * (0.2 if rng.random() < 0.7 else 2.9))
 
-    def _write(self, rng, user):
+    def write(self, rng, user):
+        """One step of a user, like the two below. Each returns the mean rest to take after it."""
         if not user.shape.planted:
             numbers = draw_numbers(rng, user.shape)
             if rng.random() < 0.75:
@@ -119,7 +114,7 @@ class Workload:
                 user.delete(numbers, find_snapshots=rng.random() < 0.05)
         return 0.3
 
-    def _read(self, rng, user):
+    def read(self, rng, user):
         jobs, chance = self._jobs[user.shape.name], rng.random()
         if jobs and chance < 0.3:
             user.job(*rng.choice(jobs), recompute=rng.random() < 0.8)
@@ -132,7 +127,7 @@ class Workload:
             jobs.append((request, reply["snapshot"]))
         return 0.5
 
-    def _keep_snapshots(self, rng, user):
+    def keep_snapshots(self, rng, user):
         reply = user.snapshot()
         if "error" in reply or rng.random() < 0.5:
             self.observe(user, reply)
@@ -212,7 +207,7 @@ def main():
     recorder, ended = Recorder(args.history), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: ended.set())
     options = {"seed": args.seed, "scale": args.scale, "pace": args.pace}
-    workload = Workload(recorder, None, None, os.environ.get("MEDOID_CA"), **options)
+    workload = Workload(recorder, Access(), **options)
     workload.prepare()
     workload.start()
     print("running", flush=True)

@@ -1,0 +1,89 @@
+"""The checker passes a correct cluster, catches planted bugs, and never passes by skipping."""
+
+import random
+
+import pytest
+
+from tests.faults.checker import check
+from tests.faults.history import Recorder, read_history
+from tests.faults.toy import Toy
+from tests.faults.workload import Workload
+
+
+def record(toy, path):
+    """The real workload's steps, one at a time. The bug is armed for the second half."""
+    workload = Workload(Recorder(path), toy, scale=0)
+    workload.shapes = workload.shapes[2:]
+    workload.prepare()
+    rng, changing = random.Random(0), workload.user(workload.shapes[0])
+    for turn in range(10):
+        toy.armed = turn >= 5
+        for act in (workload.write, workload.keep_snapshots) * 3 + (workload.read,):
+            act(rng, changing)
+    workload.finish()
+    workload.recorder.close()
+    return read_history(path)
+
+
+@pytest.fixture(scope="module")
+def good(tmp_path_factory):
+    return record(Toy(), tmp_path_factory.mktemp("good") / "history.jsonl")
+
+
+def broken(ops, **options):
+    return {violation.promise for violation in check(ops, **options).violations}
+
+
+def test_a_correct_cluster_passes(good):
+    report = check(good, single_faults=True)
+    assert not report.violations, report
+    assert {"insert", "delete", "snapshot", "export", "select"} <= report.figures["answered"].keys()
+
+
+@pytest.mark.parametrize(
+    ("bug", "promise"),
+    [
+        ("early acknowledgement", "1"),
+        ("forgotten delete", "1"),
+        ("changed vector", "1"),
+        ("stale replica in a seal", "1"),
+        ("unstable tie", "2"),
+        ("stale replica in a job", "3"),
+        ("dropped partition", "3"),
+        ("partition counted twice", "3"),
+        ("repeated pick", "3"),
+        ("poor subset", "5"),
+        ("fourth round", "rounds"),
+    ],
+)
+def test_a_planted_bug_is_caught(bug, promise, tmp_path):
+    toy = Toy(bug)
+    ops = record(toy, tmp_path / "history.jsonl")
+    assert toy.struck
+    assert promise in broken(ops)
+
+
+def changed(ops, kind, **fields):
+    """With the last operation of that kind changed."""
+    last = next(op for op in reversed(ops) if op["kind"] == kind)
+    return [op | fields if op is last else op for op in ops]
+
+
+def test_a_wrong_count_or_a_slightly_wrong_value_is_caught(good):
+    last = next(op for op in reversed(good) if op["kind"] == "select")
+    assert "4" in broken(changed(good, "select", points=last["points"] - 1))
+    assert "3" in broken(changed(good, "select", value=last["value"] * (1 + 3e-9)))
+
+
+def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):
+    assert "errors" in broken(changed(good, "delete", error="NotFound", message="no such collection"))
+    refused = changed(good, "delete", error="Unavailable", message="try later")
+    assert not broken(refused)
+    assert broken(refused, single_faults=True) == {"available"}
+
+
+def test_what_cannot_be_checked_does_not_pass(good):
+    unread = [op | {"error": "Unavailable", "message": ""} if op["kind"] == "export" else op for op in good]
+    never_repeated = [op | {"recompute": False} for op in good]
+    for ops in (good[:1], good[:-1], good[:20] + good[21:], unread, never_repeated):
+        assert "history" in broken(ops)
