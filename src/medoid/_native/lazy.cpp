@@ -21,7 +21,7 @@ struct Row {
 };
 
 // Picks until `picks` is full or nothing gains, and returns the count. Ties go to the lowest rank.
-// A pick takes each of its rows the share `step` of the way down to its own loss.
+// A pick lowers each row's loss toward its offer, by `step` times the way there from the opening loss.
 // A candidate's edge to its `own_row` is ignored, and its `bonus` is added to its gain.
 int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<float> edge_loss, In<float> weight,
                     In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, Out<float> loss,
@@ -35,6 +35,7 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
   for (size_t i = 0; i < state.size(); i++) state[i] = {loss(i), weight(i)};
   const int32_t* const to = edge_row.data();
   const float* const offer = edge_loss.data();
+  const float* const opening = loss.data();
   Row* const rows = state.data();
 
   auto gain_of = [&, to, offer, rows](int32_t candidate) {
@@ -50,13 +51,14 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
     for (int line = 0; line < 32; line += 16)
       __builtin_prefetch(to + begin(candidate) + line), __builtin_prefetch(offer + begin(candidate) + line);
   };
-  auto take = [&, to, offer, rows](int32_t candidate, int32_t place) {
+  auto take = [&, to, offer, rows, opening](int32_t candidate, int32_t place) {
     int32_t* const owners = owner.data();
     const int32_t own = own_row(candidate);
     for (int64_t edge = begin(candidate), stop = end(candidate); edge < stop; edge++) {
       float& now = rows[to[edge]].loss;
       if (!(offer[edge] < now) || to[edge] == own) continue;
-      now = std::min(now, offer[edge] + (1 - step) * (now - offer[edge]));
+      const float left = step < 1 ? (now - offer[edge]) - step * (opening[to[edge]] - offer[edge]) : 0;
+      now = std::min(now, offer[edge] + std::max(left, 0.0f));
       owners[to[edge]] = place;
     }
   };

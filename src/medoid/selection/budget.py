@@ -30,6 +30,8 @@ class Budget:
     candidates: int
     rows: int
     effort: float
+    pair_cost: float
+    """The time of one distance, against one between int8 codes of 64 numbers."""
 
     @property
     def exact(self) -> bool:
@@ -50,7 +52,7 @@ class Budget:
 
     @property
     def survey_pairs(self) -> int:
-        return self._scaled(_SURVEY_PAIRS_PER_CANDIDATE * self.candidates, _LEAST_PAIRS // 2)
+        return self._scaled(_SURVEY_PAIRS_PER_CANDIDATE * self.candidates, self._cheap(_LEAST_PAIRS) // 2)
 
     @property
     def survey_edges(self) -> int:
@@ -71,7 +73,9 @@ class Budget:
         per_candidate = min(2 * self.k, _MOST_PAIRS_PER_CANDIDATE)
         rows = min(self.rows, _ROWS_PER_PICK * self.k)
         return (
-            self._scaled(_PAIRS_PER_ROW * rows, per_candidate * self.candidates, _LEAST_PAIRS) * goal / self.k
+            self._scaled(_PAIRS_PER_ROW * rows, per_candidate * self.candidates, self._cheap(_LEAST_PAIRS))
+            * goal
+            / self.k
         )
 
     def edges(self, goal: int) -> int:
@@ -97,7 +101,10 @@ class Budget:
     @property
     def polish_rows(self) -> int:
         """None, unless the polish is cheap and would see at least what the last phase did."""
-        most = min(self._scaled(_POLISH_PAIRS) // self.rivals, self.polish_room * self.k // (8 * self.rivals))
+        most = min(
+            self._scaled(self._cheap(_POLISH_PAIRS)) // self.rivals,
+            self.polish_room * self.k // (8 * self.rivals),
+        )
         rows = min(self.rows, most)
         return (
             rows
@@ -108,6 +115,10 @@ class Budget:
     @property
     def polish_room(self) -> int:
         return self._scaled(_POLISH_ROOM)
+
+    def _cheap(self, pairs: int) -> int:
+        """Pairs that any job can afford: fewer when each is dear."""
+        return int(pairs / max(1, self.pair_cost / 4))
 
     def _scaled(self, *amounts: int) -> int:
         return int(max(amounts) * self.effort) + 1

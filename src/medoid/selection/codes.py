@@ -31,6 +31,11 @@ class Codes:
     def arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         return self.values, self.scale, self.norm
 
+    @property
+    def pair_cost(self) -> float:
+        """Roughly the time of one distance, against one between int8 codes of 64 numbers."""
+        return self.values.shape[1] / (64 if self.values.dtype == np.int8 else 8)
+
     def means(self, group: np.ndarray, groups: int, threads: int = 1) -> "Codes":
         """The mean of each group that has rows, in the same space."""
         quantised = self.values.dtype == np.int8

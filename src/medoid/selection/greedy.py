@@ -51,7 +51,7 @@ def greedy(
     for _ in range(_ATTEMPTS):
         if len(picks.index) == k or not need.urn.count:
             break
-        budget = Budget(k - len(picks.index), len(candidates), len(demand), effort)
+        budget = Budget(k - len(picks.index), len(candidates), len(demand), effort, candidates.pair_cost)
         sites = np.arange(len(candidates))
         if not budget.exact and 2 * budget.shortlist < len(candidates):
             sites = shortlist(candidates, rank, need, budget, threads)

@@ -16,6 +16,7 @@ from medoid.selection.demand import Need
 from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 
 _GROWTH = 4
+_RIVALRY = 1.5
 _NEGLIGIBLE = 128
 _DENSE_SHARE = 0.6
 
@@ -46,7 +47,7 @@ class Phases:
                 break
             if goal == k and len(self.sites) > k and self.budget.polish_rows:
                 count = self.budget.rivals
-                step = min(1, 2 * len(picks.index) / count)
+                step = min(1, _RIVALRY * len(picks.index) / count)
                 self.rivals = lazy_greedy(
                     graph, sample, count, self.rank, step=step, threads=self.threads
                 ).index

@@ -36,13 +36,14 @@ def lazy_greedy(
         return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
 
     heap = sorted(map(entry, range(len(begin))))
-    done = 0
+    opening, done = loss.copy(), 0
     while done < len(picks) and heap and heap[0][0] < 0:
         candidate = heap[0][2]
         heapq.heapreplace(heap, entry(candidate))
         if heap[0][2] == candidate and heap[0][0] < 0:
             rows, offers = live_edges(candidate)
-            loss[rows] = np.minimum(loss[rows], offers + (1 - np.float32(step)) * (loss[rows] - offers))
+            left = (loss[rows] - offers) - np.float32(step) * (opening[rows] - offers)
+            loss[rows] = np.minimum(loss[rows], offers + np.maximum(left, 0))
             owner[rows] = done
             picks[done], gains[done] = candidate, -heapq.heappop(heap)[0]
             done += 1

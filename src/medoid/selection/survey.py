@@ -17,8 +17,9 @@ from medoid.selection.sparse import gain_graph, lazy_greedy
 
 _BATCH = 4096
 _BATCH_ROOM = 1 << 22
-_DAMPING = 0.5
+_DAMPING = 0.34  # so about three picks for each place
 _SLACK = 3
+_SCARCE = 4  # edges for each candidate
 
 
 def shortlist(candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, threads: int) -> np.ndarray:
@@ -35,6 +36,9 @@ def shortlist(candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, t
     for share in (1 / 32, 1 / 8):
         need = scaffolded(need, np.arange(len(need)), share)
     rows, times = need.urn.draw(budget.survey_rows, 0)
+    if need.edges(candidates, rows) < _SCARCE * len(candidates):
+        # A sample would show most candidates nothing at all, and small clusters would go unseen.
+        rows, times = need.urn.draw(len(need))
     sample = scaffolded(need.take(rows, times), rows, 7 / 8)
     kept, more_times = sample.draw_within(candidates, len(sample), budget.survey_edges, 0)
     sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
