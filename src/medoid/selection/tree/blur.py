@@ -1,13 +1,17 @@
-"""How an objective scores a group of points."""
+"""Two ways to give a group, which is only a mean and a variance, back some of its points' spread."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
+from medoid.selection.codes import embed, scramble
 from medoid.selection.objectives import Objective
-from medoid.selection.tree.batch import Groups
+from medoid.selection.tree.batch import Batch, Groups
 
 _WIDTH = 0.22  # of a typical group's radius
+_RADIUS_OF_COPIES = {16: 0.7, 8: 0.6, 4: 0.5, 2: 0.3}  # fewer copies are noisier, so they stay closer
+_ROWS_PER_PICK, _LEAST_ROWS, _MOST_NUMBERS = 512, 1 << 14, 1 << 25
+_DIRECTIONS = 4096
 
 
 @dataclass(frozen=True)
@@ -39,3 +43,35 @@ def blurred(objective: Objective, groups: Groups) -> Objective:
     radius = float(np.sqrt((weight * groups.variance).cumsum()[-1] / weight.cumsum()[-1]))
     width = min(_WIDTH * radius, objective.reach / 2)
     return Ramp(objective.reach, width) if width > objective.reach / 256 else objective
+
+
+def scattered(batch: Batch, unit: bool, k: int) -> Groups:
+    """The batch's groups, each spread over a few points around its mean, as far as there is room.
+
+    A whole group goes to one pick, while its points would divide between several. Greedy on bare means
+    therefore favours picks at the groups' centres, and undervalues a second pick nearby.
+    """
+    groups, dim = batch.groups, batch.vectors.shape[1]
+    is_wide = groups.variance > 0
+    count = int(is_wide.sum())
+    room = min(max(_ROWS_PER_PICK * k, _LEAST_ROWS), _MOST_NUMBERS // max(dim, 64)) - (len(groups) - count)
+    copies = next((copies for copies in _RADIUS_OF_COPIES if copies * count <= room), 1)
+    if copies == 1 or not count:
+        return groups
+    wide, narrow = groups[np.flatnonzero(is_wide)], groups[np.flatnonzero(~is_wide)]
+    radius = _RADIUS_OF_COPIES[copies]
+    steps = _directions(batch.vectors, unit)[scramble(np.arange(copies // 2 * len(wide))) % _DIRECTIONS]
+    steps = steps.reshape(-1, len(wide), dim) * (radius * np.sqrt(wide.variance))[:, None]
+    return Groups(
+        np.append(np.tile(wide.weight / copies, copies), narrow.weight),
+        np.concatenate([*(wide.mean + steps), *(wide.mean - steps), narrow.mean]),
+        np.append(np.tile(wide.variance * (1 - radius * radius), copies), narrow.variance),
+    )
+
+
+def _directions(vectors: np.ndarray, unit: bool) -> np.ndarray:
+    """Unit vectors along which the data varies: from one pick to another."""
+    ends = embed(vectors[scramble(np.arange(2 * _DIRECTIONS), 1) % np.uint64(len(vectors))], unit)
+    steps = ends[::2].astype(np.float64) - ends[1::2]
+    lengths = np.sqrt((steps * steps).sum(axis=1, keepdims=True))
+    return (steps / np.where(lengths > 0, lengths, 1)).astype(np.float32)

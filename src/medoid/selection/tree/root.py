@@ -1,6 +1,6 @@
 """The last level: it decides the subset, and which rivals are worth scoring too."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -9,7 +9,9 @@ import pyarrow as pa
 from medoid.selection.codes import Codes
 from medoid.selection.graph import Inputs, Job, Task
 from medoid.selection.kernels import nearest
+from medoid.selection.objectives import objective_of
 from medoid.selection.tree.batch import Batch
+from medoid.selection.tree.blur import scattered
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.merge import receive
 from medoid.selection.tree.messages import RootOrder
@@ -30,6 +32,7 @@ def run_root(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> 
     batch = receive(job, [table for pull in inputs.pulled[: order.sources] for table in pull], order.rows)
     if not len(batch):
         return Picked({"root": batch.to_rows()}, order.candidates)
+    batch = replace(batch, groups=scattered(batch, objective_of(job.request).unit, job.request.k))
     contest = Contest.of(batch, job.request, job.request.k, given, inputs.threads)
     own = contest.chosen(contest.pick(job.request.k))
     finalists = {"root": own}
