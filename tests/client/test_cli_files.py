@@ -17,7 +17,7 @@ from bench.corpus import Corpus
 from medoid.cli.main import OPERATOR_COMMANDS, USER_COMMANDS
 from medoid.client.readers import read_ids
 from medoid.client.writers import write_tables
-from tests.client.helpers import PROGRAM, cli, cli_json, refusal, write_parquet
+from tests.client.helpers import PROGRAM, cli, cli_json, refusal, write_ids, write_parquet
 
 DATA = Corpus(2000, dim=16)
 ENDINGS = ("parquet", "csv", "jsonl", "txt")
@@ -57,6 +57,14 @@ def test_several_paths_are_one_input(tmp_path):
         write_parquet(tmp_path / f"{n}.parquet", DATA[n : n + 1000], range(n, n + 1000)) for n in (0, 1000)
     ]
     assert cli_json("select", "--from", *halves, "-k", 5)["ids"] == medoid.select(DATA[:], 5).ids
+
+
+def test_exclusions_that_match_nothing_are_pointed_out(tmp_path):
+    rows = write_parquet(tmp_path / "rows.parquet", DATA[:3], ["020", "021", "022"])
+    listed = write_ids(tmp_path / "eval.txt", ["20", "021"])
+    ran = cli("select", "--from", rows, "-k", 3, "--exclude", listed, "--json")
+    assert "--exclude matched 1 of its 2 IDs" in ran.err
+    assert sorted(json.loads(ran.out)["ids"]) == ["020", "022"]
 
 
 def test_bare_vectors_are_numbered(tmp_path):

@@ -91,6 +91,10 @@ def list_digest(ids: pa.Array | pa.ChunkedArray) -> str:
     return f"{len(distinct)} IDs, sha256 {digest[:32]}"
 
 
+def list_size(digest: str) -> int:
+    return int(digest.split()[0])
+
+
 def json_lines(rows: pa.Table | pa.RecordBatch) -> bytes:
     """One JSON object for each row."""
     fields = {f"f{index}": name for index, name in enumerate(rows.column_names)}

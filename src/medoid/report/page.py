@@ -44,7 +44,6 @@ def _pick_figures(result: Result) -> dict[str, Any]:
     margin = (high - low) * 0.05
     sizes = np.array(result.represents, float)
     largest_first = np.argsort(-sizes, kind="stable")
-    smallest = sizes[sizes > 0].min(initial=max(sizes.max(), 1))
     return {
         "value_chart": charts.by_rank(values, "picks", "value", low - margin, high + margin, log=False),
         "picks_to_match_random": int(np.searchsorted(values, random)) + 1 if values[-1] >= random else None,
@@ -53,7 +52,7 @@ def _pick_figures(result: Result) -> dict[str, Any]:
             sizes[largest_first],
             "picks, largest first",
             "represents",
-            min(smallest, 1),
+            1,
             max(sizes.max(), 1),
             log=True,
         ),
