@@ -51,7 +51,8 @@ async def write_copies(send: Send, size: int, targets: Sequence[Target]) -> tupl
             if not running or wait <= 0:
                 break
             done, _ = await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
-            wanted += not done and len(written) < QUORUM
+            if not done and len(written) < QUORUM:
+                wanted = COPIES + 1  # no more: if all are slow, more copies only make them slower
             for task in done:
                 target = running.pop(task)
                 try:

@@ -2,10 +2,13 @@
 
 import asyncio
 import random
-from collections import defaultdict
+import time
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
@@ -15,6 +18,7 @@ from medoid.node.file_calls import READ, FileRef, Read
 T = TypeVar("T")
 Sections = tuple[int, ...] | None
 
+_LOOK_AGAIN = 0.1
 _SLOW_RATE = 10e6  # bytes a second below which a transfer counts as stuck
 
 
@@ -38,29 +42,48 @@ async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], wait: float, what: str) -> T:
-    """Start each attempt when the last has failed or has run for `wait` seconds, until one succeeds."""
-    waiting = iter(attempts)
-    running: set[asyncio.Task[T]] = set()
-    failures: list[str] = []
-    try:
-        while True:
-            if attempt := next(waiting, None):
-                running.add(task := asyncio.ensure_future(attempt()))
-                task.add_done_callback(lambda task: task.cancelled() or task.exception())
-            if not running:
-                raise Unavailable(f"{what}: {'; '.join(failures[:3]) or 'no node holds it'}"[:1000])
-            done, running = await asyncio.wait(
-                running, timeout=wait if attempt else None, return_when=asyncio.FIRST_COMPLETED
-            )
-            for task in done:
-                try:
-                    return task.result()
-                except Unavailable as error:
-                    failures.append(str(error))
-    finally:
-        for task in running:
-            task.cancel()
+class Hedges:
+    """Tries a slow call on a second node too, but only a few calls at a time.
+
+    When one node is slow that is enough. When all are, a timer alone would multiply the load that slows them.
+    """
+
+    def __init__(self, at_once: int) -> None:
+        self._free = at_once
+
+    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], wait: float, what: str) -> T:
+        """Start each attempt when the last has failed or has run for `wait` seconds, until one succeeds."""
+        waiting = deque(attempts)
+        running: set[asyncio.Task[T]] = set()
+        failures: list[str] = []
+        taken, due = 0, time.monotonic()
+        try:
+            while waiting or running:
+                room = len(running) <= taken
+                if waiting and (room or (self._free and time.monotonic() >= due)):
+                    if not room:
+                        self._free, taken = self._free - 1, taken + 1
+                    running.add(task := asyncio.ensure_future(waiting.popleft()()))
+                    task.add_done_callback(lambda task: task.cancelled() or task.exception())
+                    due = time.monotonic() + wait
+                    continue
+                timeout = max(due - time.monotonic(), _LOOK_AGAIN) if waiting else None
+                done, running = await asyncio.wait(
+                    running, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    try:
+                        return task.result()
+                    except Unavailable as error:
+                        failures.append(str(error))
+        finally:
+            self._free += taken
+            for task in running:
+                task.cancel()
+        raise Unavailable(f"{what}: {'; '.join(failures[:3]) or 'no node holds it'}"[:1000])
+
+
+_reads = Hedges(2)
 
 
 def lay_out(parts: Iterable[Bytes]) -> list[Bytes]:
@@ -84,7 +107,7 @@ async def fetch(peers: Peers, file: FileRef, sections: Sections = None) -> list[
 
     urls = sorted(random.sample(file.urls, len(file.urls)), key=lambda url: not peers.is_up(url))
     attempts = (partial(ask, url) for url in urls)
-    return await first_answer(attempts, patience(file.size), f"file {file.name} cannot be read")
+    return await _reads.first_answer(attempts, patience(file.size), f"file {file.name} cannot be read")
 
 
 async def fetch_many(
@@ -92,13 +115,20 @@ async def fetch_many(
 ) -> list[list[memoryview]]:
     """The same sections, about `size` bytes in all, of many files, with one call to each node."""
     groups: defaultdict[str, list[FileRef]] = defaultdict(list)
+    turn = random.randrange(6)  # files with the same holders go to the same one of them
     for file in files:
-        groups[next((url for url in file.urls if peers.is_up(url)), "")].append(file)
+        up = sorted(url for url in file.urls if peers.is_up(url))
+        groups[up[turn % len(up)] if up else ""].append(file)
 
     async def read(url: str, group: list[FileRef]) -> list[list[memoryview]]:
-        together = partial(_ask, peers, url, group, sections, size)
-        singly = partial(all_of, (fetch(peers, file, sections) for file in group))
-        return await first_answer([together, singly] if url else [singly], patience(size), "a read failed")
+        if not url:
+            return await all_of(fetch(peers, file, sections) for file in group)
+        others = [replace(file, urls=tuple(other for other in file.urls if other != url)) for file in group]
+        attempts = [
+            partial(_ask, peers, url, group, sections, size),
+            partial(fetch_many, peers, others, sections, size),
+        ]
+        return await _reads.first_answer(attempts, patience(size), "a batch cannot be read")
 
     found: dict[FileRef, list[memoryview]] = {}
     for group, parts in zip(groups.values(), await all_of(map(read, groups, groups.values())), strict=True):

@@ -11,11 +11,12 @@ from medoid.catalog.layout import Partition
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, M, Rpc
-from medoid.node.fetching import deadline, first_answer, patience
+from medoid.node.fetching import Hedges, deadline, patience
 from medoid.node.file_calls import Built, Target
 
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 256
+_HEDGES = 16
 _SPARES = 3
 _BUILDERS = 4
 
@@ -27,6 +28,7 @@ class Builds:
         self._peers = peers
         self._clock = clock
         self._replicas = replicas
+        self._hedges = Hedges(_HEDGES)
         self._turns = asyncio.Semaphore(_AT_ONCE)
         self._node_turns = defaultdict[tuple[str, ...], asyncio.Semaphore](
             lambda: asyncio.Semaphore(_AT_ONCE_A_NODE)
@@ -51,4 +53,6 @@ class Builds:
         async with self._node_turns[partition.homes[:1]], self._turns:
             targets = self._replicas.targets(partition.homes, count=_SPARES)
             attempts = (partial(attempt, builder, targets) for builder in targets[:_BUILDERS])
-            return await first_answer(attempts, 3 * patience(size), f"partition {index} cannot be written")
+            return await self._hedges.first_answer(
+                attempts, 3 * patience(size), f"partition {index} cannot be written"
+            )

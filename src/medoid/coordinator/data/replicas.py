@@ -13,12 +13,12 @@ from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
 from medoid.node.config import NodeInfo
-from medoid.node.copies import send_copy, write_copies
+from medoid.node.copies import COPIES, send_copy, write_copies
 from medoid.node.fetching import fetch
 from medoid.node.file_calls import FileRef, Put, Target
 from medoid.storage.container import Bytes, Packed, pack
 
-_INTAKE_NODES = 32  # every partition pulls from each of them at a seal
+_INTAKE_NODES = 33
 _SPARES = 8
 _SHUNNED_FOR = 5.0
 _PACKED_INLINE = 1 << 20
@@ -72,12 +72,15 @@ class Replicas:
                 (others if self._works(target) else failing).append(target)
             if len(others) == count:
                 break
-        random.shuffle(others)
         return working + others + failing[:count]
 
     async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
         put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
-        return await self._write(put, file.data, self.targets(key=uid, count=_INTAKE_NODES))
+        targets = self.targets(key=uid, count=_INTAKE_NODES)
+        # The intake nodes form fixed threes, so that at a seal each partition pulls from one of each three.
+        start = COPIES * random.randrange(max(1, sum(map(self._works, targets)) // COPIES))
+        rotated = sorted(targets[start:] + targets[:start], key=lambda target: not self._works(target))
+        return await self._write(put, file.data, rotated)
 
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""

@@ -12,7 +12,7 @@ from medoid.catalog.data import Collection
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.peers import Peers
-from medoid.node.fetching import all_of, first_answer
+from medoid.node.fetching import Hedges, all_of
 from medoid.node.file_calls import LIFETIMES
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
@@ -35,7 +35,7 @@ class Search:
             arrange, pa.table({ID: ids}), collection.partitions, collection.placement_key
         )
         changes: Counter[int] = Counter()
-        turns = asyncio.Semaphore(_AT_ONCE)
+        turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 
         async def search(index: int) -> None:
             if files := [self._replicas.ref(segment.file) for segment in layout.partitions[index].segments]:
@@ -43,7 +43,9 @@ class Search:
                     bulk = [encode_table(wanted[offsets[index] : offsets[index + 1]])]
                     urls = sorted(files[0].urls, key=lambda url: not self._peers.is_up(url))
                     attempts = (partial(self._peers.call, url, LIFETIMES, files, bulk) for url in urls)
-                    changes.update(await first_answer(attempts, 1, f"partition {index} cannot be searched"))
+                    changes.update(
+                        await hedges.first_answer(attempts, 1, f"partition {index} cannot be searched")
+                    )
 
         await all_of(map(search, np.flatnonzero(np.diff(offsets)).tolist()))
         when = sorted(changes)
