@@ -1,6 +1,6 @@
 # The baseline
 
-The first version in which the main job ran end to end, before any work on speed. Later versions are timed
+Commit 8754b56. The first version in which the main job ran end to end, before any work on speed. Later versions are timed
 against it with `python -m bench.job`.
 
 ## 20M x 64 float32, 100 partitions on 100 nodes of one box, k = 50,000
