@@ -20,11 +20,11 @@ from tests.faults.history import read_history
 ROOT = Path(__file__).parents[2]
 
 
-def run_and_check(folder, seed, faults, kinds, *, overlap=False, scale=1.0, workers=1):
+def run_and_check(folder, seed, faults, kinds, *, overlap=False, hold=0, scale=1.0, workers=1):
     """The report and the history. A run that breaks off is a violation too."""
     folder.mkdir(parents=True)
     command = [sys.executable, "-m", "tests.faults.run", folder, "--seed", seed, "--faults", faults]
-    command += ["--kinds", ",".join(kinds), "--scale", scale] + ["--overlap"] * overlap
+    command += ["--kinds", ",".join(kinds), "--hold", hold, "--scale", scale] + ["--overlap"] * overlap
     with (folder / "run.log").open("w") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, cwd=ROOT)
         try:
@@ -73,6 +73,7 @@ def main():
     parser.add_argument("--seeds", default="1-8", help="a range, or one seed")
     parser.add_argument("--faults", type=int, default=30, help="in each run")
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
+    parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--parallel", type=int, default=max(1, os.cpu_count() // 8))
     args = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -80,7 +81,9 @@ def main():
 
     def one(seed):
         folder, kinds = args.folder.resolve() / f"seed-{seed}", args.kinds.split(",")
-        report, ops = run_and_check(folder, seed, args.faults, kinds, overlap=seed % 4 == 0, workers=3)
+        report, ops = run_and_check(
+            folder, seed, args.faults, kinds, overlap=seed % 4 == 0, hold=args.hold, workers=3
+        )
         print(f"\nseed {seed}\n{report}", flush=True)
         return report, ops
 

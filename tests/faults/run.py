@@ -74,15 +74,17 @@ class Probe(threading.Thread):
 
     def _watch(self, info):
         self.stage = current_stage(info)
-        if self.stage == self._moment or any(
-            stage.name == self._moment and stage.done for stage in info.trace
-        ):
+        if has_reached(info, self._moment):
             self._reached.set()
 
 
 def current_stage(info):
     unfinished = (stage.name for stage in info.trace if stage.done < stage.tasks)
     return next(unfinished, None) if info.state == "running" else None
+
+
+def has_reached(info, name):
+    return current_stage(info) == name or any(stage.name == name and stage.done for stage in info.trace)
 
 
 def take_step(rig, workload, step, rng):
@@ -128,6 +130,7 @@ def main():
     parser.add_argument("--faults", type=int, default=20)
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
+    parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -139,7 +142,7 @@ def main():
             "unshare", network.isolated([sys.executable, "-m", __spec__.name, *sys.argv[1:], "--inside"])
         )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    steps = draw_schedule(args.seed, args.faults, kinds, args.overlap)
+    steps = draw_schedule(args.seed, args.faults, kinds, args.overlap, args.hold)
     run(args.folder.resolve(), args.seed, steps, args.inside, args.scale)
 
 

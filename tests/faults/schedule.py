@@ -38,7 +38,7 @@ class Step:
     seconds: float
 
 
-def draw_schedule(seed, count, kinds, overlap=False):
+def draw_schedule(seed, count, kinds, overlap=False, hold=0):
     """Kinds, targets and moments are dealt like cards, so that even a short schedule has many of each."""
     rng = random.Random(f"schedule {seed}")
     kind_deck, moments = _deck(rng, kinds), _deck(rng, MOMENTS)
@@ -62,7 +62,8 @@ def draw_schedule(seed, count, kinds, overlap=False):
             strikes.append(strike(rng.choice(harmless), free))
         if overlap and rng.random() < 0.15:
             strikes = [Strike("kill", "machine", machine) for machine in MACHINES]
-        steps.append(Step(tuple(strikes), next(moments), rng.choice([0.3, 1, 2, 4, 7, 7, 12])))
+        moment, seconds = next(moments), rng.choice([0.3, 1, 2, 4, 7, 7, 12])
+        steps.append(Step(tuple(strikes), moment, hold or seconds))
     return steps
 
 

@@ -1,0 +1,20 @@
+import pytest
+
+from tests.faults import network
+from tests.faults.campaign import run_and_check
+from tests.faults.faults import NEED_ISOLATION
+
+
+@pytest.fixture
+def survive(tmp_path):
+    """Run a seeded schedule of faults under load, and require that the history keeps every promise."""
+
+    def run(seed, faults, kinds, overlap=False):
+        if NEED_ISOLATION.intersection(kinds) and not network.can_isolate():
+            pytest.skip("cuts and full disks need root, namespaces, ip and nft")
+        report, ops = run_and_check(tmp_path / "run", seed, faults, kinds, overlap=overlap, scale=0.25)
+        assert not report.violations, f"see {tmp_path}\n{report}"
+        struck = [op["fault"].split()[0] for op in ops if op["kind"] == "fault"]
+        assert len(struck) >= faults and set(struck) >= set(kinds)
+
+    return run
