@@ -18,9 +18,9 @@ _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
 _SWAP_PASSES = 3
-_RIVALS_PER_PICK = 8
+_RIVALS_PER_PICK = 5
 _RIVALS_EXTRA = 100
-_POLISH_PAIRS = 1 << 30
+_POLISH_PAIRS = 1 << 31
 _POLISH_ROOM = 1 << 24
 
 
@@ -96,21 +96,18 @@ class Budget:
 
     @property
     def rivals(self) -> int:
+        """Runners-up of the last phase that the polish tries."""
         return _RIVALS_PER_PICK * self.k + _RIVALS_EXTRA
 
     @property
     def polish_rows(self) -> int:
-        """None, unless the polish is cheap and would see at least what the last phase did."""
-        most = min(
-            self._scaled(self._cheap(_POLISH_PAIRS)) // self.rivals,
-            self.polish_room * self.k // (8 * self.rivals),
-        )
-        rows = min(self.rows, most)
-        return (
-            rows
-            if self.effort >= 1 and not self.exact and rows >= min(self.rows, 2 * self.sample(self.k))
-            else 0
-        )
+        """Zero, unless the polish is cheap and would see all the demand, or twice what the last phase did."""
+        if self.effort < 1 or self.exact:
+            return 0
+        # For each row, the polish takes about this many distances and edges.
+        pairs, edges = self.rivals + 26 * self.k, 5 * self.rivals // self.k + 30
+        rows = min(self.rows, self._scaled(self._cheap(_POLISH_PAIRS)) // pairs, self.polish_room // edges)
+        return rows if rows >= min(self.rows, 2 * self.sample(self.k)) else 0
 
     @property
     def polish_room(self) -> int:

@@ -26,9 +26,7 @@ class Cells:
         count = min(len(sites) // _SITES_PER_CELL + 1, _MOST_CELLS)
         rows = spread(np.arange(len(sites)), count * _TRAINING_PER_CELL)
         sample = sites[rows[np.argsort(scramble(rows))]]
-        centres = sample[:count]
-        for _ in range(_TRAINING_ROUNDS):
-            centres = sample.means(kernels.nearest(sample, centres, threads)[0], len(centres), threads)
+        centres = k_means(sample, sample[:count], _TRAINING_ROUNDS, None, threads)
         cell, _ = kernels.nearest(sites, centres, threads)
         crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED)
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
@@ -42,6 +40,13 @@ class Cells:
     def probes(self, points: Codes, share: float, threads: int = 1) -> kernels.Probes:
         """Sends each point to its nearest cells: as many as hold `share` of the sites."""
         return kernels.probes(points, self.centres, self.cell, int(min(share, 1) * len(self.cell)), threads)
+
+
+def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | None, threads: int) -> Codes:
+    """The centres after some of Lloyd's rounds, less any that are left without a point."""
+    for _ in range(rounds):
+        centres = points.means(kernels.nearest(points, centres, threads)[0], len(centres), weight, threads)
+    return centres
 
 
 def _first_copies(codes: Codes) -> np.ndarray:

@@ -36,12 +36,17 @@ class Codes:
         """Roughly the time of one distance, against one between int8 codes of 64 numbers."""
         return self.values.shape[1] / (64 if self.values.dtype == np.int8 else 8)
 
-    def means(self, group: np.ndarray, groups: int, threads: int = 1) -> "Codes":
-        """The mean of each group that has rows, in the same space."""
+    def means(
+        self, group: np.ndarray, groups: int, weight: np.ndarray | None = None, threads: int = 1
+    ) -> "Codes":
+        """The mean of each group that has any weight, in the same space."""
         quantised = self.values.dtype == np.int8
-        sums, _ = group_sums(self.values, False, group, groups, self.scale if quantised else None, threads)
-        counts = np.bincount(group, minlength=groups)
-        means = sums[counts > 0] / counts[counts > 0, None]
+        weight = np.ones(len(self)) if weight is None else weight.astype(np.float64)
+        sums, _ = group_sums(
+            self.values, False, group, groups, weight * self.scale if quantised else weight, threads
+        )
+        totals = np.bincount(group, weight, groups)
+        means = sums[totals > 0] / totals[totals > 0, None]
         if not quantised:
             return Space(False, None).encode(means)
         width = means.shape[1]

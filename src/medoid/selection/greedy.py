@@ -78,9 +78,7 @@ def _best_of(
     picks, rivals = run(sites)
     if not len(rivals) or len(picks.index) < budget.k:
         return picks
-    sites = np.union1d(picks.index, rivals)
-    better = polish(candidates[sites], np.searchsorted(sites, picks.index), need, budget, threads)
-    return run(sites[better])[0]
+    return run(np.sort(polish(candidates, picks.index, rivals, need, budget, threads)))[0]
 
 
 def _need(demand: Demand, objective: Objective) -> tuple[Need, float]:
