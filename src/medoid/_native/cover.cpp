@@ -3,6 +3,8 @@
 // A point adds to the gain of every pick that is nearer than all before it: about ln k of them. The screen finds
 // those picks, with a few more, and float64 decides. Grids, groups and threads change only the time.
 #include <numeric>
+#include <string_view>
+#include <unordered_set>
 
 #include "sketch.h"
 
@@ -31,7 +33,8 @@ struct Pass {
 
   static constexpr int64_t kFirstStop = 64;     // picks before points are first regrouped; then 4 times as many
   static constexpr double kTight = 0.4;         // of the grid's radius: a reach that a finer grid would serve better
-  static constexpr double kFar = 1.5;           // of the grid's radius: a place that a coarser one would
+  static constexpr double kBlurred = 0.08;      // of the grid's radius: a reach that the screen cannot see into
+  static constexpr double kFar = 1.5;           // of the grid's radius: a place that a coarser grid would serve better
   static constexpr int64_t kSmallestGroup = 24;
   static constexpr int64_t kLargestGroup = 8192;
   static constexpr int64_t kEncodingCost = 1500;  // in screened pairs for each pick, with a margin
@@ -141,13 +144,13 @@ struct Pass {
   Rows split_off(const Grid& grid, const Gridded& gridded, const Rows& open, const Strips& strips, int64_t first,
                  int threads) {
     Rows rest, centres;
-    std::vector<std::pair<int32_t, int32_t>> tight;  // nearest pick, place
+    std::vector<std::pair<std::pair<int32_t, bool>, int32_t>> tight;  // nearest pick, whether blurred; place
     for (int32_t place : open) {
       const int32_t point = gridded.rows[place].index;
       const double distance = reach(point);
       if (distance < 0) continue;
       if (nearest[point] >= 0 && distance < kTight * grid.radius())
-        tight.emplace_back(nearest[point], place);
+        tight.push_back({{nearest[point], distance < kBlurred * grid.radius()}, place});
       else
         rest.push_back(place);
     }
@@ -157,13 +160,15 @@ struct Pass {
     std::vector<Group> groups;
     for (size_t i = 0; i < tight.size();) {
       Group group{};
-      const int32_t centre = tight[i].first;
-      for (; i < tight.size() && tight[i].first == centre && group.places.size() < kLargestGroup; i++) {
+      const auto key = tight[i].first;
+      const auto [centre, blurred] = key;
+      for (; i < tight.size() && tight[i].first == key && group.places.size() < kLargestGroup; i++) {
         group.places.push_back(tight[i].second);
         // A pick nearer to the point than the centre is lies within twice that distance of the centre.
         group.reach = std::max(group.reach, 2 * reach(gridded.rows[tight[i].second].index));
       }
-      group.most_picks = group.places.size() * (strips.count - first) * kTilePicks / kEncodingCost;
+      // Moving costs an encoding of each pick. Staying costs the screen or, in a blur, float64 for every pair.
+      group.most_picks = blurred ? SIZE_MAX : group.places.size() * (strips.count - first) * kTilePicks / kEncodingCost;
       if (group.places.size() < kSmallestGroup || group.most_picks < kSmallestGroup) {
         rest.insert(rest.end(), group.places.begin(), group.places.end());
         continue;
@@ -176,13 +181,23 @@ struct Pass {
 
     parallel(groups.size(), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
-        if (groups[task].reach >= 0) scan(rows_at(gridded, groups[task].places), groups[task].picks, 1);
+        if (groups[task].reach >= 0) scan(rows_at(gridded, groups[task].places), distinct(groups[task].picks), 1);
     });
     for (const Group& group : groups)
       if (group.reach < 0) rest.insert(rest.end(), group.places.begin(), group.places.end());
     std::sort(rest.begin() + loose, rest.end());
     std::inplace_merge(rest.begin(), rest.begin() + loose, rest.end());
     return rest;
+  }
+
+  // A copy of an earlier pick ties with it, so it would pass every screen and never win.
+  Rows distinct(const Rows& pick_rows) const {
+    std::unordered_set<std::string_view> seen(pick_rows.size());
+    Rows firsts;
+    for (int32_t pick : pick_rows)
+      if (seen.emplace(reinterpret_cast<const char*>(picks.row(pick)), picks.dim * sizeof(Stored)).second)
+        firsts.push_back(pick);
+    return firsts;
   }
 
   static Rows rows_at(const Gridded& gridded, Rows places) {
