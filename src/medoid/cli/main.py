@@ -7,6 +7,7 @@ import sys
 
 import click
 
+from medoid.cli.no_pandas import keep_pandas_out
 from medoid.errors import BadRequest, Error, Unavailable
 
 # name: (where it is in medoid.cli, summary). Only the module of the command that runs is imported.
@@ -68,16 +69,8 @@ def medoid() -> None:
     """
 
 
-class _WithoutPandas:
-    """Arrow loads pandas, if it can, at its first conversion. That is slow, and no command needs it."""
-
-    def find_spec(self, name: str, path: object, target: object = None, /) -> None:
-        if name == "pandas":
-            raise ModuleNotFoundError("the command line does not load pandas", name=name)
-
-
 def main() -> None:
-    sys.meta_path.insert(0, _WithoutPandas())
+    keep_pandas_out()
     code = run(sys.argv[1:])
     if code == _INTERRUPTED:
         os._exit(code)  # an ordinary exit would wait for threads that are still sending

@@ -15,6 +15,7 @@ from medoid.cli.launcher import box
 from medoid.cli.launcher.forks import fork, reap_all
 from medoid.cli.launcher.logs import start_logging
 from medoid.cli.launcher.pids import Claim, pid_file
+from medoid.cli.no_pandas import keep_pandas_out
 from medoid.client.layout import Home, Layout, Slot
 from medoid.net.security import load_security
 
@@ -23,6 +24,7 @@ Runner = Callable[[Slot, Claim], None]
 
 def main(folder: str, role: str, *names: str) -> None:
     box.prepare_process()
+    keep_pandas_out()
     home = Home(folder)
     layout = home.read()
     assert layout
