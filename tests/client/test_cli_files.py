@@ -175,6 +175,11 @@ def test_every_command_has_help(command):
     assert f"  {command} " in cli("--help").out
 
 
+def test_ids_may_come_through_a_pipe(rows):
+    command = [PROGRAM, "score", "--from", rows, "--ids", "/dev/stdin", "--json"]
+    assert json.loads(subprocess.check_output(command, input=b"5\n3\n"))["ids"] == [5, 3]
+
+
 def test_a_closed_pipe_ends_quietly(rows):
     reading, writing = os.pipe()
     os.close(reading)

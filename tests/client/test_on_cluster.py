@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pandas as pd
 import polars as pl
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -83,7 +84,8 @@ def test_a_detached_job_is_listed_shown_fetched_and_reported(images, name, tmp_p
     assert pq.read_table(tmp_path / "picks.parquet")["id"].to_pylist() == result["ids"]
     assert any(line.split()[:2] == [job, "done"] for line in cli("jobs", "list").out.splitlines())
     assert f"{name}@v1" in cli("jobs", "show", job).out
-    assert cli_json("jobs", "show", job)["request"]["seed"] == 5
+    shown = cli_json("jobs", "show", job)
+    assert (shown["request"]["seed"], shown["trace"]) == (5, result["trace"])
     assert "done" in cli("jobs", "cancel", job).out
     monkeypatch.chdir(tmp_path)
     page = (tmp_path / cli("report", job).out.strip()).read_text()
@@ -155,6 +157,30 @@ def test_describe_shows_types_nulls_and_common_values(images, name):
 )
 def test_a_useless_filter_is_an_error(images, name, where, cause):
     assert cause in refusal("select", f"{name}@v1", "-k", 1, "--where", where)
+
+
+@pytest.mark.parametrize(
+    "options", ["--objective rbf --gamma inf", "--objective coverage --threshold nan", "--timeout nan"]
+)
+def test_a_number_that_json_cannot_carry_does_not_become_the_default(images, name, options):
+    assert "finite" in refusal("select", name, "-k", 1, *options.split())
+
+
+def test_progress_shows_every_round_of_even_a_quick_job(images, name):
+    ran = cli("select", f"{name}@v1", "-k", 2, "--json")
+    rounds = {line.split()[1] for line in ran.err.splitlines() if line.startswith("round")}
+    assert len(rounds) == json.loads(ran.out)["rounds"]
+
+
+def test_no_process_of_the_cluster_loads_pandas(cluster, images):
+    images.select(5, where="day > 3")
+    for slot in cluster.slots("node", "coordinator"):
+        assert not any("pandas" in part.path for part in psutil.Process(cluster.pid(slot.name)).memory_maps())
+
+
+def test_a_bad_name_is_explained(images, name):
+    assert "letters, digits" in refusal("snapshot", "create", name, "my snapshot")
+    assert "letters, digits" in refusal("select", "folder/of/files", "-k", 1)
 
 
 def test_a_copy_has_the_same_rows_in_other_partitions(client, images, name):

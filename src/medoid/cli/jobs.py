@@ -51,7 +51,10 @@ def list_jobs(as_json: bool) -> None:
 @options.as_json
 def show(job_id: str, as_json: bool) -> None:
     """Show a job's request, state and stages."""
-    info = Client().job(job_id).info
+    job = Client().job(job_id)
+    if job.info.state == "done":
+        job.wait()  # for the trace
+    info = job.info
     if as_json:
         return print_json(info)
     facts = {

@@ -10,7 +10,7 @@ import msgspec
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
-from medoid.client.collection import Collection, new_id
+from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.job import Job
@@ -65,7 +65,7 @@ class Client:
     ) -> Collection:
         """A new, empty collection. Its partition count is fixed, so give `expected_rows` for a large one."""
         message = CreateCollection(
-            name=name,
+            name=checked_name(name),
             dim=plain(dim),
             id_type=id_type,
             vector_type=vector_type,
@@ -79,7 +79,9 @@ class Client:
         return Collection(self._transport, info)
 
     def collection(self, name: str) -> Collection:
-        info = self._transport.call("GET", path_of("collections", name), CollectionInfo, expect=2.0)
+        info = self._transport.call(
+            "GET", path_of("collections", checked_name(name)), CollectionInfo, expect=2.0
+        )
         return Collection(self._transport, info)
 
     def collections(self) -> list[CollectionInfo]:

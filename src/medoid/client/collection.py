@@ -1,6 +1,7 @@
 """A collection on a cluster."""
 
 import math
+import re
 import secrets
 import time
 from collections.abc import Callable, Mapping
@@ -13,6 +14,7 @@ import pyarrow as pa
 
 from medoid.api.collections import (
     MAX_DELETE,
+    NAME_PATTERN,
     CollectionInfo,
     CreateSnapshot,
     Delete,
@@ -42,6 +44,15 @@ _CLUSTER_OPTIONS = ("snapshot", "partial", "recompute", "timeout")
 
 def new_id() -> str:
     return secrets.token_hex(12)
+
+
+def checked_name(name: str) -> str:
+    if not (isinstance(name, str) and re.match(NAME_PATTERN, name)):
+        raise BadRequest(
+            f"{name!r} cannot be a name: use up to 128 letters, digits, '_', '.' and '-', "
+            "starting with a letter or a digit"
+        )
+    return name
 
 
 class Collection:
@@ -133,7 +144,9 @@ class Collection:
 
     def snapshot(self, name: str | None = None, *, partial: bool = False) -> SnapshotInfo:
         """Name the rows as they are now. A snapshot without a name is automatic, and expires."""
-        message = CreateSnapshot(name=name, partial=partial, request_id=new_id())
+        message = CreateSnapshot(
+            name=None if name is None else checked_name(name), partial=partial, request_id=new_id()
+        )
         return self._call("POST", "snapshots", reply=SnapshotInfo, message=message)
 
     def snapshots(self) -> list[SnapshotInfo]:
@@ -186,6 +199,10 @@ class Collection:
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
+        for name in ("gamma", "threshold", "timeout"):
+            # JSON would carry these as null, which stands for the default.
+            if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
+                raise BadRequest(f"{name} must be a finite number, not {value}")
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
         request, lists = split_options(options, self.schema.id_type)
         message = Submit(

@@ -51,14 +51,16 @@ class Job:
             self._look(min(_POLL, max(deadline - time.monotonic(), 0.0)))
             if self.info.state == "running" and time.monotonic() >= deadline:
                 raise Unavailable(f"job {self.id} is still running")
-        if progress:
-            progress(self.info)
         if self.info.failure is not None:
             raise from_status(self.info.failure.status, self.info.failure.error)
         if self.info.state == "cancelled":
             raise Cancelled(f"job {self.id} was cancelled")
         reply = self._transport.request("GET", path_of("jobs", self.id, "result"), headers={"Accept": ARROW})
-        return Result.from_arrow(decode_table(reply.data))
+        result = Result.from_arrow(decode_table(reply.data))
+        self.info.trace = result.trace  # a finished job keeps its trace only in its result
+        if progress:
+            progress(self.info)
+        return result
 
     result = wait
 

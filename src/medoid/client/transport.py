@@ -109,7 +109,7 @@ class Transport:
     def _race(self, request: _Request, patience: float, limit: float, expect: float) -> BaseHTTPResponse:
         outcomes: queue.SimpleQueue[tuple[str, BaseHTTPResponse | Exception]] = queue.SimpleQueue()
         running: dict[str, float] = {}  # when each unanswered attempt began
-        began = hopeful_at = time.monotonic()
+        began = working_at = time.monotonic()
         problem: Error | None = None
         failures = 0
         ask_another = True
@@ -120,34 +120,29 @@ class Transport:
             try:
                 url, outcome = outcomes.get(timeout=_CHECK_EVERY)
             except queue.Empty:
-                self._contacted = True
-                url = max(running, key=running.__getitem__)
+                url, since = next(reversed(running.items()))
                 alive = self._is_alive(url)
-                ask_another = not alive or time.monotonic() - running[url] > expect
-                if ask_another:
-                    self._shun(url)
-                if alive and not failures:
-                    hopeful_at = time.monotonic()
                 if not outcomes.empty():
                     ask_another = False
                     continue
-                if alive and time.monotonic() - began < limit and (not failures or not ask_another):
-                    continue
+                ask_another = not alive or time.monotonic() - since > expect
+                if ask_another:
+                    self._shun(url)
+                if alive and not failures:
+                    working_at = time.monotonic()
             else:
-                del running[url]
                 if isinstance(outcome, BaseHTTPResponse):
                     self._shunned_until[url] = 0.0
                     return outcome
                 if isinstance(outcome, Cancelled) or not isinstance(outcome, Unavailable | HTTPError):
                     raise outcome
-                if isinstance(outcome, Unavailable):
-                    problem = outcome
-                failures += 1
-                ask_another = True
+                del running[url]
+                problem = outcome if isinstance(outcome, Unavailable) else problem
+                failures, ask_another = failures + 1, True
                 self._rest(url, outcome, failures)
             now = time.monotonic()
-            allowed = patience if self._contacted else min(patience, _FIRST_CONTACT)
-            if now - hopeful_at >= allowed or now - began >= limit:
+            allowed = patience if self._contacted or running else min(patience, _FIRST_CONTACT)
+            if now - began >= limit or (ask_another and now - working_at > allowed):
                 raise problem or Unavailable(
                     f"no coordinator answered in {now - began:.0f} s; tried {', '.join(self.urls)}"
                 )

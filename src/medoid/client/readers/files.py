@@ -6,6 +6,7 @@ import io
 import os
 import posixpath
 import re
+import stat
 import zipfile
 import zlib
 from collections.abc import Iterator
@@ -89,11 +90,20 @@ def reading(name: str) -> Iterator[None]:
         raise BadRequest(f"{name} cannot be read: {str(error)[:300]}") from None
 
 
+def is_pipe(path: PathLike) -> bool:
+    try:
+        return stat.S_ISFIFO(os.stat(path).st_mode)
+    except (OSError, ValueError):
+        return False
+
+
 def find_files(path: PathLike) -> tuple[list[File], bool]:
     """The files that a path, folder or pattern stands for, in natural order, and whether it is a folder."""
     from fsspec.core import url_to_fs  # slow to import, and most commands read no file
 
     given = os.fspath(path)
+    if is_pipe(given):
+        raise BadRequest(f"{given} is a pipe, and rows are read more than once; save them in a file first")
     try:
         with reading(given):
             filesystem, root = url_to_fs(given)

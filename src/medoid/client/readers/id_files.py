@@ -1,10 +1,13 @@
 """A list of IDs in a file: any file that `--out` writes, or a user's own."""
 
+import os
+from collections.abc import Iterable
+
 import numpy as np
 import pyarrow as pa
 
 from medoid.client.readers.datacomp import SUBSET, from_subset
-from medoid.client.readers.files import File, PathLike, find_files, reading
+from medoid.client.readers.files import File, PathLike, find_files, is_pipe, reading
 from medoid.client.readers.formats import FORMATS, open_reader
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
@@ -17,6 +20,9 @@ _BLOCK_ROWS = 1 << 18
 
 def read_ids(path: PathLike, id_type: IdType) -> pa.Array:
     """The IDs in file order: a table's `id` column, a 1-D .npy array, or else one ID on each line."""
+    if is_pipe(path):
+        with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
+            return _from_lines(piped, id_type)
     files, is_folder = find_files(path)
     if is_folder or len(files) > 1:
         raise BadRequest(f"{path} must be one file of IDs")
@@ -29,9 +35,13 @@ def read_ids(path: PathLike, id_type: IdType) -> pa.Array:
                 ids = np.lib.format.read_array(source, allow_pickle=False)
             return cast_ids(from_subset(ids) if ids.dtype == SUBSET else ids, id_type)
         with file.text() as text:
-            # Spaces may be part of a string ID, but never of a number.
-            lines = [line.rstrip("\r\n") if id_type == "string" else line.strip() for line in text]
-        return cast_ids(pa.array([line for line in lines if line], pa.large_string()), id_type)
+            return _from_lines(text, id_type)
+
+
+def _from_lines(text: Iterable[str], id_type: IdType) -> pa.Array:
+    # Spaces may be part of a string ID, but never of a number.
+    lines = [line.rstrip("\r\n") if id_type == "string" else line.strip() for line in text]
+    return cast_ids(pa.array([line for line in lines if line], pa.large_string()), id_type)
 
 
 def _from_table(file: File, id_type: IdType) -> pa.Array:
