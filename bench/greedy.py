@@ -4,17 +4,17 @@ Every gain is summed over every point, in float32. Laziness only skips candidate
 only have fallen since, is already beaten.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 
-PAIRS_AT_ONCE = 1 << 19
+PAIRS_AT_ONCE, CANDIDATES_AT_ONCE, POINTS_A_THREAD = 1 << 18, 512, 8192
 
 
 class Cover:
     """How well the picks so far cover each point."""
 
-    least_batch = 4
-
-    def __init__(self, candidates, points, objective="cosine", gamma=None, threshold=None) -> None:
+    def __init__(self, candidates, points, threads, objective="cosine", gamma=None, threshold=None) -> None:
         self.objective, self.gamma, self.threshold = objective, gamma, threshold
         self.candidates, self.points = candidates.astype(np.float32), points.astype(np.float32)
         if objective == "rbf":
@@ -27,24 +27,43 @@ class Cover:
             self.candidates /= np.linalg.norm(self.candidates, axis=1, keepdims=True)
             self.points /= np.linalg.norm(self.points, axis=1, keepdims=True)
         self.cover = np.zeros(len(points), np.float32)
+        threads = min(threads, 1 + len(points) // POINTS_A_THREAD)
+        self.shares = list(zip(*(np.array_split(a, threads) for a in (self.points, self.cover)), strict=True))
+        self.map = ThreadPoolExecutor(threads).map if threads > 1 else map
+        self.least_batch = 4 if threads == 1 else 16
 
     def similarity(self, candidates: np.ndarray, points: np.ndarray) -> np.ndarray:
         products = candidates @ points.T
         if self.objective == "rbf":
-            return np.exp(2 * self.gamma * products)
-        return products if self.objective == "cosine" else (products >= self.threshold).astype(np.float32)
+            products *= 2 * self.gamma
+            np.exp(products, out=products)
+        elif self.objective == "coverage":
+            np.greater_equal(products, self.threshold, out=products, casting="unsafe")
+        return products
 
-    def gains(self, rows: np.ndarray) -> np.ndarray:
-        candidates, gains = self.candidates[rows], np.zeros(len(rows))
-        step = max(256, PAIRS_AT_ONCE // len(rows))
-        for i in range(0, len(self.points), step):
-            rise = self.similarity(candidates, self.points[i : i + step])
-            rise -= self.cover[i : i + step]
-            gains += np.maximum(rise, 0, out=rise).sum(1)
+    def _gains(self, candidates: np.ndarray, points: np.ndarray, cover: np.ndarray) -> np.ndarray:
+        gains = np.zeros(len(candidates))
+        step = PAIRS_AT_ONCE // min(len(candidates), CANDIDATES_AT_ONCE)
+        for j in range(0, len(candidates), CANDIDATES_AT_ONCE):
+            some = slice(j, j + CANDIDATES_AT_ONCE)
+            for i in range(0, len(points), step):
+                rise = self.similarity(candidates[some], points[i : i + step])
+                covered = cover[i : i + step]
+                np.maximum(rise, covered, out=rise)
+                rise -= covered
+                gains[some] += rise @ np.ones_like(covered)
         return gains
 
+    def gains(self, rows: np.ndarray) -> np.ndarray:
+        candidates = self.candidates[rows]
+        return sum(self.map(lambda share: self._gains(candidates, *share), self.shares))
+
     def add(self, row: int) -> None:
-        np.maximum(self.cover, self.similarity(self.candidates[row], self.points), out=self.cover)
+        def raise_cover(share: tuple[np.ndarray, np.ndarray]) -> None:
+            points, cover = share
+            np.maximum(cover, self.similarity(self.candidates[row], points), out=cover)
+
+        list(self.map(raise_cover, self.shares))
 
 
 def _highest(values: np.ndarray, count: int) -> np.ndarray:
@@ -52,12 +71,14 @@ def _highest(values: np.ndarray, count: int) -> np.ndarray:
 
 
 def greedy(
-    candidates: np.ndarray, points: np.ndarray, k: int, *, gpu: bool = False, **objective
+    candidates: np.ndarray, points: np.ndarray, k: int, *, threads: int = 1, gpu: bool = False, **objective
 ) -> np.ndarray:
     """The rows of k candidates, in the order picked, that greedily cover `points`."""
     if gpu:
         from bench.greedy_gpu import GpuCover
-    cover = (GpuCover if gpu else Cover)(candidates, points, **objective)
+    cover = (
+        GpuCover(candidates, points, **objective) if gpu else Cover(candidates, points, threads, **objective)
+    )
     bounds = np.full(len(candidates), np.inf)  # of each candidate's gain; -inf once it is picked
     pool_size = max(2048, len(candidates) // 128)
     picks: list[int] = []

@@ -15,7 +15,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from joblib import Parallel, delayed
+from joblib import Parallel, delayed, effective_n_jobs
+from threadpoolctl import threadpool_limits
 
 from bench import check, suite
 from bench.greedy import greedy
@@ -35,8 +36,12 @@ class Peers:
         self.found: dict[object, np.ndarray] = {}
 
     def _greedy_among(self, candidates: np.ndarray, points: np.ndarray, case: Case, k: int) -> np.ndarray:
-        vectors = self.vectors
-        return candidates[greedy(vectors[candidates], vectors[points], k, gpu=self.gpu, **case.objective)]
+        vectors, threads = self.vectors, effective_n_jobs(-1)
+        with threadpool_limits(1):
+            rows = greedy(
+                vectors[candidates], vectors[points], k, threads=threads, gpu=self.gpu, **case.objective
+            )
+        return candidates[rows]
 
     def greedy(self, case: Case) -> list[np.ndarray]:
         """Exact greedy on all the points. One run serves every k."""
