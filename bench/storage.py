@@ -134,7 +134,7 @@ def main() -> None:
     parser.add_argument("what", choices=["speed", "growth"])
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--partitions", type=int, default=4)
-    parser.add_argument("--points", type=int, default=20_000)
+    parser.add_argument("--points", type=int, default=2_000)
     parser.add_argument("--writers", type=int, default=8)
     parser.add_argument("--settle", type=float, default=0, help="seconds to leave the steward between steps")
     parser.add_argument("--cycles", type=int, default=5000)

@@ -179,3 +179,16 @@ def test_any_team_reads_but_only_the_owner_changes(cluster):
     ):
         with pytest.raises(Forbidden):
             change()
+
+
+def test_an_insert_reaches_a_collection_that_replaced_one_of_its_name(cluster):
+    points = Tracked(cluster)
+    for dim in (points.dim, 3):
+        for _ in cluster.urls:
+            points.insert([1])
+        points.call("DELETE")
+        points.http.call("POST", "/v1/collections", message={"name": points.name, "dim": dim})
+        points.dim, points.rows, points.snapshots = dim, {}, {}
+        for step, _ in enumerate(cluster.urls):
+            points.insert([10 + step])
+        points.check()

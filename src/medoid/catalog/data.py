@@ -6,7 +6,7 @@ from medoid.catalog.tables import Table
 from medoid.rows.schema import Schema
 
 
-class File(msgspec.Struct, frozen=True, array_like=True):
+class File(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An immutable file. Its name is never used for another."""
 
     name: str

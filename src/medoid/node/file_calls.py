@@ -6,7 +6,7 @@ from medoid.net.wire import Rpc
 from medoid.rows.schema import Schema
 
 
-class FileRef(msgspec.Struct, frozen=True, array_like=True):
+class FileRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A file, and the nodes to ask for it."""
 
     name: str

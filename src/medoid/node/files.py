@@ -18,6 +18,7 @@ from medoid.node import file_calls as calls
 from medoid.node.config import NodeConfig
 from medoid.node.fetching import fetch, lay_out
 from medoid.node.file_calls import FileRef, Inventory, PartitionRef
+from medoid.node.idle import shrink_when_idle
 from medoid.node.segments import Segments
 from medoid.node.shelf import Shelf
 from medoid.storage.container import pack, verify_all
@@ -48,7 +49,10 @@ class Files:
         serve(app, calls.COMPACT, segments.compact)
 
     async def background(self) -> None:
-        """Scrub: read every file now and then, so that rot is found while other copies are sound."""
+        await asyncio.gather(self._scrub(), shrink_when_idle())
+
+    async def _scrub(self) -> None:
+        """Read every file now and then, so that rot is found while other copies are sound."""
         total = 0
         while True:
             await asyncio.sleep(random.uniform(0.5, 1) * min(_SCRUB_REST + 20 * total / _SCRUB_RATE, 86_400))

@@ -15,7 +15,7 @@ from medoid.node.fetching import Hedges, deadline, patience
 from medoid.node.file_calls import Built, Target
 
 _AT_ONCE_A_NODE = 4
-_AT_ONCE = 256
+_AT_ONCE = 512
 _HEDGES = 16
 _SPARES = 3
 _BUILDERS = 4
@@ -29,6 +29,7 @@ class Builds:
         self._clock = clock
         self._replicas = replicas
         self._hedges = Hedges(_HEDGES)
+        self._gate = asyncio.Lock()
         self._turns = asyncio.Semaphore(_AT_ONCE)
         self._node_turns = defaultdict[tuple[str, ...], asyncio.Semaphore](
             lambda: asyncio.Semaphore(_AT_ONCE_A_NODE)
@@ -51,6 +52,8 @@ class Builds:
             return File(name, built.size, built.digest, built.holders), built
 
         async with self._node_turns[partition.homes[:1]], self._turns:
+            async with self._gate:  # one start for each turn of the event loop, which inserts share
+                await asyncio.sleep(0)
             targets = self._replicas.targets(partition.homes, count=_SPARES)
             attempts = (partial(attempt, builder, targets) for builder in targets[:_BUILDERS])
             return await self._hedges.first_answer(

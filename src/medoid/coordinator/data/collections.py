@@ -17,11 +17,15 @@ from medoid.rows.schema import Schema
 class Collections:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
+        self.recent: dict[str, Stored[Collection]] = {}
+        """As last read, for a transaction that compares the revision anyway."""
 
     async def get(self, name: str) -> Stored[Collection]:
         stored = await COLLECTIONS.get(self._etcd, name)
         if stored is None:
+            self.recent.pop(name, None)
             raise NotFound(f"there is no collection {name[:200]!r}")
+        self.recent[name] = stored
         return stored
 
     async def all(self) -> list[Collection]:

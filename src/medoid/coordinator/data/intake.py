@@ -27,6 +27,7 @@ from medoid.catalog.etcd import Compare
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
+from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import import_number, no_such_import
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
@@ -63,7 +64,10 @@ class _Once(NamedTuple):
 
 
 class Intake:
-    def __init__(self, context: Context, clock: Clock, replicas: Replicas, backlog: Backlog) -> None:
+    def __init__(
+        self, context: Context, clock: Clock, replicas: Replicas, backlog: Backlog, collections: Collections
+    ) -> None:
+        self._collections = collections
         self._etcd = context.etcd
         self._window = context.config.request_ttl
         self._clock = clock
@@ -95,6 +99,7 @@ class Intake:
                     if now is None or now.record.uid != uid:
                         raise NotFound(f"collection {collection.name!r} has been dropped")
                     moved, stored = now.revision != stored.revision, now
+                    self._collections.recent[collection.name] = now
                     if not moved or not _fits(prepared, now.record.schema):
                         break
             await self._check_guard(stored.record, write)

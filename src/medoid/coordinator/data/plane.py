@@ -33,7 +33,7 @@ class Data:
         self.layouts = Layouts(context.etcd, replicas)
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
         self.collections = Collections(context.etcd)
-        self.intake = Intake(context, clock, replicas, backlog)
+        self.intake = Intake(context, clock, replicas, backlog, self.collections)
         self.imports = Imports(context, self.sealer)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(context, clock, replicas, self.layouts, self.sealer, self.blobs)
@@ -50,5 +50,5 @@ class Data:
 
     async def background(self) -> None:
         await asyncio.gather(
-            every(0.5, self.clock.refresh), every(0.5, self.sealer.seal_what_is_due), self._steward.run()
+            every(1, self.clock.refresh), every(0.5, self.sealer.seal_what_is_due), self._steward.run()
         )

@@ -8,7 +8,17 @@ import msgspec
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import records
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import HEADS, IMPORTS, PINS, RETIRED, SNAPSHOTS, Collection, Head, SnapshotRecord
+from medoid.catalog.data import (
+    BATCHES,
+    HEADS,
+    IMPORTS,
+    PINS,
+    RETIRED,
+    SNAPSHOTS,
+    Collection,
+    Head,
+    SnapshotRecord,
+)
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
@@ -93,28 +103,49 @@ class Snapshots:
         if name is not None and name.startswith(AUTOMATIC):
             raise BadRequest(f"names that start with {AUTOMATIC!r} are kept for automatic snapshots")
         uid, request_id = collection.uid, request_id or secrets.token_hex(8)
-        if earlier := await self._refuse_or_find(collection, name, partial, request_id):
-            return earlier
-        head = await self._sealer.seal(collection)
+
+        def look(name: str) -> list[Op]:
+            key, under = f"{uid}/{name}", uid + "/"
+            return [
+                HEADS.read(uid),
+                SNAPSHOTS.read(key),
+                RETIRED.read(key),
+                IMPORTS.read_under(under, limit=1),
+            ]
+
+        *reads, waiting = (
+            await self._etcd.txn((), [*look(name or ""), BATCHES.read_under(uid + "/", limit=1)])
+        ).reads
         while True:
+            head, known = HEADS.one(reads[0]), SNAPSHOTS.one(reads[1])
+            if head is None:
+                raise NotFound(f"collection {collection.name!r} has been dropped")
+            if known and known.record.request_id == request_id:
+                return known.record
+            if name and (known or reads[2]):
+                state = (
+                    "exists already" if known else "was deleted, and a snapshot's name is never used again"
+                )
+                raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
+            if (unfinished := IMPORTS.one(reads[3])) and not partial:
+                raise Conflict(
+                    f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: run it "
+                    "again to finish it, abandon it, or ask for a partial snapshot (--partial)"
+                )
+            if known and await self._renew(known):
+                return known.record
+            if waiting:
+                head, waiting = await self._sealer.seal(collection), []
             record = _record(collection, name, head.record, await self._clock.now(), request_id)
             key = f"{uid}/{record.name}"
             # Only the current epoch may get a name: compaction drops what the older ones alone could see.
             when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
             when += [RETIRED.absent(key)] if name else []
             when += [] if partial else [IMPORTS.none_under(uid + "/")]
-            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], [SNAPSHOTS.read(key)])
+            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], look(record.name))
             if outcome.succeeded:
                 return record
-            if earlier := await self._refuse_or_find(collection, name, partial, request_id):
-                return earlier
-            if (
-                not name
-                and (known := SNAPSHOTS.one(outcome.reads[0]))
-                and await self._renew(known, record.used)
-            ):
-                return known.record
-            head = await self._layouts.head(collection)
+            reads = outcome.reads
 
     async def delete(self, collection: Collection, name: str) -> None:
         key = f"{collection.uid}/{name}"
@@ -156,26 +187,8 @@ class Snapshots:
     def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
         return [PINS.delete(f"{uid}/{snapshot}/{job}")]
 
-    async def _refuse_or_find(
-        self, collection: Collection, name: str | None, partial: bool, request_id: str
-    ) -> SnapshotRecord | None:
-        """Refuse a snapshot that cannot be made, or return it if this request has made it already."""
-        key = f"{collection.uid}/{name or ''}"
-        ops = [SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(collection.uid + "/", limit=1)]
-        existing, retired, imports = (await self._etcd.txn((), ops)).reads
-        if (known := SNAPSHOTS.one(existing)) and known.record.request_id == request_id:
-            return known.record
-        if known or retired:
-            state = "exists already" if known else "was deleted, and a snapshot's name is never used again"
-            raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
-        if (unfinished := IMPORTS.one(imports)) and not partial:
-            raise Conflict(
-                f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: run it "
-                "again to finish it, abandon it, or ask for a partial snapshot (--partial)"
-            )
-        return None
-
-    async def _renew(self, stored: Stored[SnapshotRecord], now: int) -> bool:
+    async def _renew(self, stored: Stored[SnapshotRecord]) -> bool:
+        now = await self._clock.now()
         if now - stored.record.used <= self._renew_after:
             return True
         renewed = SNAPSHOTS.put(stored.key, msgspec.structs.replace(stored.record, used=now))

@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 Handler = Callable[[Call], Awaitable[object]]
 
 MAX_JSON_ROWS = 16 << 20  # bytes; decoding more would hold up the event loop
+_SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
 
 
@@ -105,7 +106,7 @@ class _Handlers:
 
     async def insert_rows(self, call: Call) -> api.Written:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""
-        stored, write, body = await self._find_own(call), call.query, call.body
+        write, body = call.query, call.body
         is_arrow = call.request.content_type == ARROW
         if not is_arrow and len(body) > MAX_JSON_ROWS:
             raise TooLarge(
@@ -123,8 +124,19 @@ class _Handlers:
                 ) from None
             return check_rows(from_json_rows(rows), schema)
 
-        rows = await self._data.intake.write(stored, write, check, len(body), xxh3_64_hexdigest(body))
-        return api.Written(rows=rows, ticket=await self._data.clock.now())
+        async def insert(stored: Stored[Collection]) -> api.Written:
+            rows = await self._data.intake.write(
+                _owned(stored, call), write, check, len(body), xxh3_64_hexdigest(body)
+            )
+            return api.Written(rows=rows, ticket=await self._data.clock.now())
+
+        # A small insert saves a trip to etcd. The collection that it remembers may have been replaced.
+        if len(body) <= _SMALL_INSERT and (
+            recent := self._data.collections.recent.get(call.path["collection"])
+        ):
+            with contextlib.suppress(BadRequest):
+                return await insert(recent)
+        return await insert(await self._data.collections.get(call.path["collection"]))
 
     async def delete_rows(self, call: Call) -> api.Deleted:
         """Delete rows by ID. Snapshots keep them, and the reply names those that do."""

@@ -49,7 +49,7 @@ class Steward:
 
     async def run(self) -> None:
         await asyncio.gather(
-            every(0.5, self._tick),
+            every(1, self._tick),
             every(0.2, self._mend),
             every(0.2, self._compact),
             every(2, self._expire),
