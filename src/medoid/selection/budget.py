@@ -17,7 +17,6 @@ _LEAST_PAIRS = 1 << 30
 _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
-_SWAP_PASSES = 3
 _RIVALS_PER_PICK = 5
 _RIVALS_EXTRA = 100
 _POLISH_PAIRS = 1 << 31
@@ -86,13 +85,14 @@ class Budget:
         return int(self._scaled(_EDGES_PER_ROW * rows, _LEAST_EDGES) * math.sqrt(goal / self.k))
 
     @property
+    def whole_edges(self) -> int:
+        """The most edges with which one phase takes all the demand, and makes all the remaining picks."""
+        return 2 * self.edges(self.k)
+
+    @property
     def room(self) -> int:
         """The edges at which a graph is abandoned, for one on half the rows."""
         return 5 * self.edges(self.k) // 2
-
-    @property
-    def swap_passes(self) -> int:
-        return 0 if self.exact else _SWAP_PASSES
 
     @property
     def rivals(self) -> int:

@@ -20,6 +20,7 @@ from medoid.selection.survey import shortlist
 __all__ = ["Demand", "Picks", "greedy"]
 
 _ATTEMPTS = 4
+_LEAST_SHARE = 0.1
 
 
 def greedy(
@@ -53,7 +54,7 @@ def greedy(
             break
         budget = Budget(k - len(picks.index), len(candidates), len(demand), effort, candidates.pair_cost)
         sites = np.arange(len(candidates))
-        if not budget.exact and 2 * budget.shortlist < len(candidates):
+        if _needs_shortlist(candidates, need, budget):
             sites = shortlist(candidates, rank, need, budget, threads)
         sites = sites[~np.isin(sites, picks.index, kind="table")]
         more = _best_of(sites, candidates, rank, need, budget, threads)
@@ -64,6 +65,15 @@ def greedy(
     spare = by_rank[~np.isin(by_rank, picks.index, kind="table")][: k - len(picks.index)]
     gain = np.append(picks.gain * weight_unit, np.zeros(len(spare)))
     return replace(picks, index=np.append(picks.index, spare), gain=gain)
+
+
+def _needs_shortlist(candidates: Codes, need: Need, budget: Budget) -> bool:
+    if budget.exact or 2 * budget.shortlist >= len(candidates):
+        return False
+    # Where picks reach only a little way, one graph may hold every candidate from the start.
+    rows, _ = need.urn.draw(len(need))
+    searchable = _LEAST_SHARE * len(candidates) * len(rows) <= budget.pairs(budget.k)
+    return not (searchable and need.edges(candidates, rows) <= budget.whole_edges)
 
 
 def _best_of(

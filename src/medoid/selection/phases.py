@@ -16,6 +16,7 @@ from medoid.selection.demand import Need
 from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 
 _GROWTH = 4
+_SWAP_PASSES = 3
 _RIVALRY = 1.5
 _NEGLIGIBLE = 128
 _DENSE_SHARE = 0.6
@@ -38,35 +39,38 @@ class Phases:
 
     def run(self) -> Picks:
         """The budget's k picks, or fewer if the sites have no more to give."""
-        k = self.budget.k
-        while (done := len(self.picks.index)) < k and (live := self.need.urn.count):
-            goal, count = self._next_phase(done, live)
-            rows, sample, graph = self._graph(goal, count)
-            picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
-            if not len(picks.index):
-                break
-            if goal == k and len(self.sites) > k and self.budget.polish_rows:
-                count = self.budget.rivals
-                step = min(1, _RIVALRY * len(picks.index) / count)
-                self.rivals = lazy_greedy(
-                    graph, sample, count, self.rank, step=step, threads=self.threads
-                ).index
-            if goal == k and len(self.sites) > k and self.budget.swap_passes:
-                index = swapped(graph, sample, picks.index, self.budget.swap_passes, self.threads)
-                picks = ranked(graph, sample, index, self.rank, self.threads)
-            whole = len(rows) == live
-            self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
-            self.need = replace(self.need, loss=self.picks.loss)
-            if whole and len(self.picks.index) < goal:
-                break
+        while len(self.picks.index) < self.budget.k and self.need.urn.count and self._phase():
+            pass
         return self.picks
+
+    def _phase(self) -> bool:
+        """Adds some picks. False if there are no more to be had."""
+        budget, done, live = self.budget, len(self.picks.index), self.need.urn.count
+        goal, count = self._next_phase(done, live)
+        rows, sample, graph = self._graph(goal, count)
+        picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
+        if not len(picks.index):
+            return False
+        if goal == budget.k < len(self.sites) and not budget.exact:
+            if budget.polish_rows:
+                step = min(1, _RIVALRY * len(picks.index) / budget.rivals)
+                self.rivals = lazy_greedy(
+                    graph, sample, budget.rivals, self.rank, step=step, threads=self.threads
+                ).index
+            index = swapped(graph, sample, picks.index, _SWAP_PASSES, self.threads)
+            picks = ranked(graph, sample, index, self.rank, self.threads)
+        whole = len(rows) == live
+        self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
+        self.need = replace(self.need, loss=self.picks.loss)
+        return not whole or len(self.picks.index) == goal
 
     def _next_phase(self, done: int, live: int) -> tuple[int, int]:
         """How many picks there will be after it, and how many demand rows it should use."""
         k = self.budget.k
         rows, _ = self.need.urn.draw(self.budget.sample(k))
         excess = self.need.edges(self.sites, rows) / self.budget.edges(k)
-        if excess * live <= len(rows):
+        most = 1 if done else self.budget.whole_edges / self.budget.edges(k)
+        if excess * live <= most * len(rows):
             return k, live
         if excess <= 1.25 or k < _GROWTH * (done + 1):
             return k, self.budget.sample(k)

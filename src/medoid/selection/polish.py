@@ -31,14 +31,14 @@ def polish(
         centres = k_means(few.codes, candidates[picks], _LLOYD_ROUNDS, few.weight, threads)
         central, _ = kernels.top(centres, candidates, _NEAR, threads)
         sites = np.unique(np.concatenate([picks, rivals, central[central >= 0]]))
-        # A row's edges reach just past its third pick, so it has somewhere to go when two are swapped out.
-        _, distance = kernels.top(sample.codes, candidates[picks], _DEPTH, threads)
-        limit = np.minimum(np.nextafter(distance[:, -1], np.inf), sample.limit)
-        graph = gain_graph(candidates[sites], sample, budget.polish_room, None, threads, limit)
-        if graph is None:
-            break
-        picks, rivals = (
-            sites[swapped(graph, sample, np.searchsorted(sites, picks), _PASSES, threads)],
-            rivals[:0],
-        )
+        picks = sites[_swapped(candidates[sites], np.searchsorted(sites, picks), sample, budget, threads)]
+        rivals = rivals[:0]
     return picks
+
+
+def _swapped(sites: Codes, picks: np.ndarray, sample: Need, budget: Budget, threads: int) -> np.ndarray:
+    # A row's edges reach just past its third pick, so it has somewhere to go when two are swapped out.
+    _, distance = kernels.top(sample.codes, sites[picks], _DEPTH, threads)
+    limit = np.minimum(np.nextafter(distance[:, -1], np.inf), sample.limit)
+    graph = gain_graph(sites, sample, budget.polish_room, None, threads, limit)
+    return picks if graph is None else swapped(graph, sample, picks, _PASSES, threads)
