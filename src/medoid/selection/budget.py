@@ -38,6 +38,11 @@ class Budget:
         return self.candidates * self.rows <= _LEAST_EDGES
 
     @property
+    def swaps(self) -> bool:
+        """Swaps improve the whole set at some cost to its prefixes, which a caller in a hurry wants more."""
+        return self.effort >= 1 and not self.exact
+
+    @property
     def shortlist(self) -> int:
         return int(math.sqrt(self.effort) * _SHORTLIST_PER_PICK * self.k + self.effort * _SHORTLIST_EXTRA) + 1
 
@@ -102,7 +107,7 @@ class Budget:
     @property
     def polish_rows(self) -> int:
         """Zero, unless the polish is cheap and would see all the demand, or twice what the last phase did."""
-        if self.effort < 1 or self.exact:
+        if not self.swaps:
             return 0
         # For each row, the polish takes about this many distances and edges.
         pairs, edges = self.rivals + 26 * self.k, 5 * self.rivals // self.k + 30

@@ -38,7 +38,9 @@ def greedy(
 
     `given` points cover from the start. A tie goes to the candidate that stands for more (by default its own
     row's weight, if there is a demand row for each candidate), and then to the earlier one. `effort` scales
-    time and memory. The gains of picks that each cover thousands of rows are estimates from a sample.
+    time and memory, and below 1 there are no swaps.
+
+    The gains of picks that each cover thousands of rows are estimates from a sample.
     """
     k = min(k, len(candidates))
     paired = len(candidates) == len(demand)

@@ -51,7 +51,7 @@ class Phases:
         picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
         if not len(picks.index):
             return False
-        if goal == budget.k < len(self.sites) and not budget.exact:
+        if goal == budget.k < len(self.sites) and budget.swaps:
             if budget.polish_rows:
                 step = min(1, _RIVALRY * len(picks.index) / budget.rivals)
                 self.rivals = lazy_greedy(
