@@ -11,7 +11,6 @@ from medoid.selection.graph import Job
 _MAX_MERGERS = 8192
 _MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
 _WHOLE_SHARE = 8  # points for each of the k picks, up to which a leaf drops nothing
-_LEAF_PICKS = 1 << 16  # from all leaves together, when k alone would ask for fewer
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 
 
@@ -66,7 +65,7 @@ class Sizes:
 
     def leaf_quota(self) -> tuple[int, int]:
         """The largest share that goes on whole, and the picks that stand for a larger one."""
-        picks = max(2 * self.k, _LEAF_PICKS // len(self.shares))
+        picks = max(2 * self.k, min(max(32 * self.k, 1 << 14), 1 << 16) // len(self.shares))
         limit = max(_WHOLE_SHARE * self.k, picks)
         if not self.by_region:
             limit = picks = max(self.k, min(picks, self.capacity // len(self.shares)))
