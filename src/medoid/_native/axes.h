@@ -44,7 +44,8 @@ Matrix multiply(const Matrix& a, const Matrix& b) {
 #endif
           }
       MEDOID_UNROLL for (int r = 0; r < Matrix::kTileRows; r++)
-        MEDOID_UNROLL for (int half = 0; half < 2; half++) store(out.row(first + r) + column + half * kLanes, sums[r][half]);
+        MEDOID_UNROLL for (int half = 0; half < 2; half++)
+          store(out.row(first + r) + column + half * kLanes, sums[r][half]);
     }
   }
   return out;

@@ -117,7 +117,8 @@ __attribute__((noinline)) Hit* screen_tile(const int32_t* points, const int32_t*
 class Screen {
  public:
   Screen(const Gridded& points, const Strips& picks, int64_t batch)
-      : points_(points), picks_(picks), longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, 256)),
+      : points_(points), picks_(picks),
+        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, 256)),
         storage_(batch * picks.steps + 16), bars_(batch),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.count) * kTilePicks * kTilePoints]) {}
 

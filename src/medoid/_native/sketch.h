@@ -30,12 +30,15 @@ class Sketch {
     std::vector<double> costs(most_axes / unit);
     for (int64_t i = 0; i < kTrialPoints; i++) {
       const int32_t place = open[i * open.size() / kTrialPoints];
+      // Three errors: the point's, a pick's, and about one more from rounding both again.
       const double reach = judge.reach(place) / points.step + 3 * points.rows[place].error;
       std::vector<double> squares(kTrialPicks);
       for (size_t part = 0; part < costs.size(); part++) {
         int64_t hits = 0;
-        for (int64_t j = 0; j < kTrialPicks; j++)
-          hits += (squares[j] += accumulate<false>(x.row(i) + part * unit, s.row(j) + part * unit, unit)) < reach * reach;
+        for (int64_t j = 0; j < kTrialPicks; j++) {
+          squares[j] += accumulate<false>(x.row(i) + part * unit, s.row(j) + part * unit, unit);
+          hits += squares[j] < reach * reach;
+        }
         const double share = double(part + 1) * unit / points.width;
         costs[part] += (std::min(share + kHitCost * hits / kTrialPicks, 1.0) +
                         kProjectionCost * share * points.width * (points.rows.size() + picks.rows.size()) / pairs) /
@@ -59,7 +62,8 @@ class Sketch {
     using Judge = decltype(make_judge());
     const int64_t tried = std::min(last - first, kCountedPicks / kTilePicks);
     Rows hits(points_.rows.size()), few, many;
-    screen(points_, open, strips_, first, first + tried, threads, [&] { return Counter<Judge>{{}, make_judge(), hits}; });
+    const auto counter = [&] { return Counter<Judge>{{}, make_judge(), hits}; };
+    screen(points_, open, strips_, first, first + tried, threads, counter);
     const double saved = (1 - double(points_.width) / wide_points_.width) * tried * kTilePicks;
     for (int32_t place : open) (hits[place] * kHitCost < saved ? few : many).push_back(place);
     screen(points_, few, strips_, first, last, threads, [&] { return Filter<Judge>{*this, make_judge()}; });
@@ -76,7 +80,10 @@ class Sketch {
     Judge judge;
     Rows& hits;
     double reach(int32_t place) const { return judge.reach(place); }
-    bool visit(int32_t place, int32_t, double) { return hits[place]++, false; }
+    bool visit(int32_t place, int32_t, double) {
+      hits[place]++;
+      return false;
+    }
   };
 
   // Passes a pair on to the judge only if the full codes allow it too.
