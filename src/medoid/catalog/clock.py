@@ -103,7 +103,7 @@ class Clock:
             mark = [_MARKS.delete(str(self._lease.id))]
         try:
             stored = _TIME.one((await self._etcd.txn((), [_TIME.read(""), *mark])).reads[0])
-        except etcd.Refused:  # the lease has run out, and its mark with it
+        except etcd.LeaseEnded:  # and its mark with it
             stored = await _TIME.get(self._etcd, "")
         if stored is None:
             await self._etcd.txn([_TIME.absent("")], setting(Time(secrets.token_hex(3))))

@@ -2,6 +2,9 @@
 
 A request that gets no answer is sent again to the next member, and the first copy may still commit. So every
 write is a compare-and-swap, and one that reports failure may have lost to itself: read back to find out.
+
+etcd does not check what it reads from its disk. So each value ends in a digest of itself and its key, and a
+member that returns a damaged one counts as not answering.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
+import xxhash
 
 from medoid.errors import Error, Unavailable
 
@@ -21,6 +25,7 @@ Op = dict[str, Any]
 MAX_OPS = 127  # etcd allows 128 in each list of a transaction, and one is ours
 _ROOT = "/medoid/"
 _PAGE = 5000
+_DIGEST_SIZE = 16
 _PATIENCE = 10.0
 # The gRPC codes that asking again will not change: invalid argument, not found, already exists,
 # permission denied, failed precondition and out of range.
@@ -29,6 +34,10 @@ _FINAL_CODES = {3, 5, 6, 7, 9, 11}
 
 class Refused(Error):
     """etcd understood the request and said no."""
+
+
+class LeaseEnded(Unavailable):
+    """A write named a lease that has run out. A new one is on its way."""
 
 
 class Entry(NamedTuple):
@@ -51,6 +60,14 @@ def _key(key: str) -> str:
     return b64encode((_ROOT + key).encode()).decode()
 
 
+def _sealed(key: bytes, value: bytes) -> bytes:
+    return value + xxhash.xxh3_64_hexdigest(key + b"\0" + value).encode()
+
+
+def _value(key: str, value: bytes) -> str:
+    return b64encode(_sealed((_ROOT + key).encode(), value)).decode()
+
+
 def _span(key: str, prefix: bool) -> dict[str, str]:
     if not prefix:
         return {"key": _key(key)}
@@ -67,7 +84,7 @@ def exists(key: str) -> Compare:
 
 
 def holds(key: str, value: bytes) -> Compare:
-    return {"key": _key(key), "target": "VALUE", "result": "EQUAL", "value": b64encode(value).decode()}
+    return {"key": _key(key), "target": "VALUE", "result": "EQUAL", "value": _value(key, value)}
 
 
 def none_written_after(prefix: str, revision: int) -> Compare:
@@ -76,12 +93,17 @@ def none_written_after(prefix: str, revision: int) -> Compare:
 
 
 def not_above(key: str, value: bytes) -> Compare:
-    """The key exists, and its value sorts no later than `value`."""
-    return {"key": _key(key), "target": "VALUE", "result": "LESS", "value": b64encode(value + b"\0").decode()}
+    """The key exists, and its value sorts no later than `value`, which is as long."""
+    return {
+        "key": _key(key),
+        "target": "VALUE",
+        "result": "LESS",
+        "value": b64encode(value + b"\xff").decode(),
+    }
 
 
 def put(key: str, value: bytes, lease: int = 0) -> Op:
-    return {"request_put": {"key": _key(key), "value": b64encode(value).decode(), "lease": str(lease)}}
+    return {"request_put": {"key": _key(key), "value": _value(key, value), "lease": str(lease)}}
 
 
 def delete(key: str, prefix: bool = False) -> Op:
@@ -97,17 +119,17 @@ def read(key: str, prefix: bool = False, limit: int = 0, start: str = "") -> Op:
     return {"request_range": {**_span(key, prefix), "key": _key(key + start), "limit": limit}}
 
 
+def _entry(pair: dict[str, Any], url: str) -> Entry:
+    key, stored = b64decode(pair.get("key", "")), b64decode(pair.get("value", ""))
+    value = stored[:-_DIGEST_SIZE]
+    if stored != _sealed(key, value):
+        raise Unavailable(f"{url} holds a damaged record, {key[:200]!r}")
+    revisions = (int(pair.get(name, 0)) for name in ("mod_revision", "create_revision", "lease"))
+    return Entry(key.decode().removeprefix(_ROOT), value, *revisions)
+
+
 def _entries(reply: dict[str, Any]) -> list[Entry]:
-    return [
-        Entry(
-            b64decode(pair["key"]).decode().removeprefix(_ROOT),
-            b64decode(pair.get("value", "")),
-            int(pair["mod_revision"]),
-            int(pair["create_revision"]),
-            int(pair.get("lease", 0)),
-        )
-        for pair in reply.get("kvs", ())
-    ]
+    return reply.get("kvs", [])
 
 
 class Etcd:
@@ -170,6 +192,8 @@ class Etcd:
                 return await self.call_member(
                     self.urls[member], path, body, max(1, (time.monotonic() - start) / 3)
                 )
+            except LeaseEnded:
+                raise
             except Unavailable as error:
                 if self._current == member:
                     self._current = (member + 1) % len(self.urls)
@@ -187,6 +211,11 @@ class Etcd:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
         if "code" in reply or "error" in reply:
-            kind = Refused if reply.get("code") in _FINAL_CODES else Unavailable
-            raise kind(f"{url}: {reply.get('message') or reply['error']}")
+            message = f"{url}: {reply.get('message') or reply['error']}"
+            if "lease not found" in message:
+                raise LeaseEnded(message)
+            raise (Refused if reply.get("code") in _FINAL_CODES else Unavailable)(message)
+        for found in reply, *(part.get("response_range", {}) for part in reply.get("responses", ())):
+            if "kvs" in found:
+                found["kvs"] = [_entry(pair, url) for pair in found["kvs"]]
         return reply

@@ -86,11 +86,11 @@ class Sealer:
         take = SEALERS.put(uid, self._context.config.name, lease)
         try:
             if not lease:
-                raise etcd.Refused
+                raise etcd.LeaseEnded
             outcome = await self._etcd.txn(
                 [SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)]
             )
-        except etcd.Refused:  # the lease has run out, and a new one is on its way
+        except etcd.LeaseEnded:
             return await asyncio.sleep(_LONGEST_POLL)
         (lock,) = outcome.reads[0]
         if lock.lease != lease:

@@ -69,7 +69,8 @@ class Jobs:
         if record.submission != submission:
             raise Conflict(f"the ID {job!r} belongs to another job")
         if record.info.state == "running":
-            await self._claim(record, sealing=time.time() - submitted)
+            with contextlib.suppress(Unavailable):  # the job is accepted, and whoever can will adopt it
+                await self._claim(record, sealing=time.time() - submitted)
         return record.info
 
     async def record(self, job: str) -> JobRecord:

@@ -69,7 +69,7 @@ class Steward:
         try:
             outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
             self.elected = outcome.reads[0][0].lease == lease
-        except etcd.Refused:  # the lease has run out
+        except etcd.LeaseEnded:
             self.elected = False
         if self.elected:
             await self._clock.advance(min(seconds, _LONGEST_TICK), context.config.request_ttl)
