@@ -31,3 +31,12 @@ def test_the_flat_merge_reaches_half(family):
 @pytest.mark.parametrize("capacity", [None, 200])
 def test_cosine_finds_the_shared_axes(capacity):
     assert share_of_optimum("axes-8", k=4, partitions=31, capacity=capacity) >= 0.95
+
+
+def test_leaves_with_many_points_for_each_pick_keep_what_they_cannot_judge():
+    # 100 points for each pick in a leaf, and one point of a star at most.
+    data = plant("hub-20", k=25, partitions=1000)
+    result = medoid.Points(data[:], partitions=40, threads=2).select(
+        25, merge_capacity=20_000, **data.objective
+    )
+    assert result.value >= 0.5 * data.optimum

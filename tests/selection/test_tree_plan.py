@@ -32,7 +32,9 @@ def simulate(job, skew=0.0, kept=1.0):
         skew * (job.request.routing != "hash")
     )
     eligible = (np.array(job.rows) * kept).astype(int)
-    counts = rng.multinomial(np.where(eligible > order.limit, order.picks, eligible), chance / chance.sum())
+    counts = rng.multinomial(
+        np.where(eligible > order.quota.whole, order.quota.picks, eligible), chance / chance.sum()
+    )
     reports["leaf"] = [
         msgspec.msgpack.encode(LeafReport.of(p, job.rows[p], int(eligible[p]), row, row * 0.5))
         for p, row in enumerate(counts)

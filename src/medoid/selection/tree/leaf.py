@@ -6,6 +6,7 @@ import pyarrow as pa
 
 from medoid.rows.placement import mix, partition_of
 from medoid.selection.graph import Inputs, Job, Output, Task
+from medoid.selection.greedy import Picks
 from medoid.selection.kernels import sort_by_cell
 from medoid.selection.objectives import objective_of
 from medoid.selection.tree.batch import Batch, pack
@@ -13,6 +14,8 @@ from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.frame import cells_of
 from medoid.selection.tree.messages import LeafOrder, LeafReport
 from medoid.selection.tree.summary import with_own_groups
+
+_EVIDENCE = 3.5  # points that a pick must serve to be more than a coincidence
 
 
 def run_leaf(
@@ -23,9 +26,11 @@ def run_leaf(
     order = msgspec.msgpack.decode(task.params, type=LeafOrder)
     share = picks = Batch.of_rows(rows, weights)
     finalist = 0
-    if len(share) > order.limit:
-        contest = Contest.of(share, job.request, order.picks, given, inputs.threads)
-        picks = with_own_groups(contest, contest.pick(order.picks, order.effort))
+    if len(share) > order.quota.whole:
+        contest = Contest.of(share, job.request, order.quota.picks, given, inputs.threads)
+        chosen = contest.pick(order.quota.picks, order.effort)
+        if len(share) > order.quota.most or not _are_guesses(chosen, share.weight[contest.order]):
+            picks = with_own_groups(contest, chosen)
         finalist = job.request.k if task.partition == 0 and order.sample else 0
     bucket, needs = _route(job, picks, order.buckets, inputs)
     counts = np.bincount(bucket, minlength=order.buckets)
@@ -38,6 +43,16 @@ def run_leaf(
         msgspec.msgpack.encode(report),
         np.concatenate([[0], counts, [len(extra) for extra in extras]]).cumsum(),
     )
+
+
+def _are_guesses(picks: Picks, weight: np.ndarray) -> bool:
+    """Whether most of the share is left unserved while the last picks serve hardly more than themselves.
+
+    A cluster with a point or two in each partition then looks like noise, and dropping points would lose it.
+    """
+    total, unserved = weight.cumsum()[-1], (weight * picks.loss).cumsum()[-1]
+    last_gains = np.sort(picks.gain[len(picks.gain) * 3 // 4 :])
+    return bool(unserved > total / 2 and last_gains[len(last_gains) // 2] < _EVIDENCE * total / len(weight))
 
 
 def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:

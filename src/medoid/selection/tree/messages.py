@@ -6,11 +6,17 @@ import numpy as np
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 
 
-class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
-    limit: int
+class Quota(msgspec.Struct, frozen=True, array_like=True):
+    whole: int
     """A share of up to this many rows goes on whole."""
     picks: int
     """How many picks stand for a larger one."""
+    most: int
+    """Up to this many rows, a share also goes on whole if its picks turn out to be guesses."""
+
+
+class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
+    quota: Quota
     effort: float
     buckets: int
     """The picks are sorted into this many. Then come a bucket for the sample and one for the finalist."""

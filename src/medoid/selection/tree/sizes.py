@@ -7,6 +7,7 @@ import numpy as np
 
 from medoid.errors import BadRequest
 from medoid.selection.graph import Job
+from medoid.selection.tree.messages import Quota
 
 _MAX_MERGERS = 8192
 _MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
@@ -63,16 +64,15 @@ class Sizes:
         """The most picks that leave the leaves if each sends up to `limit`."""
         return int(np.minimum(self.shares, limit).sum())
 
-    def leaf_quota(self) -> tuple[int, int]:
-        """The largest share that goes on whole, and the picks that stand for a larger one."""
+    def leaf_quota(self) -> Quota:
         picks = max(2 * self.k, min(max(32 * self.k, 1 << 14), 1 << 16) // len(self.shares))
-        limit = max(_WHOLE_SHARE * self.k, picks)
-        if not self.by_region:
-            limit = picks = max(self.k, min(picks, self.capacity // len(self.shares)))
-        elif self.shares.sum() <= self.capacity:
-            return self.capacity, self.capacity
         most = self.k + bisect.bisect(range(self.k + 1, self.capacity + 1), self.room, key=self.sent)
-        return min(limit, most), min(picks, most)
+        if not self.by_region:
+            picks = min(most, max(self.k, min(picks, self.capacity // len(self.shares))))
+            return Quota(picks, picks, picks)
+        if self.shares.sum() <= self.capacity:
+            return Quota(self.capacity, self.capacity, self.capacity)
+        return Quota(min(max(_WHOLE_SHARE * self.k, picks), most), min(picks, most), most)
 
     def fits(self) -> bool:
         return self.sent(self.k) <= self.room

@@ -8,6 +8,7 @@ import numpy as np
 from medoid.errors import Error
 from medoid.selection import eligible
 from medoid.selection.graph import Job, Pull, Reports, Stage, Task
+from medoid.selection.objectives import objective_of
 from medoid.selection.tree.frame import cell_count
 from medoid.selection.tree.messages import LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
 from medoid.selection.tree.packing import Load, deal, dues
@@ -18,8 +19,10 @@ _SAMPLE = 4096  # rows on which the root compares the finalists
 _MERGERS = 256  # more would cost more in requests than they save
 _MERGER_ROWS = 1 << 14  # fewer are not worth a task
 _PICKS_PER_REGION = 32
+_SLOW_ROWS = 1 << 17
 _MIN_OFFERED = 512
 _EFFORT = 0.25  # below the root, greedy only draws up a shortlist
+_SHARP_EFFORT, _SHARP_ROWS, _SHARP_MERGERS = 0.99, 1 << 17, 1024
 
 
 def picking_stage(
@@ -38,7 +41,8 @@ def picking_stage(
         mergers = [msgspec.msgpack.decode(report, type=MergeReport) for report in reports["merge"]]
         return planner.root_over_mergers(leaves, mergers)
     counts = np.stack([leaf.counts for leaf in leaves])
-    if (rows := int(counts.sum(dtype=np.int64))) <= planner.sizes.capacity:
+    rows = int(counts.sum(dtype=np.int64))
+    if rows <= planner.sizes.capacity and not planner.is_slow_alone(leaves, rows):
         return planner.root(leaves, [Pull("leaf", (0, len(leaves)), (0, counts.shape[1]))], rows, {})
     return planner.mergers(leaves, counts)
 
@@ -50,21 +54,28 @@ class _Planner:
     given: tuple[Pull, ...]
     given_rows: int
 
+    @property
+    def is_sharp(self) -> bool:
+        """Under a threshold the best pick may show in just two or three pairs, so mergers search harder."""
+        return not objective_of(self.job.request).smooth
+
+    @property
+    def effort(self) -> float:
+        return _SHARP_EFFORT if self.is_sharp else _EFFORT
+
     def leaves(self) -> Stage:
         sizes = self.sizes
-        limit, picks = sizes.leaf_quota()
+        quota = sizes.leaf_quota()
         buckets = (
             cell_count(self.job) if sizes.by_region else _BUCKETS_PER_MERGER * min(sizes.mergers, _MERGERS)
         )
-        if sizes.sent(limit) <= sizes.capacity:
+        if sizes.sent(quota.most) <= sizes.capacity:
             buckets = 1
-        params = msgspec.msgpack.encode(
-            LeafOrder(limit, picks, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE)
-        )
+        params = msgspec.msgpack.encode(LeafOrder(quota, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE))
         attachments = (*(["frame"] if sizes.by_region and buckets > 1 else []), *eligible.id_lists(self.job))
         tasks = []
         for partition, rows in enumerate(self.job.rows):
-            memory, seconds = self._cost(rows, picks if rows > limit else 0)
+            memory, seconds = self._cost(rows, quota.picks if rows > quota.whole else 0)
             tasks.append(
                 Task(
                     index=partition,
@@ -78,11 +89,20 @@ class _Planner:
             )
         return Stage(name="leaf", round=1, tasks=tuple(tasks))
 
+    def is_slow_alone(self, leaves: list[LeafReport], rows: int) -> bool:
+        """Whether mergers pay although one task could take all: picks that bring groups weigh far more."""
+        assert self.job.request.merge_capacity is not None
+        summarised = rows < sum(leaf.candidates for leaf in leaves)
+        many = rows > max(self.sizes.pool, _SLOW_ROWS, self.job.request.merge_capacity // 4)
+        return self.sizes.by_region and summarised and many
+
     def mergers(self, leaves: list[LeafReport], counts: np.ndarray) -> Stage:
         sizes, total = self.sizes, int(counts.sum(dtype=np.int64))
         wanted = min(_MERGERS, total // _MERGER_ROWS, sizes.mergers // 2)
         if sizes.by_region:
             wanted = min(wanted, max(8, sizes.k // _PICKS_PER_REGION))
+            if self.is_sharp:
+                wanted = max(wanted, min(total // _SHARP_ROWS, _SHARP_MERGERS))
         loads = deal(counts, min(sizes.capacity, -(-total // max(wanted, 2))), sizes.capacity)
         if len(loads) > sizes.mergers:
             loads = deal(counts, sizes.capacity, sizes.capacity)
@@ -103,7 +123,7 @@ class _Planner:
     def _hashed(self, loads: list[Load]) -> list[MergeOrder]:
         k = self.sizes.k
         picks = max(k, min(4 * k, self.sizes.capacity // len(loads)))
-        return [MergeOrder(load.rows, min(load.rows, picks), _EFFORT, None) for load in loads]
+        return [MergeOrder(load.rows, min(load.rows, picks), self.effort, None) for load in loads]
 
     def _regional(self, loads: list[Load], leaves: list[LeafReport], counts: np.ndarray) -> list[MergeOrder]:
         k = self.sizes.k
@@ -114,7 +134,7 @@ class _Planner:
             MergeOrder(
                 load.rows,
                 min(load.rows, max(int(offered * due) + 1, min(k, _MIN_OFFERED))),
-                _EFFORT,
+                self.effort,
                 min(load.rows, int(groups * due) + 1),
             )
             for load, due in zip(loads, dues(loads, counts, needs), strict=True)
@@ -134,7 +154,7 @@ class _Planner:
 
     def root(self, leaves: list[LeafReport], pulls: list[Pull], rows: int, rivals: dict[str, Pull]) -> Stage:
         sizes, buckets = self.sizes, len(leaves[0].counts)
-        if not sizes.by_region and leaves[0].candidates > sizes.leaf_quota()[0]:
+        if not sizes.by_region and leaves[0].candidates > sizes.leaf_quota().whole:
             rivals = {**rivals, "leaf": Pull("leaf", (0, 1), (buckets + 1, buckets + 2))}
         candidates = np.cumsum([leaf.candidates for leaf in reversed(leaves)])
         order = RootOrder(rows, len(pulls), tuple(rivals), int(candidates[-1]))
