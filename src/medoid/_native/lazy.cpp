@@ -1,19 +1,49 @@
 // Lazy greedy on a sparse graph of candidates and the demand rows whose loss they would lower.
 //
-// Gains only fall, so an old gain is an upper bound. Each round takes the candidates whose bounds are near the
-// highest, refreshes them in parallel, and runs lazy greedy on those still near it. The picks are those of
+// Gains only fall, so an old gain is an upper bound. Each round takes the candidates on the highest shelf
+// of bounds, refreshes them in parallel, and runs lazy greedy on those that stay. The picks are those of
 // plain greedy whatever the rounds and threads.
 #include "simd.h"
 
 MEDOID_BEGIN
 
-constexpr double kNear = 0.9;
-constexpr int64_t kEdgesPerThread = 1 << 16;
+constexpr int64_t kEdgesPerThread = 1 << 15;
 
 struct Entry {
   double gain;
   int32_t rank, candidate;
   bool operator<(const Entry& other) const { return gain < other.gain || (gain == other.gain && rank > other.rank); }
+};
+
+// Candidates by the leading bits of their bounds: sixteen shelves for each power of two.
+class Shelves {
+ public:
+  explicit Shelves(size_t candidates) : first_(kTop + 1, -1), next_(candidates) {}
+
+  void put(int32_t candidate, double bound) {
+    if (!(bound > 0)) return;
+    int64_t bits;
+    std::memcpy(&bits, &bound, 8);
+    next_[candidate] = first_[bits >> kDropped];
+    first_[bits >> kDropped] = candidate;
+  }
+
+  // Empties the highest shelf that holds any, and returns the least bound that belongs on it.
+  double take_highest(std::vector<int32_t>& candidates) {
+    candidates.clear();
+    while (shelf_ && first_[shelf_] < 0) shelf_--;
+    for (int32_t& at = first_[shelf_]; at >= 0; at = next_[at]) candidates.push_back(at);
+    const int64_t bits = shelf_ << kDropped;
+    double least;
+    std::memcpy(&least, &bits, 8);
+    return least;
+  }
+
+ private:
+  static constexpr int kDropped = 48;
+  static constexpr int64_t kTop = (int64_t{1} << (63 - kDropped)) - 1;
+  std::vector<int32_t> first_, next_;
+  int64_t shelf_ = kTop;
 };
 
 struct Row {
@@ -42,13 +72,14 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
     double gain = 0;
     const int32_t own = own_row(candidate);
     for (int64_t edge = begin(candidate), stop = end(candidate); edge < stop; edge++) {
-      const Row row = rows[to[edge]];
-      if (to[edge] != own) gain += double(std::max(row.loss, offer[edge]) - offer[edge]) * row.weight;
+      const Row& row = rows[to[edge]];
+      const float now = row.loss, offered = offer[edge];
+      if (to[edge] != own) gain += double((now > offered ? now : offered) - offered) * row.weight;
     }
     return gain + bonus(candidate);
   };
   auto prefetch = [&](int32_t candidate) {
-    for (int line = 0; line < 32; line += 16)
+    for (int line = 0; line < 64 && begin(candidate) + line < end(candidate); line += 16)
       __builtin_prefetch(to + begin(candidate) + line), __builtin_prefetch(offer + begin(candidate) + line);
   };
   auto take = [&, to, offer, rows, opening](int32_t candidate, int32_t place) {
@@ -63,19 +94,18 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
     }
   };
 
-  std::vector<double> bound(candidates, kInfinity);
+  Shelves shelves(candidates);
+  for (size_t i = candidates; i--;) shelves.put(i, kInfinity);
   std::vector<int32_t> near;
+  std::vector<double> fresh;
   std::vector<Entry> heap;
   size_t done = 0;
   while (done < picks.size()) {
-    double highest = 0;
-    for (double gain : bound) highest = std::max(highest, gain);
-    if (highest == 0) break;
-    const double bar = kNear * highest;
+    const double bar = shelves.take_highest(near);
+    if (near.empty()) break;
+    fresh.resize(near.size());
     int64_t edges = 0;
-    near.clear();
-    for (size_t i = 0; i < candidates; i++)
-      if (bound[i] >= bar) near.push_back(i), edges += end(i) - begin(i);
+    for (size_t i = 0; i < near.size() && edges < threads * kEdgesPerThread; i++) edges += end(near[i]) - begin(near[i]) + 1;
 
     constexpr int64_t kChunk = 32;
     const int64_t count = near.size();
@@ -83,30 +113,33 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
       for (int64_t task; tasks.next(task);)
         for (int64_t i = task * kChunk; i < std::min(count, (task + 1) * kChunk); i++) {
           prefetch(near[std::min(i + 2, count - 1)]);
-          bound[near[i]] = gain_of(near[i]);
+          fresh[i] = gain_of(near[i]);
         }
     });
 
     heap.clear();
-    for (int32_t candidate : near)
-      if (bound[candidate] >= bar) heap.push_back({bound[candidate], rank(candidate), candidate});
+    for (int64_t i = 0; i < count; i++)
+      if (fresh[i] >= bar)
+        heap.push_back({fresh[i], rank(near[i]), near[i]});
+      else
+        shelves.put(near[i], fresh[i]);
     std::make_heap(heap.begin(), heap.end());
     while (done < picks.size() && !heap.empty()) {
       std::pop_heap(heap.begin(), heap.end());
       Entry entry = heap.back();
       heap.pop_back();
       if (!heap.empty()) prefetch(heap.front().candidate);
-      bound[entry.candidate] = entry.gain = gain_of(entry.candidate);
-      if (entry.gain < bar) continue;
-      if (!heap.empty() && entry < heap.front()) {
+      entry.gain = gain_of(entry.candidate);
+      if (entry.gain < bar) {
+        shelves.put(entry.candidate, entry.gain);
+      } else if (!heap.empty() && entry < heap.front()) {
         heap.push_back(entry);
         std::push_heap(heap.begin(), heap.end());
-        continue;
+      } else {
+        take(entry.candidate, done);
+        picks(done) = entry.candidate;
+        gains(done++) = entry.gain;
       }
-      take(entry.candidate, done);
-      bound[entry.candidate] = 0;
-      picks(done) = entry.candidate;
-      gains(done++) = entry.gain;
     }
   }
   for (size_t i = 0; i < state.size(); i++) loss(i) = state[i].loss;

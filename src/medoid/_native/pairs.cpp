@@ -85,15 +85,16 @@ void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitor
 }
 
 // Sites are sorted by cell, and a point meets those of the cells that it visits. Site s gets the places from
-// begin[s] up to end[s], in order of point. Returns how many pairs there are, or -1 if they do not fit.
+// begin[s] up to end[s], in order of point, whose offset is added to the distance.
+// Returns how many pairs there are, or -1 if they do not fit.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-              In<float> site_scale, In<float> site_norm, In<float> limit, In<int64_t> cell_start, In<uint8_t, 2> visits,
+              In<float> site_scale, In<float> site_norm, In<float> limit, In<float> offset, In<int64_t> cell_start, In<uint8_t, 2> visits,
               Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out, Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t cells = int64_t(cell_start.size()) - 1, room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
-  require(int64_t(limit.size()) == points.rows, "one limit for each point");
+  require(int64_t(limit.size()) == points.rows && offset.size() == limit.size(), "one limit and offset for each point");
   require(int64_t(visits.shape(0)) == cells && int64_t(visits.shape(1)) == divide_up(points.rows, 64) * 8,
           "one bit for each cell and point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
@@ -144,7 +145,7 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
       for (int64_t i = 0; i < total; i++) {
         const int64_t to = next[lane[i]]++;
         point_to[to] = point[i];
-        distance_to[to] = distance[i] > 0 ? distance[i] : 0;
+        distance_to[to] = (distance[i] > 0 ? distance[i] : 0) + offset(point[i]);
       }
     }
   });

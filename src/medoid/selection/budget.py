@@ -17,6 +17,7 @@ _LEAST_PAIRS = 1 << 30
 _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
+_SWAP_PASSES = 3
 _RIVALS_PER_PICK = 5
 _RIVALS_EXTRA = 100
 _POLISH_PAIRS = 1 << 31
@@ -41,6 +42,11 @@ class Budget:
     def swaps(self) -> bool:
         """Swaps improve the whole set at some cost to its prefixes, which a caller in a hurry wants more."""
         return self.effort >= 1 and not self.exact
+
+    @property
+    def swap_passes(self) -> int:
+        """With few rows for each pick, the first pass finds nearly every swap."""
+        return 1 if self.rows < _ROWS_PER_SCAFFOLD * self.k else _SWAP_PASSES
 
     @property
     def shortlist(self) -> int:

@@ -16,7 +16,7 @@ from medoid.selection.demand import Need
 from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 
 _GROWTH = 4
-_SWAP_PASSES = 3
+_NEARLY_ALL = 0.9
 _RIVALRY = 1.5
 _NEGLIGIBLE = 128
 _DENSE_SHARE = 0.6
@@ -57,9 +57,9 @@ class Phases:
                 self.rivals = lazy_greedy(
                     graph, sample, budget.rivals, self.rank, step=step, threads=self.threads
                 ).index
-            index = swapped(graph, sample, picks.index, _SWAP_PASSES, self.threads)
+            index = swapped(graph, sample, picks.index, budget.swap_passes, self.threads)
             picks = ranked(graph, sample, index, self.rank, self.threads)
-        whole = len(rows) == live
+        whole = len(rows) >= live
         self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
         self.need = replace(self.need, loss=self.picks.loss)
         return not whole or len(self.picks.index) == goal
@@ -88,7 +88,10 @@ class Phases:
             count = max(1, len(rows) // 2)
             if self.own_rows is not None and 2 * len(self.sites) < len(rows):
                 rows, times = _with_certain(rows, times, self.own_rows[need.at_stake[self.own_rows] > 0])
-            sample = need.take(rows, times)
+            if len(rows) == need.urn.count > _NEARLY_ALL * len(need):
+                rows, sample = np.arange(len(need)), need
+            else:
+                sample = need.take(rows, times)
             share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
             probes = self._cells.probes(sample.codes, share, self.threads) if share < _DENSE_SHARE else None
             if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):

@@ -142,8 +142,8 @@ def visits(*arguments: ndarray) -> None:
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, limit, cell_start, visits, begin, end, point, distance, threads)"""
-    *codes, limit, cell_start, visits, begin, end, point, distance, _ = arguments
+    """(point codes, site codes, limit, offset, cell_start, visits, begin, end, point, distance, threads)"""
+    *codes, limit, offset, cell_start, visits, begin, end, point, distance, _ = arguments
     used = 0
     for cell in range(len(cell_start) - 1):
         sites = slice(cell_start[cell], cell_start[cell + 1])
@@ -156,6 +156,6 @@ def pairs(*arguments: ndarray) -> int:
                 return -1
             end[sites][rows] = used + counts.cumsum()
             begin[sites][rows] = end[sites][rows] - counts
-            point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
+            point[found], distance[found] = visitors[near.nonzero()[1]], (block + offset[visitors])[near]
             used = found.stop
     return used

@@ -1,5 +1,6 @@
 """A graph of the pairs that can still gain, and lazy greedy on it."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -9,7 +10,7 @@ from medoid.selection import kernels, reference_search
 from medoid.selection.codes import Codes
 from medoid.selection.demand import Need
 
-_CHUNK = 1 << 16
+_CHUNK = 1 << 16  # so that an objective's passes over the edges stay in cache
 
 
 @dataclass(frozen=True)
@@ -51,16 +52,17 @@ def gain_graph(
     limit: np.ndarray | None = None,
 ) -> Graph | None:
     """The edges that would lower a row's loss, or else those within `limit`. None if they exceed `room`."""
-    pairs = kernels.pairs(
-        need.codes, candidates, need.limit if limit is None else limit, room, probes, threads
-    )
+    limit = need.limit if limit is None else limit
+    pairs = kernels.pairs(need.codes, candidates, limit, room, probes, threads, need.offset)
     if pairs is None:
         return None
-    for start in range(0, len(pairs.point), _CHUNK):
-        distance = pairs.distance[start : start + _CHUNK]
-        if need.offset is not None:
-            distance += need.offset.take(pairs.point[start : start + _CHUNK])
-        distance[:] = need.objective.loss(distance)
+
+    def to_loss(distances: np.ndarray) -> None:
+        for start in range(0, len(distances), _CHUNK):
+            distances[start : start + _CHUNK] = need.objective.loss(distances[start : start + _CHUNK])
+
+    with ThreadPoolExecutor(threads) as pool:
+        list((pool.map if threads > 1 else map)(to_loss, np.array_split(pairs.distance, threads)))
     return Graph(pairs.begin, pairs.end, pairs.point, pairs.distance)
 
 

@@ -1,0 +1,67 @@
+"""Times the kernels and single-machine greedy at the sizes that a large job gives them.
+
+python -m experiments.greedy_timing [kernels] [greedy]
+"""
+
+import os
+import sys
+import time
+from unittest import mock
+
+import numpy as np
+
+from bench.corpus import Corpus
+from medoid._native import KERNELS
+from medoid.selection import kernels
+from medoid.selection.codes import Space
+from medoid.selection.greedy import Demand, greedy
+from medoid.selection.objectives import Cosine
+
+# Candidates, demand rows, picks, effort, threads.
+SHAPES = [
+    (200_000, 200_000, 50, 0.25, 1),
+    (200_000, 200_000, 2000, 0.25, 1),
+    (800_000, 800_000, 1200, 0.25, 1),
+    (200_000, 200_000, 50, 1, 1),
+    (200_000, 200_000, 5000, 1, 1),
+    (200_000, 1_000_000, 50_000, 1, 8),
+    (200_000, 1_000_000, 50_000, 1, 32),
+]
+
+
+def timed(function, *arguments, **options):
+    start = time.perf_counter()
+    result = function(*arguments, **options)
+    return result, time.perf_counter() - start
+
+
+def time_kernels():
+    for dim, rows in (64, 100_000), (768, 10_000):
+        vectors = Corpus(rows, dim, dtype="float16")[:]
+        for name in KERNELS[:-1]:
+            with mock.patch.dict(os.environ, MEDOID_KERNEL=name):
+                codes, encoding = timed(Space.around(vectors, True).encode, vectors)
+                floats = Space(True, None).encode(vectors)
+                rates = [
+                    rows * sites / timed(kernels.nearest, points, points[:sites])[1] / 1e6
+                    for points, sites in ((codes, 4096 if name != "portable" else 256), (floats, 256))
+                ]
+            print(f"{name:9}dim {dim:<4} encode {rows / encoding / 1e6:5.2f}M rows/s", end="")
+            print(f"   int8 {rates[0]:6.0f}M pairs/s   float32 {rates[1]:4.0f}M pairs/s")
+
+
+def time_greedy():
+    vectors = Corpus(1_000_000, dtype="float16")[:]
+    vectors = vectors[np.random.default_rng(0).permutation(len(vectors))]
+    codes = Space.around(vectors, True).encode(vectors)
+    for candidates, rows, k, effort, threads in SHAPES:
+        arguments = codes[:candidates], Demand(codes[:rows]), Cosine(), k
+        picks, seconds = timed(greedy, *arguments, effort=effort, threads=threads)
+        distance = kernels.nearest(codes[: rows : rows // 50_000], codes[picks.index], 8)[1]
+        print(f"{candidates:>7} x {rows:<7} k {k:<5} effort {effort:<4} threads {threads:<2}", end="")
+        print(f" {seconds:5.2f} s  mean score {Cosine().score(distance).mean():.4f}")
+
+
+if __name__ == "__main__":
+    for part in sys.argv[1:] or ["kernels", "greedy"]:
+        {"kernels": time_kernels, "greedy": time_greedy}[part]()
