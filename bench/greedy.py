@@ -4,22 +4,29 @@ Every gain is summed over every point, in float32. Laziness only skips candidate
 only have fallen since, is already beaten.
 """
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice, pairwise
 
 import numpy as np
 
-PAIRS_AT_ONCE, CANDIDATES_AT_ONCE, POINTS_A_THREAD = 1 << 18, 512, 8192
+PAIRS_AT_ONCE, CANDIDATES_AT_ONCE = 1 << 18, 512
+PAIRS_A_THREAD, POINTS_A_THREAD = 1 << 18, 1 << 14
+
+
+def _split(start: int, stop: int, parts: int) -> list[slice]:
+    return [slice(*ends) for ends in pairwise(start + (stop - start) * i // parts for i in range(parts + 1))]
 
 
 class Cover:
     """How well the picks so far cover each point."""
 
-    def __init__(self, candidates, points, threads, objective="cosine", gamma=None, threshold=None) -> None:
+    def __init__(self, candidates, points, threads=1, objective="cosine", gamma=None, threshold=None) -> None:
         self.objective, self.gamma, self.threshold = objective, gamma, threshold
         self.candidates, self.points = candidates.astype(np.float32), points.astype(np.float32)
         if objective == "rbf":
             # The last two columns turn the dot product into minus half the squared distance.
-            centre = self.points.mean(0)
+            centre = self.points.mean(0, np.float64).astype(np.float32)
             c, p = self.candidates - centre, self.points - centre
             self.candidates = np.column_stack([c, -(c * c).sum(1) / 2, np.ones(len(c), np.float32)])
             self.points = np.column_stack([p, np.ones(len(p), np.float32), -(p * p).sum(1) / 2])
@@ -27,80 +34,86 @@ class Cover:
             self.candidates /= np.linalg.norm(self.candidates, axis=1, keepdims=True)
             self.points /= np.linalg.norm(self.points, axis=1, keepdims=True)
         self.cover = np.zeros(len(points), np.float32)
-        threads = min(threads, 1 + len(points) // POINTS_A_THREAD)
-        self.shares = list(zip(*(np.array_split(a, threads) for a in (self.points, self.cover)), strict=True))
-        self.map = ThreadPoolExecutor(threads).map if threads > 1 else map
+        self.threads, self.pool = threads, ThreadPoolExecutor(threads)
         self.least_batch = 4 if threads == 1 else 16
 
-    def similarity(self, candidates: np.ndarray, points: np.ndarray) -> np.ndarray:
-        products = candidates @ points.T
+    def _map(self, function, parts: list[slice]) -> list:
+        return list((self.pool.map if len(parts) > 1 else map)(function, parts))
+
+    def _rises(self, candidates: np.ndarray, points: slice) -> np.ndarray:
+        """How much each candidate would raise each point's cover."""
+        products = candidates @ self.points[points].T
         if self.objective == "rbf":
             products *= 2 * self.gamma
             np.exp(products, out=products)
         elif self.objective == "coverage":
             np.greater_equal(products, self.threshold, out=products, casting="unsafe")
+        np.maximum(products, self.cover[points], out=products)
+        products -= self.cover[points]
         return products
 
-    def _gains(self, candidates: np.ndarray, points: np.ndarray, cover: np.ndarray) -> np.ndarray:
-        gains = np.zeros(len(candidates))
-        step = PAIRS_AT_ONCE // min(len(candidates), CANDIDATES_AT_ONCE)
-        for j in range(0, len(candidates), CANDIDATES_AT_ONCE):
-            some = slice(j, j + CANDIDATES_AT_ONCE)
-            for i in range(0, len(points), step):
-                rise = self.similarity(candidates[some], points[i : i + step])
-                covered = cover[i : i + step]
-                np.maximum(rise, covered, out=rise)
-                rise -= covered
-                gains[some] += rise @ np.ones_like(covered)
-        return gains
+    def _sums(self, rows: np.ndarray, points: slice) -> np.ndarray:
+        sums = np.zeros(len(rows))
+        for first in range(0, len(rows), CANDIDATES_AT_ONCE):
+            candidates = self.candidates[rows[first : first + CANDIDATES_AT_ONCE]]
+            step = PAIRS_AT_ONCE // len(candidates)
+            for i in range(points.start, points.stop, step):
+                rises = self._rises(candidates, slice(i, min(i + step, points.stop)))
+                sums[first : first + len(candidates)] += rises @ np.ones(rises.shape[1], np.float32)
+        return sums
 
-    def gains(self, rows: np.ndarray) -> np.ndarray:
-        candidates = self.candidates[rows]
-        return sum(self.map(lambda share: self._gains(candidates, *share), self.shares))
+    def gains(self, rows: np.ndarray, start: int, stop: int) -> np.ndarray:
+        """The candidates' gains on the points start:stop."""
+        threads = min(self.threads, 1 + max(len(rows), 16) * (stop - start) // PAIRS_A_THREAD)
+        if len(rows) > stop - start:
+            parts = _split(0, len(rows), threads)
+            return np.concatenate(self._map(lambda some: self._sums(rows[some], slice(start, stop)), parts))
+        return sum(self._map(lambda points: self._sums(rows, points), _split(start, stop, threads)))
 
-    def add(self, row: int) -> None:
-        def raise_cover(share: tuple[np.ndarray, np.ndarray]) -> None:
-            points, cover = share
-            np.maximum(cover, self.similarity(self.candidates[row], points), out=cover)
+    def tighten(self, rows: np.ndarray, bounds: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """New upper bounds on the candidates' gains, and which of them are the gains themselves."""
+        return self.gains(rows, 0, len(self.points)), np.ones(len(rows), bool)
 
-        list(self.map(raise_cover, self.shares))
+    def add(self, row: int) -> np.ndarray:
+        """Picks a candidate, and returns how much each point's cover rose."""
+        parts = _split(0, len(self.points), min(self.threads, 1 + len(self.points) // POINTS_A_THREAD))
+        rises = np.concatenate(self._map(lambda points: self._rises(self.candidates[row], points), parts))
+        self.cover += rises
+        return rises
 
 
 def _highest(values: np.ndarray, count: int) -> np.ndarray:
     return np.argpartition(-values, min(count, len(values) - 1))[:count]
 
 
-def greedy(
-    candidates: np.ndarray, points: np.ndarray, k: int, *, threads: int = 1, gpu: bool = False, **objective
-) -> np.ndarray:
-    """The rows of k candidates, in the order picked, that greedily cover `points`."""
-    if gpu:
-        from bench.greedy_gpu import GpuCover
-    cover = (
-        GpuCover(candidates, points, **objective) if gpu else Cover(candidates, points, threads, **objective)
-    )
-    bounds = np.full(len(candidates), np.inf)  # of each candidate's gain; -inf once it is picked
-    pool_size = max(2048, len(candidates) // 128)
-    picks: list[int] = []
+def picks(cover: Cover) -> Iterator[int]:
+    """The candidates' rows, in the order in which greedy picks them."""
+    left = len(cover.candidates)
+    bounds = np.full(left, np.inf)  # of each candidate's gain; -inf once it is picked
+    pool_size = max(2048, left // 64)
     best, best_gain, batch = -1, -1.0, cover.least_batch
-    k = min(k, len(candidates))
-    while len(picks) < k:
+    while left:
         # Searching all the bounds at each step would be slow, so work in a pool of the highest.
         pool = _highest(bounds, pool_size)
         outside = np.delete(bounds, pool).max(initial=-np.inf)
-        while len(picks) < k:
+        while left:
             in_pool = bounds[pool]
             if best_gain >= max(in_pool.max(), outside):
-                picks.append(best)
+                yield best
                 cover.add(best)
-                bounds[best], best_gain, batch = -np.inf, -1.0, cover.least_batch
+                bounds[best], best_gain, batch, left = -np.inf, -1.0, cover.least_batch, left - 1
                 continue
             rows = pool[_highest(in_pool, batch)]
             rows = rows[bounds[rows] > best_gain]
             if len(rows) == 0 or in_pool.max() < outside:
                 break
-            bounds[rows] = gains = cover.gains(rows)
+            bounds[rows], exact = cover.tighten(rows, bounds[rows])
+            gains = np.where(exact, bounds[rows], -1)
             if gains.max() > best_gain:
                 best, best_gain = int(rows[gains.argmax()]), gains.max()
             batch = min(4 * batch, pool_size)
-    return np.array(picks)
+
+
+def greedy(candidates: np.ndarray, points: np.ndarray, k: int, threads: int = 1, **objective) -> np.ndarray:
+    """The rows of k candidates, in the order picked, that greedily cover `points`."""
+    return np.array(list(islice(picks(Cover(candidates, points, threads, **objective)), k)))

@@ -1,9 +1,9 @@
 """What medoid is compared with, and the stored values of their subsets.
 
-    python -m bench.peers [--gpu] [--method greedy kmeans ...] [--data text64 ...]
+    python -m bench.peers [--method greedy kmeans ...] [--data text64 ...]
 
-computes the values that bench/peers.json lacks. Exact greedy takes about 15 passes over all pairs of points:
-minutes for the whole suite on a GPU, but a day or more on a CPU.
+computes the values that bench/peers.json lacks. Exact greedy takes about 10 passes over all pairs of points,
+so the whole suite needs about 100 core-hours.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import json
 import math
 import statistics
 import time
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +20,8 @@ from joblib import Parallel, delayed, effective_n_jobs
 from threadpoolctl import threadpool_limits
 
 from bench import check, suite
-from bench.greedy import greedy
+from bench.greedy import Cover, greedy, picks
+from bench.screened import ScreenedCover
 from bench.suite import Case
 
 STORE = Path(__file__).with_name("peers.json")
@@ -30,26 +32,34 @@ PAPERS_MOST_K, KMEANS_MOST_PRODUCTS = 2600, 2e11
 class Peers:
     """Each method returns the subsets, as row numbers, whose mean value counts for it."""
 
-    def __init__(self, vectors: np.ndarray, cases: list[Case], gpu: bool) -> None:
-        self.vectors, self.most_k, self.gpu = vectors, max(case.k for case in cases), gpu
+    def __init__(self, vectors: np.ndarray) -> None:
+        self.vectors, self.threads = vectors, effective_n_jobs(-1)
         self.shuffled = np.random.default_rng(0).permutation(len(vectors))
         self.found: dict[object, np.ndarray] = {}
+        self.run, self.order, self.picked = None, iter(()), []
 
-    def _greedy_among(self, candidates: np.ndarray, points: np.ndarray, case: Case, k: int) -> np.ndarray:
-        vectors, threads = self.vectors, effective_n_jobs(-1)
+    def _greedy_among(self, candidates: np.ndarray, points: np.ndarray, case: Case) -> np.ndarray:
+        vectors = self.vectors
         with threadpool_limits(1):
-            rows = greedy(
-                vectors[candidates], vectors[points], k, threads=threads, gpu=self.gpu, **case.objective
-            )
+            rows = greedy(vectors[candidates], vectors[points], case.k, self.threads, **case.objective)
         return candidates[rows]
 
+    def _greedy_on_all(self, kind: type[Cover], case: Case) -> list[np.ndarray]:
+        """One run goes on from each k to the next."""
+        if self.run != (kind, case.objective):
+            vectors = self.vectors[self.shuffled]
+            self.order = picks(kind(vectors, vectors, self.threads, **case.objective))
+            self.run, self.picked = (kind, case.objective), []
+        with threadpool_limits(1):
+            self.picked += islice(self.order, case.k - len(self.picked))
+        return [self.shuffled[self.picked]]
+
     def greedy(self, case: Case) -> list[np.ndarray]:
-        """Exact greedy on all the points. One run serves every k."""
-        if case.objective_name not in self.found:
-            self.found[case.objective_name] = self._greedy_among(
-                self.shuffled, self.shuffled, case, self.most_k
-            )
-        return [self.found[case.objective_name][: case.k]]
+        return [] if case.data.large else self._greedy_on_all(Cover, case)
+
+    def screened(self, case: Case) -> list[np.ndarray]:
+        """The yardstick of the large data sets. The thinned ones show how close it is to greedy."""
+        return self._greedy_on_all(ScreenedCover, case) if case.data.large or case.data.step > 1 else []
 
     def random(self, case: Case) -> list[np.ndarray]:
         draws = min(20, math.ceil(2000 / case.k))
@@ -58,7 +68,7 @@ class Peers:
     def sample(self, case: Case) -> list[np.ndarray]:
         """No cluster at all: greedy on a uniform sample the size of the root's input."""
         sample = self.shuffled[: case.root_input(len(self.vectors))]
-        return [self._greedy_among(sample, sample, case, case.k)]
+        return [self._greedy_among(sample, sample, case)]
 
     def papers(self, case: Case) -> list[np.ndarray]:
         """RandGreeDi: greedy in each random share, then on all their picks, judged on one share's points."""
@@ -66,9 +76,9 @@ class Peers:
             return []
         shares = np.array_split(self.shuffled, case.partitions(len(self.vectors)))
         leaves = (self.vectors[share] for share in shares)
-        picks = Parallel(-1)(delayed(greedy)(leaf, leaf, case.k, **case.objective) for leaf in leaves)
-        union = np.concatenate([share[rows] for share, rows in zip(shares, picks, strict=True)])
-        return [self._greedy_among(union, shares[0], case, case.k)]
+        chosen = Parallel(-1)(delayed(greedy)(leaf, leaf, case.k, **case.objective) for leaf in leaves)
+        union = np.concatenate([share[rows] for share, rows in zip(shares, chosen, strict=True)])
+        return [self._greedy_among(union, shares[0], case)]
 
     def kmeans(self, case: Case) -> list[np.ndarray]:
         """FAISS k-means with its default settings, then the point nearest to each centre."""
@@ -88,7 +98,7 @@ class Peers:
         return [self.found[spherical, case.k]]
 
 
-METHODS = ("greedy", "random", "sample", "papers", "kmeans")
+METHODS = ("greedy", "screened", "random", "sample", "papers", "kmeans")
 
 
 def fingerprint(vectors: np.ndarray) -> list[float]:
@@ -134,11 +144,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     suite.add_filters(parser)
     parser.add_argument("--method", nargs="+", choices=METHODS, default=METHODS)
-    parser.add_argument("--gpu", action="store_true")
     options = parser.parse_args()
     for data, cases in suite.chosen(options).items():
         vectors = data.load()
-        peers, mark = Peers(vectors, cases, options.gpu), fingerprint(vectors)
+        peers, mark = Peers(vectors), fingerprint(vectors)
         for method in options.method:
             for case in cases:
                 started = time.perf_counter()

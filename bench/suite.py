@@ -24,7 +24,6 @@ class DataSet:
     gamma: float
     threshold: float
     held_out: bool = False  # never used for tuning
-    objectives: tuple[str, ...] = OBJECTIVES
     step: int = 1  # between the source's rows that are used
 
     @property
@@ -32,15 +31,14 @@ class DataSet:
         return len(self.source()) > 1_000_000 * self.step
 
     def load(self) -> np.ndarray:
-        """Rounded to float16, so that the GPU's greedy and medoid see the very same numbers."""
+        """Rounded to float16, which hides most last-bit differences between CPUs' embeddings."""
         return self.source()[:: self.step].astype(np.float16)
 
 
 FULL = (
     DataSet("text64", lambda: real.load("text64"), (10, 167, 2600, 20_000), 1.3, 0.63),
     DataSet("pixels784", lambda: real.load("pixels784"), (17, 270, 2000), 0.054, 0.955),
-    DataSet("corpus4m", lambda: Corpus(4_000_000), (1000, 5000, 20_000), 1.1, 0.56),
-    DataSet("corpus9m", lambda: Corpus(9_000_000, seed=8), (2250, 50_000), 0, 0, objectives=("cosine",)),
+    DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000, 2500, 5000), 1.1, 0.56),
     DataSet("blobs", lambda: shapes.Blobs(400_000, 64, 1), (10, 100, 1500), 1.6, 0.72),
     DataSet("rare", lambda: shapes.Rare(400_000, 64, 2), (10, 100, 1500), 2.5, 0.89),
     DataSet("duplicates", lambda: shapes.Duplicates(400_000, 96, 3), (10, 100, 1500), 1.5, 0.7),
@@ -56,7 +54,9 @@ FULL = (
         0.56,
         held_out=True,
     ),
-    DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (500, 8000), 25, 0.984, held_out=True),
+    DataSet(
+        "sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500, 2000, 8000), 25, 0.984, held_out=True
+    ),
 )
 
 # Thinned copies, (step, ks), for a quick run. Exact greedy on them takes only minutes on a CPU.
@@ -122,7 +122,7 @@ def chosen(options: argparse.Namespace) -> dict[DataSet, list[Case]]:
     cases: dict[DataSet, list[Case]] = {}
     for data in {"small": SMALL, "full": FULL, None: DATA_SETS}[options.size]:
         if {data.name, "held-out" if data.held_out else "tuning"} & set(options.data):
-            for name, k in itertools.product(data.objectives, data.ks):
+            for name, k in itertools.product(OBJECTIVES, data.ks):
                 if name in options.objective and options.min_k <= k <= options.max_k:
                     cases.setdefault(data, []).append(Case(data, name, k))
     return cases
