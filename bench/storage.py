@@ -104,18 +104,18 @@ def growth(options: argparse.Namespace) -> None:
     random, folder = np.random.default_rng(0), Path(os.environ["MEDOID_DIR"]) / "data"
     points = medoid.Client().create_collection("points", dim=DIM, partitions=options.partitions)
     points.insert(np.arange(options.points), random.standard_normal((options.points, DIM), np.float32))
+
+    def cycle(number: int) -> tuple[float, float]:
+        began, own = time.perf_counter(), np.random.default_rng(number)
+        points.insert(own.integers(0, options.points, 10), own.standard_normal((10, DIM), np.float32))
+        job = timed(partial(points.select, 10, snapshot=points.snapshot().name, seed=number))
+        return time.perf_counter() - began, job
+
     print("cycles  seconds  files  files' MB  etcd MB  snapshots  cycle ms  job ms")
     start, step = time.perf_counter(), max(1, options.cycles // 10)
     for done in range(step, options.cycles + 1, step):
-        cycles, jobs = [], []
-        for _ in range(step):
-            began = time.perf_counter()
-            points.insert(
-                random.integers(0, options.points, 10), random.standard_normal((10, DIM), np.float32)
-            )
-            snapshot = points.snapshot()
-            jobs.append(timed(partial(points.select, 10, snapshot=snapshot.name)))
-            cycles.append(time.perf_counter() - began)
+        with ThreadPoolExecutor(options.writers) as pool:
+            cycles, jobs = zip(*pool.map(cycle, range(done - step, done)), strict=True)
         sizes = []
         for path in folder.glob("node-*/files/*"):
             with suppress(FileNotFoundError):

@@ -121,6 +121,25 @@ def test_a_paused_steward_is_replaced_and_does_no_harm_when_it_wakes(cluster, po
     eventually(lambda: asyncio.run(steward()) not in (None, first))
 
 
+def test_a_seal_that_cannot_finish_does_not_fill_the_disks(cluster, points):
+    points.snapshot()
+    paths = segment_copies(points, partition=5)
+    for path in paths:
+        path.rename(path.with_suffix(".away"))
+    points.insert(range(20_000))
+
+    def attempt():
+        for _ in cluster.urls:
+            with pytest.raises(Unavailable, match="partition 5"):
+                points.call("POST", "/snapshots", {}, patience=0)
+        return set(copies(cluster, "segment"))
+
+    attempt()
+    assert attempt() >= attempt()
+    for path in paths:
+        path.with_suffix(".away").rename(path)
+
+
 def test_full_disks_refuse_writes_and_lose_nothing(cluster, points):
     def limit(size, *nodes):
         for node in nodes:

@@ -5,9 +5,9 @@ from typing import Generic, NamedTuple, TypeVar
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+from medoid.net.breathing import breathing
 
 T = TypeVar("T")
-_DECODED_AT_ONCE = 500
 _READ_WHOLE = 1000
 
 
@@ -28,12 +28,7 @@ class Table(Generic[T]):
         return self.one((await store.txn((), [self.read(key)])).reads[0])
 
     async def scan(self, store: Etcd, under: str = "") -> list[Stored[T]]:
-        found = []
-        for count, entry in enumerate(await store.scan(self.prefix + under), 1):
-            found.append(self.decode(entry))
-            if count % _DECODED_AT_ONCE == 0:
-                await asyncio.sleep(0)
-        return found
+        return [self.decode(entry) async for entry in breathing(await store.scan(self.prefix + under))]
 
     def decode(self, entry: Entry) -> Stored[T]:
         record = records.decode(entry.value, self._kind)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import random
 import secrets
+import time
 from collections.abc import AsyncIterator
 
 import pyarrow as pa
@@ -28,6 +29,8 @@ log = logging.getLogger(__name__)
 
 _SCRUB_RATE = 4e6  # bytes a second; faster only if a pass would otherwise take over a day
 _SCRUB_REST = 20.0
+_LEAST_SCRUBBED = 40_000  # opening a file counts as this many bytes
+_RESCAN_REST = 50  # times as long as the last one took
 _REMEMBERED = 4  # inventories, so that each coordinator gets only the changes since it last asked
 
 
@@ -35,6 +38,7 @@ class Files:
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self._shelf = Shelf(config, peers)
         self._disk = self._shelf.disk
+        self._next_rescan = 0.0
         self._inventories: dict[str, frozenset[str]] = {}
 
     def add_routes(self, app: web.Application) -> None:
@@ -57,14 +61,14 @@ class Files:
         while True:
             await asyncio.sleep(random.uniform(0.5, 1) * min(_SCRUB_REST + 20 * total / _SCRUB_RATE, 86_400))
             sizes = self._disk.sizes()
-            total = sum(sizes.values())
+            total = sum(sizes.values()) + _LEAST_SCRUBBED * len(sizes)
             for name, size in sizes.items():
                 try:
                     if self._disk.has(name):
                         await self._shelf.work(self._disk.verify, name)
                 except Error as error:
                     log.warning("%s", error)
-                await asyncio.sleep(0.01 + size / max(_SCRUB_RATE, total / 86_400))
+                await asyncio.sleep((size + _LEAST_SCRUBBED) / max(_SCRUB_RATE, total / 86_400))
 
     async def read(self, file: FileRef) -> pa.Buffer:
         """The bytes of a blob."""
@@ -111,7 +115,10 @@ class Files:
 
     async def _inventory(self, since: str, _: memoryview) -> Inventory:
         def look() -> bool:
-            self._disk.rescan()
+            if time.monotonic() >= self._next_rescan:
+                start = time.thread_time()
+                self._disk.rescan()
+                self._next_rescan = time.monotonic() + min(_RESCAN_REST * (time.thread_time() - start), 10)
             return self._disk.is_full()
 
         full = await self._shelf.work(look)

@@ -42,6 +42,7 @@ class Epochs:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
+        self._failed: dict[str, int] = {}
 
     async def seal(
         self, collection: Collection, head: Head, batches: Sequence[Stored[Batch]], imports: set[int]
@@ -111,10 +112,20 @@ class Epochs:
                     targets=targets,
                 )
 
-            file, built = await builds.run(index, partition, SEAL, order, size, lay_out(tables))
+            try:
+                file, built = await builds.run(index, partition, SEAL, order, size, lay_out(tables))
+            except Unavailable:
+                self._failed[collection.uid] = index
+                raise
             return _Sealed(index, partition.segments[len(partition.segments) - fold :], file, built)
 
-        return await all_of(map(build, range(collection.partitions) if bulk else inline))
+        # The partition that failed last time goes first, or every attempt would fill the disks in vain.
+        touched, failed = (
+            range(collection.partitions) if bulk else inline,
+            self._failed.pop(collection.uid, -1),
+        )
+        first = [await build(failed)] if failed in touched else []
+        return first + await all_of(build(index) for index in touched if index != failed)
 
     async def _cut_small(
         self, collection: Collection, batches: Sequence[Stored[Batch]]

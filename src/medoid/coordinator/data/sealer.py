@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -23,6 +24,7 @@ log = logging.getLogger(__name__)
 _POLL = 0.01
 _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
+_REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
 _ANY_STAMP = 1 << 62
 
 
@@ -37,6 +39,7 @@ class Sealer:
         self._layouts = layouts
         self._epochs = Epochs(context.peers, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
+        self._resting: dict[str, float] = {}
         self._removals: set[asyncio.Task[None]] = set()
 
     async def seal(self, collection: Collection) -> Stored[Head]:
@@ -58,10 +61,11 @@ class Sealer:
 
     async def seal_what_is_due(self) -> None:
         await self._backlog.refresh()
+        self._resting = {uid: until for uid, until in self._resting.items() if until > time.monotonic()}
         if self._backlog.batches:
             now = await self._clock.now()
             for stored in await COLLECTIONS.scan(self._etcd):
-                if self._backlog.is_due(stored.record, now):
+                if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
                     self._start(stored.record)
 
     def _start(self, collection: Collection) -> asyncio.Task[None]:
@@ -71,6 +75,7 @@ class Sealer:
             if self._steps.get(collection.uid) is task:
                 del self._steps[collection.uid]
             if not task.cancelled() and (error := task.exception()):
+                self._resting[collection.uid] = time.monotonic() + _REST_AFTER_FAILURE
                 trace = None if isinstance(error, Error) else error
                 log.warning("%s is not sealed: %s", collection.name, error, exc_info=trace)
 

@@ -30,6 +30,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.net.breathing import breathing
 from medoid.node.file_calls import PartitionRef
 from medoid.rows.schema import Schema
 
@@ -129,8 +130,8 @@ class Snapshots:
                 raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
             if (unfinished := IMPORTS.one(reads[3])) and not partial:
                 raise Conflict(
-                    f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: run it "
-                    "again to finish it, abandon it, or ask for a partial snapshot (--partial)"
+                    f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: "
+                    "run it again to finish it, abandon it, or ask for a partial snapshot (--partial)"
                 )
             if known and await self._renew(known):
                 return known.record
@@ -173,7 +174,7 @@ class Snapshots:
             manifest = await self._manifest(uid, snapshot.epoch, count)
             layout = await self._layouts.load(uid, head.record, count)
             await self._replicas.know(s.file for partition in layout.partitions for s in partition.segments)
-            return self._describe(snapshot, manifest, layout)
+            return await self._describe(snapshot, manifest, layout)
 
         return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
 
@@ -202,10 +203,10 @@ class Snapshots:
 
         return await self._manifests.get((uid, epoch), read)
 
-    def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
+    async def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
         prefix, refs = f"{snapshot.uid}-{digest_of(snapshot.schema)[:16]}", []
         anywhere = tuple(target.name for target in self._replicas.targets(key=snapshot.uid, count=3))
-        for index, partition in enumerate(layout.partitions):
+        async for index, partition in breathing(enumerate(layout.partitions)):
             files = [s.file for s in partition.segments if s.first_epoch <= snapshot.epoch]
             refs.append(
                 PartitionRef(

@@ -16,9 +16,9 @@ from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.tiers import to_merge
-from medoid.coordinator.steward.survey import breathing
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import NotFound, Unavailable
+from medoid.net.breathing import breathing
 from medoid.node.file_calls import COMPACT, Compact, Target
 
 log = logging.getLogger(__name__)

@@ -11,8 +11,9 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.steward.survey import Listing, Survey, breathing
+from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
+from medoid.net.breathing import breathing
 from medoid.node.copies import COPIES
 from medoid.node.file_calls import REMOVE, Remove
 

@@ -4,7 +4,8 @@ import asyncio
 from collections import Counter
 
 from medoid.api.operations import Gauge, Health
-from medoid.coordinator.steward.survey import Listing, Survey, breathing
+from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.net.breathing import breathing
 from medoid.node.copies import COPIES
 
 _LAGGING = 120  # seconds

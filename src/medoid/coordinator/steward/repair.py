@@ -18,9 +18,10 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.steward.survey import Listed, Listing, Survey, breathing
+from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import NotFound, Unavailable
+from medoid.net.breathing import breathing
 from medoid.node.copies import COPIES
 from medoid.node.fetching import deadline
 from medoid.node.file_calls import COPY, Copy
@@ -81,17 +82,18 @@ class Repair:
         return progress
 
     def _gone(self) -> set[str]:
-        holdings, limit = self._survey.holdings, time.monotonic() - GIVE_UP_AFTER
-        gone = {name for name, held in holdings.items() if held.silent_since < limit}
-        return gone if 2 * len(gone) < len(holdings) else set()  # else it is the steward that is cut off
+        limit = time.monotonic() - GIVE_UP_AFTER
+        return {name for name, held in self._survey.holdings.items() if held.silent_since < limit}
 
     async def _rehome(self, listing: Listing, gone: set[str]) -> list[Collection]:
-        nodes = [node for node in self._replicas.open_nodes() if node.name not in gone]
-        if len({node.machine for node in nodes}) < COPIES:
-            return []
-        placed_on, rehomed = fingerprint(nodes), []
+        silent = {name for name, held in self._survey.holdings.items() if not held.answers}
+        rehomed = []
         for collection, layout in listing.layouts:
-            if layout.placed_on != placed_on:
+            # A silent node keeps its partitions for a while, but is given none.
+            left_out = silent and gone | silent.difference(*(p.homes for p in layout.partitions))
+            nodes = [node for node in self._replicas.open_nodes() if node.name not in left_out]
+            placed_on = fingerprint(nodes)
+            if layout.placed_on != placed_on and len({node.machine for node in nodes}) >= COPIES:
                 homes = await asyncio.to_thread(
                     deal, [p.homes for p in layout.partitions], nodes, collection.uid
                 )

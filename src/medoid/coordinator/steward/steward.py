@@ -26,6 +26,7 @@ from medoid.net.loops import every
 
 STEWARD = Table("steward", str)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
+_RESIGN_FOR = 3.0
 _NODES_A_SECOND = 200
 _REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
 _LONGEST_REST = 20.0
@@ -45,6 +46,7 @@ class Steward:
         self._compaction = Compaction(context, clock, replicas, layouts)
         self._expiry = Expiry(context, clock, blobs)
         self._ticked = time.monotonic()
+        self._resigned_until = 0.0
         self.elected = False
 
     async def run(self) -> None:
@@ -63,7 +65,7 @@ class Steward:
     async def _tick(self) -> None:
         context = self._context
         seconds, self._ticked = time.monotonic() - self._ticked, time.monotonic()
-        if not (lease := context.lease.id):
+        if not (lease := context.lease.id) or time.monotonic() < self._resigned_until:
             return
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
@@ -81,6 +83,8 @@ class Steward:
         start = time.monotonic()
         try:
             listing = await self._survey.take()
+            if not self._survey.hears_half:
+                return await self._resign()
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
             busy = await self._repair.run(listing)
             await self._garbage.collect(listing)
@@ -89,6 +93,13 @@ class Steward:
             raise
         if not busy:
             await asyncio.sleep(rest)
+
+    async def _resign(self) -> None:
+        """It may be this coordinator that is cut off, so let another one try."""
+        store, self._resigned_until, self.elected = self._context.etcd, time.monotonic() + _RESIGN_FOR, False
+        held = await store.get(STEWARD.prefix)
+        if held and held.lease == self._context.lease.id:
+            await store.txn([etcd.at_revision(held.key, held.revision)], [STEWARD.delete("")])
 
     async def _compact(self) -> None:
         start = time.monotonic()

@@ -3,9 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
@@ -14,21 +13,11 @@ from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.errors import Error, Unavailable
+from medoid.net.breathing import breathing
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import INVENTORY
 
-T = TypeVar("T")
-
 _ASKED_AT_ONCE = 64
-_BETWEEN_BREATHS = 500
-
-
-async def breathing(items: Iterable[T]) -> AsyncIterator[T]:
-    """The items, with pauses in which the event loop answers heartbeats and inserts."""
-    for count, item in enumerate(items, 1):
-        yield item
-        if count % _BETWEEN_BREATHS == 0:
-            await asyncio.sleep(0)
 
 
 class Listed(NamedTuple):
@@ -87,6 +76,10 @@ class Survey:
         await asyncio.gather(*map(ask, nodes))
         self.nodes, self.holdings = nodes, holdings
         return listing
+
+    @property
+    def hears_half(self) -> bool:
+        return 2 * sum(held.answers for held in self.holdings.values()) >= len(self.holdings)
 
     def has(self, node: str, file: File) -> bool:
         held = self.holdings.get(node)

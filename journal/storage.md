@@ -1,0 +1,94 @@
+# The storage design
+
+The store has to do four things that pull against each other:
+
+- acknowledge a small insert in tens of milliseconds;
+- load hundreds of megabytes a second into 1,000 partitions;
+- give every job a fresh snapshot, a thousand times an hour, each kept for a week;
+- lose nothing when any request, including a delete, runs late or twice.
+
+[docs/storage.md](../docs/storage.md) says what it does. This page says why.
+
+## One set of files for all snapshots
+
+The plain design gives each epoch a manifest that lists its segments, and a snapshot keeps those alive. Once small
+segments are merged, each live snapshot then pins its own generation of files. At 1,000 snapshots an hour, kept for a
+week, with inserts touching all of 1,000 partitions, that is up to 168,000 x 1,000 x 3 files. Repair would have to rewrite
+168,000 manifests to move one big segment. I ruled it out by that count and did not build it.
+
+Instead every row version carries its epoch, as in an LSM tree with sequence numbers. There is one current *layout* for each
+collection, and a snapshot is an epoch number plus a manifest that names no files. Merging and repair change the layout
+alone. The price is 12 bytes a row, and a mask when a share is loaded: 1.5 ms for 200,000 rows.
+
+It paid twice more. `delete` must name the snapshots that still hold its IDs; that was planned as a lookup job for each
+snapshot, and is now one pass over the IDs' versions for all of them. And pruning is safe by one rule: only the current
+epoch can be given a name, so an older epoch that has none never will.
+
+## The seal merges small segments itself
+
+A seal under small inserts writes a tiny file for each partition. Merging those in the background would cost as many
+files and fsyncs again, and would race with the next seal. So the seal folds the newest small segments into the file that
+it writes anyway, and the steward only touches segments over 512 KiB. They meet only after 15 quiet seconds; then a
+compare on the segments' names decides, and the loser's file is garbage.
+
+Not built: leaving a small epoch unscattered, as one file that every share reads a slice of. It would save the fsyncs, but
+every job would then depend on three nodes for all partitions, and live rows would still have to be counted at the homes.
+
+CPU for one 200,000 x 64 float32 partition, median of 7, on a busy box:
+
+| | ms |
+|---|---|
+| map and verify every byte | 2.6 |
+| share from one clean segment (no copy) | 1.5 |
+| share from that and three small segments | 20 |
+| share from 13 equal segments, as an import leaves them | 32 |
+| seal two rows: read and verify the keys, replay, pack | 1.6 |
+
+Verifying is so cheap that it is done on every load, and again after the task: a mapped file can change under it, and
+reading a private copy took 65 ms.
+
+## Any coordinator seals
+
+Sealing was meant to be the steward's job. Then every snapshot would wait out an election when the steward is paused, and
+one process would seal for 40 teams. Publishing is a compare-and-swap anyway, so whoever needs a seal does it, behind a
+leased lock that only saves work. No transaction closes the epoch either: the sealer takes a prefix of the batches in commit
+order, and the head records the last one's revision.
+
+## Garbage: a floor, not a list of retired IDs
+
+"Delete only what was retired by compare-and-swap" needs a record for every attempt, written before the attempt, which is
+a third trip to etcd for each insert. A floor retires all old attempts at once: copies are stamped with a clock kept in etcd,
+commits compare their stamp with the floor, and the steward deletes only below it. A long merge holds the floor back with a
+leased mark, so it cannot starve; a paused coordinator loses its mark, and its commit fails.
+
+The same clock settles request IDs. Refusing retries older than a window seems to need the client's clock. Sending the
+request's age instead does not work, as a request can sit in a paused coordinator's socket. So the client echoes a ticket
+from the cluster's clock, and the commit compares it with the horizon below which receipts were dropped.
+
+A write without a request ID gets a receipt too. The etcd client resends a transaction that timed out, and the first copy
+could otherwise commit after the batch had been sealed and deleted, leaving a record with no file and a seal stuck for ever.
+
+## An import gives the same rows however its parts race
+
+Parts are sent in parallel. With commit order alone, an ID that occurs in two files would keep either vector, and the
+subset could differ from `select --from` on the same files. Each version therefore records its import and part (8 bytes a
+row), and within one import the highest part wins. Holding all parts back until the end would do too, but would keep
+the whole import on the intake nodes.
+
+## What went wrong
+
+**Hedging made a seal collapse.** Every read and every build was tried on a second node after half a second or so. The first
+load of 520 MB into 1,000 partitions on 100 nodes, on an overloaded box, took 102 s and 777 CPU seconds to seal. When all
+nodes are slow, all calls get hedged, and a hedged pull of a group of batches turned into one call for each. Now a process
+has a budget of hedges in flight (2 for reads, 16 for a seal's builds), which is enough for one straggler. In the same change
+the intake nodes became fixed threes, so a partition pulls from 11 nodes and not 32. That gave 17 s and 197 CPU seconds.
+
+**The rest was not storage at all.** I guessed at connections and fsync. A profile showed Python's parser: Arrow imports
+pandas at its first conversion, in each of the 100 nodes. Keeping pandas out gave 3.6 s and 36 CPU seconds.
+
+**A node stayed full.** After a refused write a node reported a full disk until its next good write, and repair sends
+nothing to full nodes. The full-disk test took 18 s to become healthy, and only by luck. Such a node now tries a write itself.
+
+**Found by reading the code again.** A seal that could not finish, for one unreachable partition, was retried twice a second
+and wrote all the other partitions each time, which would have filled the disks. The failed partition now goes first. And a
+copy whose folder could not be synced was refused but still listed in the node's inventory.
