@@ -1,8 +1,9 @@
 """Many runs, each on a cluster of its own, and each checked.
 
-    python -m tests.faults.campaign FOLDER --seeds 1-8 --faults 30
+    python -m tests.faults.campaign FOLDER --seeds 1-8
 
 Every fourth seed overlaps its faults. FOLDER/seed-N keeps a run's history, logs and report.
+Other options go to tests.faults.run.
 """
 
 import argparse
@@ -14,17 +15,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults.checker import Report, check, faults_during, waits
-from tests.faults.faults import FAULTS
 from tests.faults.history import read_history
 
 ROOT = Path(__file__).parents[2]
 
 
-def run_and_check(folder, seed, faults, kinds, *, overlap=False, hold=0, scale=1.0, workers=1):
-    """The report and the history. A run that breaks off is a violation too."""
+def run_and_check(folder, seed, options, *, overlap=False, workers=1):
+    """The report and the history of a run with these options. One that breaks off is a violation too."""
     folder.mkdir(parents=True)
-    command = [sys.executable, "-m", "tests.faults.run", folder, "--seed", seed, "--faults", faults]
-    command += ["--kinds", ",".join(kinds), "--hold", hold, "--scale", scale] + ["--overlap"] * overlap
+    command = [sys.executable, "-m", "tests.faults.run", folder, "--seed", seed, *options]
+    command += ["--overlap"] * overlap
     with (folder / "run.log").open("w") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, cwd=ROOT)
         try:
@@ -71,19 +71,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seeds", default="1-8", help="a range, or one seed")
-    parser.add_argument("--faults", type=int, default=30, help="in each run")
-    parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
-    parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--parallel", type=int, default=max(1, os.cpu_count() // 8))
-    args = parser.parse_args()
+    args, options = parser.parse_known_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     first, _, last = args.seeds.partition("-")
 
     def one(seed):
-        folder, kinds = args.folder.resolve() / f"seed-{seed}", args.kinds.split(",")
-        report, ops = run_and_check(
-            folder, seed, args.faults, kinds, overlap=seed % 4 == 0, hold=args.hold, workers=3
-        )
+        folder = args.folder.resolve() / f"seed-{seed}"
+        report, ops = run_and_check(folder, seed, options, overlap=seed % 4 == 0, workers=3)
         print(f"\nseed {seed}\n{report}", flush=True)
         return report, ops
 

@@ -12,7 +12,8 @@ def survive(tmp_path):
     def run(seed, faults, kinds, overlap=False):
         if NEED_ISOLATION.intersection(kinds) and not network.can_isolate():
             pytest.skip("cuts and full disks need root, namespaces, ip and nft")
-        report, ops = run_and_check(tmp_path / "run", seed, faults, kinds, overlap=overlap, scale=0.25)
+        options = ["--faults", faults, "--kinds", ",".join(kinds), "--scale", 0.25]
+        report, ops = run_and_check(tmp_path / "run", seed, options, overlap=overlap)
         assert not report.violations, f"see {tmp_path}\n{report}"
         struck = [op["fault"].split()[0] for op in ops if op["kind"] == "fault"]
         assert len(struck) >= faults and set(struck) >= set(kinds)

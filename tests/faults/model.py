@@ -89,7 +89,9 @@ class Shape:
         )
 
 
-def shapes(prefix, scale=1.0):
+def shapes(prefix, scale=1.0, extremes=False):
+    """`extremes` adds a collection with large segments, and one with many partitions that are nearly empty."""
+
     def rows(count):
         return max(int(count * scale), 2 * PERMANENT)
 
@@ -98,6 +100,9 @@ def shapes(prefix, scale=1.0):
         Shape(f"{prefix}-pages", "search", rows(5_000), 24, 8, traffic=6, id_type="string"),
         Shape(f"{prefix}-clips", "speech", rows(1_500), 7, 31, traffic=2),
         Shape(f"{prefix}-planted", "search", 2_000, 64, 24, traffic=1, planted=True),
+    ] + extremes * [
+        Shape(f"{prefix}-wide", "vision", rows(4_000), 384, 2, traffic=4),
+        Shape(f"{prefix}-shards", "speech", rows(1_500), 16, 150, traffic=2, id_type="string"),
     ]
 
 

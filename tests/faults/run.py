@@ -106,12 +106,12 @@ def take_step(rig, workload, step, rng):
     probe.join()
 
 
-def run(folder, seed, steps, isolated, scale):
+def run(folder, seed, steps, isolated, **sizes):
     with Rig(folder, isolated) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
-        workload = Workload(recorder, Access(rig.urls, rig.token, rig.ca_file), seed=seed, scale=scale)
+        workload = Workload(recorder, Access(rig.urls, rig.token, rig.ca_file), seed=seed, **sizes)
         workload.prepare()
         back_up(rig, rig.seats())
         rig.wait_healthy()
@@ -127,11 +127,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--faults", type=int, default=20)
+    parser.add_argument("--faults", type=int, default=30)
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
+    parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     kinds = args.kinds.split(",")
@@ -143,7 +144,7 @@ def main():
         )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     steps = draw_schedule(args.seed, args.faults, kinds, args.overlap, args.hold)
-    run(args.folder.resolve(), args.seed, steps, args.inside, args.scale)
+    run(args.folder.resolve(), args.seed, steps, args.inside, scale=args.scale, extremes=args.extremes)
 
 
 if __name__ == "__main__":

@@ -24,9 +24,9 @@ _REREAD = 6  # old snapshots, and as many old jobs, that each collection answers
 
 
 class Workload:
-    def __init__(self, recorder, access, *, seed=0, scale=1.0, pace=1.0):
+    def __init__(self, recorder, access, *, seed=0, scale=1.0, pace=1.0, extremes=False):
         self.recorder, self.seed, self.pace = recorder, seed, pace
-        self.shapes = model.shapes(f"check-{secrets.token_hex(3)}", scale)
+        self.shapes = model.shapes(f"check-{secrets.token_hex(3)}", scale, extremes)
         self._access = access
         self._stop = threading.Event()
         self._threads = []
@@ -203,10 +203,11 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--pace", type=float, default=1.0, help="divides the users' rests")
+    parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
     args = parser.parse_args()
     recorder, ended = Recorder(args.history), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: ended.set())
-    options = {"seed": args.seed, "scale": args.scale, "pace": args.pace}
+    options = {"seed": args.seed, "scale": args.scale, "pace": args.pace, "extremes": args.extremes}
     workload = Workload(recorder, Access(), **options)
     workload.prepare()
     workload.start()
