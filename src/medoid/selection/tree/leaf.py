@@ -58,7 +58,7 @@ def _are_guesses(picks: Picks, weight: np.ndarray) -> bool:
 def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
     """The bucket of each pick and, by region, each bucket's need."""
     if buckets == 1:
-        return np.zeros(len(picks), np.int64), np.empty(0)
+        return np.zeros(len(picks), np.int64), np.zeros(1)
     if job.request.routing == "hash":
         # Another key than the one that settles ties.
         return partition_of(mix(picks.hashes, ~job.request.seed), buckets), np.empty(0)
