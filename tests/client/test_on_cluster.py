@@ -72,7 +72,7 @@ def test_a_large_insert_is_split_checked_whole_and_keeps_the_last_write(client, 
     with pytest.raises(medoid.BadRequest, match="row 2999"):
         collection.insert(IDS, spoiled)
     assert collection.snapshot().rows == 0
-    collection.insert(IDS % 1000, VECTORS, row=IDS)
+    collection.insert(ids=IDS % 1000, vectors=VECTORS, row=IDS)
     result = collection.select(2000, columns=["row"])
     assert sorted(result.columns["row"]) == list(range(2000, 3000))
 
@@ -217,6 +217,16 @@ def test_a_refused_import_is_completed_by_mending_it_or_abandoned(name, tmp_path
     assert unfinished["import_id"] in cli("imports", "list").out
     cli("imports", "abandon", name, unfinished["import_id"])
     assert cli_json("snapshot", "create", name, "abandoned")["rows"] == 3000 + unfinished["rows"]
+
+
+def test_removing_a_bad_file_does_not_hide_the_part_of_it_that_was_written(name, tmp_path, monkeypatch):
+    monkeypatch.setattr("medoid.client.readers.source.BATCH_BYTES", 1 << 16)
+    write_parquet(tmp_path / "0.parquet", VECTORS[:10], IDS[:10] + 3000)
+    bad = write_parquet(tmp_path / "1.parquet", VECTORS * (IDS < 2999)[:, None])
+    refusal("import", name, tmp_path)
+    bad.unlink()
+    assert "holds off snapshots" in cli("import", name, tmp_path).err
+    assert "--partial" in refusal("snapshot", "create", name, "v1")
 
 
 def test_the_later_file_wins_an_id(name, tmp_path):

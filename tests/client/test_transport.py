@@ -1,7 +1,9 @@
 """Failing over, against stand-in coordinators on loopback."""
 
 import json
+import multiprocessing
 import socket
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -149,6 +151,18 @@ def test_threads_share_one_transport_and_use_every_coordinator(serve):
     with ThreadPoolExecutor(4) as pool:
         assert list(pool.map(lambda path: transport.call("GET", path), paths)) == paths
     assert all(server.seen for server in servers)
+
+
+def test_a_forked_child_opens_its_own_connection(serve):
+    transport = Transport([serve(lambda call: call.answer(200, call.client_address[1])).url], None)
+    port = transport.call("GET", "/v1/x")
+    child = multiprocessing.get_context("fork").Process(
+        target=lambda: sys.exit(transport.call("GET", "/v1/x") == port)
+    )
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert transport.call("GET", "/v1/x") == port
 
 
 def test_a_broken_download_yields_every_row_once(serve):

@@ -36,6 +36,8 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: An
     list_skipped(done.skipped)
     if done.ignored_columns and values["attributes"] is None:
         note(f"not stored, as they are not scalar attributes: {listed(done.ignored_columns)}")
+    for other in done.others_unfinished:
+        note(f"import {other} is unfinished and holds off snapshots; see `medoid imports list {collection}`")
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]

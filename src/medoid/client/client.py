@@ -176,7 +176,11 @@ class Client:
 def _describe_input(paths: Sequence[str], options: FileOptions) -> str:
     """For people, and to recognise the same input after its files were mended."""
     words = [path if "://" in path else os.path.abspath(path) for path in paths]
-    words += [f"{key}={options.get(key)}" for key in ("id_column", "id_from_path") if options.get(key)]
+    words += [
+        f"{key}={options.get(key)}"
+        for key in ("id_column", "id_from_path", "vector_column")
+        if options.get(key)
+    ]
     text = " ".join(words).encode(errors="replace")
     if len(text) <= 300:
         return text.decode()

@@ -77,7 +77,7 @@ class Collection:
         self._ticket = self.info.ticket, time.monotonic()
         return self.info
 
-    def insert(self, ids: Any, vectors: Any = None, /, **attributes: Any) -> int:
+    def insert(self, ids: Any, vectors: Any = None, **attributes: Any) -> int:
         """Write rows, and return their number once they are durable. Writing an ID again replaces its point.
 
         Give IDs, a 2-D array and any attributes (a column or one value each). Or give one Arrow table or

@@ -42,6 +42,8 @@ class Imported:
     bytes_sent: int = 0
     ignored_columns: list[str] = field(default_factory=list)
     skipped: list[BadRow] = field(default_factory=list)
+    others_unfinished: list[str] = field(default_factory=list)
+    """The imports that still hold off the collection's snapshots."""
 
 
 Progress = Callable[[Imported], None]
@@ -69,11 +71,20 @@ class Import:
         path = f"{self._path}/{self._info.import_id}/finish"
         self._state.replaced = self._transport.call("POST", path, ImportInfo).replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
-        # A run that was refused on the same input, before that was mended, would block snapshots for ever.
         for other in self._collection.imports():
-            if other.source == self._info.source and other.started < self._info.started:
+            if self._supersedes(other):
                 self._collection.abandon_import(other.import_id)
+            else:
+                self._state.others_unfinished.append(other.import_id)
         return self._state
+
+    def _supersedes(self, other: ImportInfo) -> bool:
+        """Whether `other` is a run on the same input before that was mended, and its rows are rewritten.
+
+        If a bad file was removed instead, part of it is still there, and the user must decide.
+        """
+        earlier = other.source == self._info.source and other.started < self._info.started
+        return earlier and other.rows <= self._state.replaced
 
     def _send_all(self, feeds: Sequence[Feed]) -> None:
         readers, senders = ThreadPoolExecutor(_READERS), ThreadPoolExecutor(self._senders)

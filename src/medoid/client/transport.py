@@ -5,6 +5,7 @@ gone silent is also sent to the next: the first answer wins.
 """
 
 import math
+import os
 import queue
 import random
 import ssl
@@ -49,7 +50,7 @@ class _Request:
 
 
 class Transport:
-    """Safe to share between threads."""
+    """Safe to share between threads, and to use after a fork."""
 
     def __init__(
         self,
@@ -65,10 +66,20 @@ class Transport:
             raise BadRequest("the token holds characters that no token has")
         self.patience = patience
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._pool = urllib3.PoolManager(len(self.urls), maxsize=64, retries=False, ssl_context=tls)
+        self._tls = tls
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self._turn = random.randrange(len(self.urls))
         self._shunned_until = dict.fromkeys(self.urls, 0.0)
         self._contacted = False
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """One for each process: a forked child on its parent's connections would get others' answers."""
+        if (pid := os.getpid()) not in self._pools:
+            self._pools[pid] = urllib3.PoolManager(
+                len(self.urls), maxsize=64, retries=False, ssl_context=self._tls
+            )
+        return self._pools[pid]
 
     def close(self) -> None:
         self._pool.clear()
