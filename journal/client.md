@@ -65,7 +65,8 @@ One Arrow table, with the other fields in its metadata, is the stored result, th
 
 `select --from` on 6,000 rows took 2.1 s, of which the job was 0.2 s. Arrow imports pandas, if it is installed, at its
 first conversion, and a constant in the filter code made that happen on import. Hiding pandas from the command brought it to
-0.85 s, and compiling the bytecode, which this box had switched off, to 0.47 s.
+0.85 s, and compiling the bytecode, which this box had switched off, to 0.47 s. NumPy's idle BLAS threads were the last
+piece: with one thread a command that only starts takes 0.32 s in place of 0.5, and 0.3 CPU seconds in place of 1.5.
 
 Making the constant lazy did harm elsewhere. Nodes are forked from one parent, and had shared its pandas; now each loaded
 its own during its first task. The report's bars gave it away: 0.3 s for a stage that adds up one reply. The launcher now

@@ -33,7 +33,7 @@ _OTHER_DATE = (
     r"^([0-9]{4}[/.][0-9]{1,2}[/.][0-9]"
     r"|[0-9]{1,2}[-/. ]\w{1,9}[-/. ][0-9]{2}|\pL{3,9} [0-9]{1,2},? [0-9]{4})"
 )
-_UNKNOWN = pa.nulls(1, pa.bool_())[0]  # pa.scalar would load pandas as this module is imported
+_UNKNOWN = pa.nulls(1, pa.bool_())[0]  # pa.scalar would load pandas on import
 
 
 def check_filter(where: str, schema: Schema) -> None:
