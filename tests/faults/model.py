@@ -90,7 +90,7 @@ class Shape:
 
 
 def shapes(prefix, scale=1.0, extremes=False):
-    """`extremes` adds a collection with large segments, and one with many partitions that are nearly empty."""
+    """`extremes` adds a collection with large segments, and one with many nearly empty partitions."""
 
     def rows(count):
         return max(int(count * scale), 2 * PERMANENT)
