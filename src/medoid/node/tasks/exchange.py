@@ -21,6 +21,7 @@ from medoid.selection.graph import Output
 
 _PULLS_AT_ONCE = 64
 _ATTACHMENT_SECONDS = 20
+_COPY = "copy/"  # a relayed table has no report and no buckets, so it must never pass for its task's output
 
 
 async def pull_slices(peers: Peers, url: str, slices: Slices) -> list[pa.Table | None]:
@@ -80,17 +81,22 @@ class Exchange:
         return await self._ask(wanted)
 
     def _own_slices(self, slices: Slices) -> list[pa.Table | None]:
-        outputs = (self._cache.get(key, slices.job) for key in slices.keys)
+        outputs = [self._cache.get(key, slices.job) for key in slices.keys]
+        if slices.buckets is None:
+            outputs = [
+                output or self._cache.get(_COPY + key, slices.job)
+                for output, key in zip(outputs, slices.keys, strict=True)
+            ]
         return [output.slice(slices.buckets) if output else None for output in outputs]
 
     def _cached(self, wanted: Relayed) -> Output | None:
-        return self._cache.get(wanted.key, *_lifetime(wanted))
+        return self._cache.get(_COPY + wanted.key, *_lifetime(wanted))
 
     async def _keep(self, wanted: Relayed) -> Output:
         async def fetch() -> Output:
             output = Output((await self._ask(wanted))[0])
             owner, seconds = _lifetime(wanted)
-            await self._cache.put(wanted.key, owner, output, seconds)
+            await self._cache.put(_COPY + wanted.key, owner, output, seconds)
             return output
 
         # The way shortens at each hop, so with it in the key no two nodes can wait for each other.

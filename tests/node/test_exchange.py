@@ -1,0 +1,38 @@
+"""Relaying a table between nodes."""
+
+from types import SimpleNamespace
+
+import pyarrow as pa
+
+from medoid.node.tasks.board import Board
+from medoid.node.tasks.cache import Cache
+from medoid.node.tasks.calls import Relayed
+from medoid.node.tasks.exchange import Exchange
+from medoid.rows.ipc import encode_table
+from medoid.selection.graph import Output
+
+TABLE = pa.table({"x": range(1_000)})
+
+
+async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_path):
+    async def fetch(*_, **__):
+        return [len(encoded := encode_table(TABLE))], memoryview(encoded)
+
+    cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
+    exchange = Exchange("here", SimpleNamespace(fetch=fetch), None, cache)
+    assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
+    assert await exchange.pull("j", ["k"], ["here"], None) == {"k": TABLE}
+    assert await exchange.pull("j", ["k"], ["here"], (0, 1)) == {}
+    assert cache.get("k", "j") is None
+
+
+async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_last_job(tmp_path):
+    board = Board(tmp_path, cores=1, memory=1_000)
+    cache = Cache(board, tmp_path)
+    await cache.put("k", "first", Output(TABLE))
+    assert board.may_hold(500)
+    assert cache.get("k", "second").table == TABLE
+    cache.release("first")
+    assert cache.get("k", "second").table == TABLE
+    cache.release("second")
+    assert cache.get("k", "second") is None
