@@ -82,7 +82,7 @@ class Peers:
 
     def kmeans(self, case: Case) -> list[np.ndarray]:
         """FAISS k-means with its default settings, then the point nearest to each centre."""
-        import faiss
+        from bench.blas import faiss
 
         points, dim = self.vectors.shape
         if min(points, 256 * case.k) * case.k * dim > KMEANS_MOST_PRODUCTS:
