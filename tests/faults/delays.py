@@ -94,17 +94,18 @@ def main():
     with tempfile.TemporaryDirectory(prefix="medoid-") as folder, Cluster(folder) as cluster:
         cluster.up(nodes=NODES, machines=MACHINES, cores=args.cores)
         trials, numbers = Trials(cluster, args.points, args.k), itertools.count()
-        seconds, waits = zip(*(trials.run(next(numbers)) for _ in range(5)), strict=True)
-        usual, longest = statistics.median(seconds), 0.0
-        spread = f"{min(seconds):.2f} to {max(seconds):.2f}"
-        print(f"no fault: job {usual:.2f} s ({spread}), longest insert wait {max(waits):.2f} s")
-        print("fault, target, round, seconds added to the job (median, worst), longest insert wait")
+        longest = 0.0
+        print("fault, target, round; seconds: the job with no fault, added (median, worst), longest insert")
         for fault, target, stage in itertools.product(args.faults.split(","), TARGETS, ROUNDS):
-            runs = [trials.run(next(numbers), fault, target, stage) for _ in range(args.repeats)]
-            added, wait = [run[0] - usual for run in runs], max(run[1] for run in runs)
+            usual, added, wait = [], [], 0.0
+            for number in itertools.islice(numbers, args.repeats):
+                usual.append(trials.run(number)[0])  # just before, since a box's speed drifts
+                seconds, waited = trials.run(number, fault, target, stage)
+                added.append(seconds - usual[-1])
+                wait = max(wait, waited)
             longest = max(longest, wait)
-            figures = f"{statistics.median(added):6.1f} {max(added):6.1f} {wait:6.2f}"
-            print(f"{fault:6}{target:17}{ROUNDS[stage]} {figures}", flush=True)
+            figures = (statistics.median(usual), statistics.median(added), max(added), wait)
+            print(f"{fault:6}{target:17}{ROUNDS[stage]}", *(f"{each:6.1f}" for each in figures), flush=True)
     print(f"same IDs every time; longest insert wait: {longest:.2f} s")
 
 

@@ -1,0 +1,49 @@
+# Bugs that the faults found
+
+A seed means `python -m tests.faults.campaign FOLDER --seeds N`, with the options shown. A seed fixes the faults but not the
+timing, so a race need not come back on the same seed.
+
+## 1. A lapsed lease became an internal error
+
+Seed 4, at 4e907e7. A coordinator was cut off for 7 s and its lease ended. Once it was back, a submit failed with status 500,
+`etcdserver: requested lease not found`, which the client rightly does not retry. The same error had been in the logs of
+seed 1, under a single fault, where no user happened to see it. The checker caught it because it allows no error but
+`Unavailable`.
+
+## 2. One flipped bit on one etcd member changed a snapshot
+
+`tests/faults/test_catalog_damage.py`, at 627a219. The only wrong answer so far. With a member stopped, `"epoch":2` was turned
+into `"epoch":3` in its database. It started, served the record, and a job on that snapshot returned the picks of the next one.
+etcd checksums its log but not its database, and the periodic comparison of the members' hashes came too late.
+
+## 3. A job could end in `DecodeError('Input data was truncated')`
+
+Three times in the first 250 faults: `tests/faults/test_overlaps.py` (seed 104), seed 7, and seed 31 with
+`--faults 24 --hold 0.3 --kinds wipe,old_disk`. In the first, a coordinator adopted a job whose driver had been killed, and
+failed 80 ms later on the empty report of a task that had already run.
+
+## 4. Promise 5 failed on small clusters in large partitions
+
+Not a fault, but found by the same check: in process, default options, at 627a219. There are k planted clusters among lone
+Gaussian points in 64 dimensions, under `coverage`. Greedy finds the optimum. In a *hub* cluster only the centre covers the rest.
+
+| clusters | k | points in each | lone points | partitions | share of greedy |
+|---|---|---|---|---|---|
+| tight | 20 | 10 | 200,000 | 200 | 1.00 (by hash 0.78) |
+| hub | 20 | 50 | 200,000 | 200 | 1.00 (by hash **0.27**) |
+| hub | 10 | 100 | 1.2M | 6 | 1.00 |
+| hub | 1,000 | 100 | 2.4M | 12 | 0.98 |
+| tight | 100 | 30 | 1.2M | 100 | 0.98 |
+| hub | 100 | 100 | 1.2M | 100 | 0.51 |
+| hub | 30 | 100 | 1.2M | 100 | **0.44** |
+| hub | 100 | 100 | 2.4M | 200 | **0.25** |
+| tight | 50 | 10 | 2.4M | 200 | **0.28** |
+
+A cluster with no more points than there are partitions looks like lone points in each leaf. That did no harm while leaves sent
+everything on, and it did once a share was many times k and the snapshot was past the merge capacity.
+
+## 5. A hung etcd was never restarted
+
+Seed 3, at 4e907e7. Six seconds after bits were flipped in its files, a running etcd stopped answering but did not exit. Its keeper
+watched only for an exit, and logged time-outs for the five minutes until the run gave up. Users saw nothing, since the other two
+members served, but the cluster was one failure from an outage for good.
