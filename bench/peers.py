@@ -125,9 +125,14 @@ def stored(name: str, mark: list[float]) -> dict[str, dict[str, float]]:
     return _entry(_read(), name, mark)
 
 
+def yardstick(values: dict[str, float]) -> float | None:
+    """Greedy's value among a case's stored ones, if a gap can be measured."""
+    return values.get("greedy", values.get("screened")) if "random" in values else None
+
+
 def has_yardstick(case: Case) -> bool:
     values = _read().get(case.data.name, {}).get("values", {})
-    return {"greedy", "random"} <= values.get(case.label, {}).keys()
+    return yardstick(values.get(case.label, {})) is not None
 
 
 def record(case: Case, mark: list[float], method: str, value: float) -> None:

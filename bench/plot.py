@@ -6,15 +6,15 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
+from bench.gaps import PEERS, method_name
 from bench.suite import OBJECTIVES
 
-PEER_NAMES = {"sample": "greedy on a sample", "kmeans": "FAISS k-means", "papers": "the papers' merge"}
 COLOURS = dict(zip(OBJECTIVES, ("#0072b2", "#e69f00", "#009e73"), strict=True))
 
 
-def plot_quality(rows: list[dict], variants: Sequence[str], peers: Sequence[str], path: Path) -> None:
+def plot_quality(rows: list[dict], variants: Sequence[str], path: Path) -> None:
     """One dot for each job and method, with the held-out data in a panel of its own."""
-    methods = [*variants, *peers]
+    methods = [*variants, *PEERS]
     figure = Figure(figsize=(11, 1.5 + 0.5 * len(methods)), layout="constrained")
     panels = figure.subplots(1, 2, sharex=True, sharey=True)
     for panel, title, held_out in zip(panels, ("Tuning data", "Held-out data"), (False, True), strict=True):
@@ -31,7 +31,7 @@ def plot_quality(rows: list[dict], variants: Sequence[str], peers: Sequence[str]
             panel.axvline(x, color="grey", linestyle=":", zorder=0)
         panel.set(title=title, xlabel="gap closed (0: random, 1: exact single-machine greedy)")
         panel.spines[["top", "right"]].set_visible(False)
-    panels[0].set_yticks(range(len(methods)), [PEER_NAMES.get(name, f"medoid, {name}") for name in methods])
+    panels[0].set_yticks(range(len(methods)), [method_name(name) for name in methods])
     panels[0].invert_yaxis()
     panels[0].legend(loc="upper left")
     figure.savefig(path, dpi=130)

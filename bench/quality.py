@@ -2,7 +2,8 @@
 
     python -m bench.quality                                   the whole suite
     python -m bench.quality --size small --objective cosine   a quick part
-    python -m bench.quality --plot docs/quality.png
+    python -m bench.quality --part 0/8 --json part0.json      one of eight machines' shares
+    python -m bench.quality --merge part*.json --plot docs/quality.png
 
 A variant is a routing with the default merge capacity or, as "-scaled", with one cut down until the tree has
 the proportions that it has at full size. The first variant's value is checked independently in each job.
@@ -15,26 +16,21 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
 from joblib import Parallel, delayed, effective_n_jobs
 
 import medoid
-from bench import check, peers, suite
+from bench import check, gaps, peers, suite
 from bench.suite import Case
 from medoid.selection.request import DEFAULT_ROUTING
 
 ROUTINGS = sorted(("hash", "region"), key=lambda routing: routing != DEFAULT_ROUTING)
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]
-PEERS = ("sample", "kmeans", "papers")
 # Mergers get their picks by hash, so their loads vary around the mean.
 CAPACITY_SLACK = 1.25
 
 
 def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
     vectors = case.data.load()
-    values = peers.stored(case.data.name, peers.fingerprint(vectors)).get(case.label, {})
-    if not {"greedy", "random"} <= values.keys():
-        raise SystemExit(f"the data has changed: run python -m bench.peers --data {case.data.name}")
     partitions = case.partitions(len(vectors))
     points = medoid.Points(vectors, partitions=partitions, threads=cores)
     runs = {}
@@ -45,17 +41,15 @@ def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
         if not runs:
             checked = check.value(vectors, vectors[result.ids], workers=cores, **case.objective)
             check.require(result, case.k, checked)
-        values[variant] = result.value
-        runs[variant] = {"seconds": result.seconds, "rounds": result.rounds}
-    gap = values["greedy"] - values["random"]
+        runs[variant] = {"value": result.value, "seconds": result.seconds, "rounds": result.rounds}
     return {
         "data": case.data.name,
+        "fingerprint": peers.fingerprint(vectors),
         "held_out": case.data.held_out,
         "objective": case.objective_name,
+        "label": case.label,
         "k": case.k,
         "partitions": partitions,
-        "random_share": values["random"] / values["greedy"],
-        "gap_closed": {name: (value - values["random"]) / gap for name, value in values.items()},
         "runs": runs,
     }
 
@@ -67,66 +61,62 @@ def measure_all(cases: list[Case], variants: list[str], seed: int, cores: int) -
     yield from (measure(case, variants, seed, cores) for case in cases if case.data.large)
 
 
-def line(start: str, cells: list[str]) -> str:
-    return f"{start:<49}" + "".join(f"{cell:>{max(8, len(cell) + 1)}}" for cell in cells)
-
-
-def job_line(row: dict, variants: list[str]) -> str:
-    gaps = row["gap_closed"]
-    start = f"{row['data']:<16}{row['objective']:<9}{row['k']:>6}"
-    start += f"{row['partitions']:>7}{row['random_share']:>11.3f}"
-    cells = [f"{gaps[peer]:.3f}" if peer in gaps else "-" for peer in PEERS]
-    cells += [
-        f"{gaps[v]:.3f} {row['runs'][v]['rounds']}r {row['runs'][v]['seconds']:5.1f}s" for v in variants
+def part_of(cases: list[Case], part: str) -> list[Case]:
+    """Dealt out from the largest down, so that the parts take about as long."""
+    index, count = map(int, part.split("/"))
+    if not 0 <= index < count:
+        sys.exit(f"--part takes I/N with I from 0 to N - 1, not {part}")
+    return sorted(cases, key=lambda case: (case.data.large, case.data.size, case.k), reverse=True)[
+        index::count
     ]
-    return line(start, cells)
 
 
-def summary_lines(rows: list[dict], variants: list[str]) -> Iterator[str]:
-    for title, held_out in ("tuning", False), ("held out", True):
-        for name in (*PEERS, *variants):
-            found = [row for row in rows if row["held_out"] == held_out and name in row["gap_closed"]]
-            if found:
-                gaps = np.array([row["gap_closed"][name] for row in found])
-                worst = found[gaps.argmin()]
-                yield (
-                    f"{title:<9}{name:<14}{len(gaps):>3} jobs, median {np.median(gaps):.3f}, "
-                    f"{(gaps < 0.9).sum():>2} under 0.90, worst {gaps.min():.3f} "
-                    f"({worst['data']} {worst['objective']} k={worst['k']})"
-                )
+def read_parts(paths: list[Path], cases: list[Case]) -> Iterator[dict]:
+    rows = {(row["data"], row["label"]): row for path in paths for row in json.loads(path.read_text())}
+    keys = [(case.data.name, case.label) for case in cases]
+    if missing := [" ".join(key) for key in keys if key not in rows]:
+        print(f"MISSING from the parts: {len(missing)} jobs, the first being {missing[0]}")
+    return iter([rows[key] for key in keys if key in rows])
 
 
-def main() -> None:
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     suite.add_filters(parser)
     parser.add_argument("--variant", nargs="+", choices=VARIANTS, default=VARIANTS)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--cores", type=int, default=effective_n_jobs(-1))
-    parser.add_argument("--json", type=Path, help="also write every figure to this file")
+    parser.add_argument("--part", metavar="I/N", help="run only this share of the jobs; I counts from 0")
+    parser.add_argument("--json", type=Path, help="also write the values to this file, after each job")
+    parser.add_argument("--merge", nargs="+", type=Path, help="run nothing, and report on these --json files")
     parser.add_argument("--plot", type=Path, help="also draw the figures to this image")
-    options = parser.parse_args()
-    wanted = [case for found in suite.chosen(options).values() for case in found]
-    cases = [case for case in wanted if peers.has_yardstick(case)]
-    if len(cases) < len(wanted):
-        print(f"Left out: {len(wanted) - len(cases)} jobs with no stored greedy value (see bench.peers)")
-    if not cases:
-        sys.exit("no job to run")
-    for data in {case.data for case in cases}:
-        data.source()  # real data is built once, before the workers all ask for it
+    return parser.parse_args()
 
-    heading = f"{'data':<16}{'objective':<9}{'k':>6}{'parts':>7}{'random/gr.':>11}"
-    print(line(heading, [*PEERS, *(f"{variant:>15}" for variant in options.variant)]))
+
+def main() -> None:
+    options = parse_options()
+    cases = [case for found in suite.chosen(options).values() for case in found]
+    if options.part:
+        cases = part_of(cases, options.part)
+    elif lacking := [case for case in cases if not peers.has_yardstick(case)]:
+        print(f"Left out: {len(lacking)} jobs with no stored greedy value (see bench.peers)")
+        cases = [case for case in cases if case not in lacking]
+    if options.merge:
+        source = read_parts(options.merge, cases)
+    else:
+        source = measure_all(cases, options.variant, options.seed, options.cores)
+
+    print(gaps.heading(options.variant))
     rows = []
-    for row in measure_all(cases, options.variant, options.seed, options.cores):
-        print(job_line(row, options.variant), flush=True)
-        rows.append(row)
-    print("", *summary_lines(rows, options.variant), sep="\n")
-    if options.json:
-        options.json.write_text(json.dumps(rows, indent=1))
+    for row in source:
+        rows.append(row | gaps.closed(row))
+        print(gaps.job_line(rows[-1], options.variant), flush=True)
+        if options.json:
+            options.json.write_text(json.dumps(rows, indent=1))
+    print("", *gaps.summary(rows, options.variant), sep="\n")
     if options.plot:
         from bench.plot import plot_quality
 
-        plot_quality(rows, options.variant, PEERS, options.plot)
+        plot_quality(rows, options.variant, options.plot)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -26,9 +27,19 @@ class DataSet:
     held_out: bool = False  # never used for tuning
     step: int = 1  # between the source's rows that are used
 
+    @cached_property
+    def shape(self) -> tuple[int, int]:
+        """Real data is built by the first call, so that workers do not all build it at once."""
+        source = self.source()
+        return len(source) // self.step, source[:1].shape[1]
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
     @property
     def large(self) -> bool:
-        return len(self.source()) > 1_000_000 * self.step
+        return self.shape[0] > 1_000_000
 
     def load(self) -> np.ndarray:
         """Rounded to float16, which hides most last-bit differences between CPUs' embeddings."""
