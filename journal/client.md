@@ -72,3 +72,11 @@ Making the constant lazy did harm elsewhere. Nodes are forked from one parent, a
 its own during its first task. The report's bars gave it away: 0.3 s for a stage that adds up one reply. The launcher now
 hides pandas too, and a test looks at every process's memory map. (`sys.modules["pandas"] = None` does not work: Cython
 takes the None for the module.)
+
+## The worst gap that is left
+
+At 10M rows `select --from` took 31 s, where a cluster on the same 12 cores took 13 s, and 7 s more to import. In a profile,
+reading and sorting took 6 s, mostly on one thread, and the leaves kept only 3.7 of 12 cores busy. The guess was the GIL, but
+sampling showed it held for 5.8 s of the whole run. The kernel's figures put the leaf threads at 25% running, 29% waiting for
+a core and 46% blocked. The box's load was over 100, and it shares cores by session, which favours a cluster's; a thread
+that loses its core while it holds the GIL stops all the others. How much of the gap a quiet machine keeps is not known.
