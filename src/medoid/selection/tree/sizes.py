@@ -11,7 +11,7 @@ from medoid.selection.tree.messages import Quota
 
 _MAX_MERGERS = 8192
 _MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
-_WHOLE_SHARE = 8  # points for each of the k picks, up to which a leaf drops nothing
+_WHOLE_SHARE = 64  # points for each of the k picks, up to which a leaf drops nothing
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 
 
