@@ -115,9 +115,11 @@ struct Visits {
   const int32_t budget;
   uint8_t* bits;              // [cell][point / 8]
   std::vector<float> stored;  // [vector of lanes][cell][lane]
+  std::vector<uint8_t> marks;  // the panel's part of `bits`, whose rows lie too far apart to write bit by bit
 
   Visits(int64_t cells, int64_t row_bytes, const int32_t* size, int32_t budget, uint8_t* bits)
-      : cells(cells), row_bytes(row_bytes), size(size), budget(budget), bits(bits), stored(kPanel * (cells + kStrip)) {}
+      : cells(cells), row_bytes(row_bytes), size(size), budget(budget), bits(bits), stored(kPanel * (cells + kStrip)),
+        marks(cells * kPanel / 8) {}
   void start(int64_t, int) {}
   float* lanes(int first) { return stored.data() + first * (cells + kStrip); }
   MEDOID_INLINE void see(int first, int32_t cell, const Floats (&distance)[kStrip][2]) {
@@ -148,13 +150,15 @@ struct Visits {
       const float *low = lanes(first), *high = lanes(first + kLanes);
       const Floats low_radius = radius(low), high_radius = radius(high);
       const uint32_t real = count - first >= 32 ? ~0u : (1u << (count - first)) - 1;
-      uint8_t* to = bits + (point + first) / 8;
-      for (int64_t cell = 0, stop = cells, step = row_bytes; cell < stop; cell++) {
+      uint8_t* to = marks.data() + first / 8;
+      for (int64_t cell = 0, stop = cells; cell < stop; cell++) {
         const uint32_t near = real & (below(load(low + cell * kLanes), low_radius) |
                                       below(load(high + cell * kLanes), high_radius) << kLanes);
-        std::memcpy(to + cell * step, &near, kBlock / 8);
+        std::memcpy(to + cell * (kPanel / 8), &near, kBlock / 8);
       }
     }
+    for (int64_t cell = 0; cell < cells; cell++)
+      std::memcpy(bits + cell * row_bytes + point / 8, &marks[cell * (kPanel / 8)], divide_up(count, 8));
   }
 };
 

@@ -18,6 +18,8 @@ _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
 _SWAP_PASSES = 3
+_FEW_ROWS_PER_PICK = 32
+_MOST_SWAPPED_ROWS = 1 << 19
 _RIVALS_PER_PICK = 5
 _RIVALS_EXTRA = 100
 _POLISH_PAIRS = 1 << 31
@@ -45,8 +47,12 @@ class Budget:
 
     @property
     def swap_passes(self) -> int:
-        """With few rows for each pick, the first pass finds nearly every swap."""
-        return 1 if self.rows < _ROWS_PER_SCAFFOLD * self.k else _SWAP_PASSES
+        """With few rows for each pick, one pass finds nearly every swap. With very many picks too, that
+        pass would be most of what one core has to do alone.
+        """
+        if not self.swaps or self.rows >= _FEW_ROWS_PER_PICK * self.k:
+            return _SWAP_PASSES * self.swaps
+        return int(self.rows <= _MOST_SWAPPED_ROWS)
 
     @property
     def shortlist(self) -> int:
@@ -63,6 +69,11 @@ class Budget:
     @property
     def survey_pairs(self) -> int:
         return self._scaled(_SURVEY_PAIRS_PER_CANDIDATE * self.candidates, self._cheap(_LEAST_PAIRS) // 2)
+
+    @property
+    def survey_cells(self) -> int:
+        """Sorting the candidates into cells should not cost more than searching them."""
+        return self.survey_pairs // (2 * self.candidates) + 1
 
     @property
     def survey_edges(self) -> int:

@@ -11,7 +11,8 @@ _SITES_PER_CELL = 256
 _MOST_CELLS = 1024
 _TRAINING_PER_CELL = 24
 _TRAINING_ROUNDS = 3
-_CROWDED = 16 * _SITES_PER_CELL
+_CROWDED = 16  # times the mean size
+_ALWAYS_CROWDED = 1 << 15
 
 
 @dataclass(frozen=True)
@@ -21,14 +22,14 @@ class Cells:
     """The cell of each site. Copies of an earlier site in a crowded cell are put past the last cell."""
 
     @staticmethod
-    def of(sites: Codes, threads: int = 1) -> "Cells":
+    def of(sites: Codes, threads: int = 1, most: int = _MOST_CELLS) -> "Cells":
         """A few rounds of k-means on a sample."""
-        count = min(len(sites) // _SITES_PER_CELL + 1, _MOST_CELLS)
+        count = min(len(sites) // _SITES_PER_CELL + 1, _MOST_CELLS, most)
         rows = spread(np.arange(len(sites)), count * _TRAINING_PER_CELL)
         sample = sites[rows[np.argsort(scramble(rows))]]
         centres = k_means(sample, sample[:count], _TRAINING_ROUNDS, None, threads)
         cell, _ = kernels.nearest(sites, centres, threads)
-        crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED)
+        crowd = np.flatnonzero(np.bincount(cell)[cell] > min(_CROWDED * len(sites) // count, _ALWAYS_CROWDED))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
         return Cells(centres, cell)
 

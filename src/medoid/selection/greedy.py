@@ -7,6 +7,7 @@ on those in phases, and swaps improve its answer.
 from dataclasses import replace
 
 import numpy as np
+import numpy.ma  # np.unique would load it at first use, in each of a thousand forked nodes
 
 from medoid.selection.budget import Budget
 from medoid.selection.codes import Codes
@@ -84,7 +85,7 @@ def _best_of(
     def run(sites: np.ndarray) -> tuple[Picks, np.ndarray]:
         own_rows = sites if len(candidates) == len(need) else None
         phases = Phases(candidates[sites], rank[sites], own_rows, need, budget, threads)
-        picks = phases.run()
+        picks = phases.run(budget.k)
         return replace(picks, index=sites[picks.index]), sites[phases.rivals]
 
     picks, rivals = run(sites)

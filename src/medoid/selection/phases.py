@@ -18,7 +18,7 @@ from medoid.selection.sparse import Graph, Picks, gain_graph, lazy_greedy, ranke
 _GROWTH = 4
 _NEARLY_ALL = 0.9
 _RIVALRY = 1.5
-_NEGLIGIBLE = 128
+_OPENING = 128  # the first k / 128 picks matter little to the rest
 _DENSE_SHARE = 0.6
 
 
@@ -37,32 +37,44 @@ class Phases:
         self.picks = Picks.none(need)
         self.rivals = np.empty(0, np.int32)
 
-    def run(self) -> Picks:
-        """The budget's k picks, or fewer if the sites have no more to give."""
-        while len(self.picks.index) < self.budget.k and self.need.urn.count and self._phase():
+    def run(self, stop: int) -> Picks:
+        """The first `stop` of the budget's k picks, or fewer if the sites have no more to give."""
+        while len(self.picks.index) < stop and self.need.urn.count and self._phase(stop):
             pass
         return self.picks
 
-    def _phase(self) -> bool:
+    def _phase(self, stop: int) -> bool:
         """Adds some picks. False if there are no more to be had."""
         budget, done, live = self.budget, len(self.picks.index), self.need.urn.count
         goal, count = self._next_phase(done, live)
+        opening = budget.k // _OPENING
+        if not done and goal < opening < stop and _GROWTH * budget.sample(opening) < live:
+            # Phases this small would spend their time keeping every row up to date. They share one sample.
+            sample = self.need.take(*self.need.urn.draw(budget.sample(opening)))
+            return self._add(
+                Phases(self.sites, self.rank, None, sample, budget, self.threads).run(opening), None
+            )
+        goal = min(goal, stop)
         rows, sample, graph = self._graph(goal, count)
         picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
-        if not len(picks.index):
-            return False
-        if goal == budget.k < len(self.sites) and budget.swaps:
+        if goal == budget.k < len(self.sites) and len(picks.index):
             if budget.polish_rows:
                 step = min(1, _RIVALRY * len(picks.index) / budget.rivals)
-                self.rivals = lazy_greedy(
-                    graph, sample, budget.rivals, self.rank, step=step, threads=self.threads
-                ).index
-            index = swapped(graph, sample, picks.index, budget.swap_passes, self.threads)
-            picks = ranked(graph, sample, index, self.rank, self.threads)
-        whole = len(rows) >= live
-        self.picks = self.picks.then(self._widened(picks, rows) if whole else self._checked(picks))
-        self.need = replace(self.need, loss=self.picks.loss)
-        return not whole or len(self.picks.index) == goal
+                rivals = lazy_greedy(graph, sample, budget.rivals, self.rank, step=step, threads=self.threads)
+                self.rivals = rivals.index
+            if budget.swap_passes:
+                index = swapped(graph, sample, picks.index, budget.swap_passes, self.threads)
+                picks = ranked(graph, sample, index, self.rank, self.threads)
+        if len(rows) < live:
+            return self._add(picks, None)
+        return self._add(picks, rows) and len(self.picks.index) == goal
+
+    def _add(self, picks: Picks, rows: np.ndarray | None) -> bool:
+        """Takes picks made on a sample, or on `rows`: all that had anything to gain."""
+        if len(picks.index):
+            self.picks = self.picks.then(self._checked(picks) if rows is None else self._widened(picks, rows))
+            self.need = replace(self.need, loss=self.picks.loss)
+        return len(picks.index) > 0
 
     def _next_phase(self, done: int, live: int) -> tuple[int, int]:
         """How many picks there will be after it, and how many demand rows it should use."""
@@ -75,8 +87,7 @@ class Phases:
         if excess <= 1.25 or k < _GROWTH * (done + 1):
             return k, self.budget.sample(k)
         goal = min(k // _GROWTH, max(int(excess * max(done, 1)), 2 * done) + 1)
-        # The very first picks of many matter too little for a phase to each quadrupling.
-        while goal > (_GROWTH + 1) * (done + 1) * (_GROWTH if goal * _NEGLIGIBLE < k else 1):
+        while goal > (_GROWTH + 1) * (done + 1) * (_GROWTH if goal * _OPENING < k else 1):
             goal //= _GROWTH
         return goal, self.budget.sample(goal)
 

@@ -62,7 +62,12 @@ def _best(
     threads: int,
 ) -> np.ndarray:
     count = budget.shortlist
-    cells = Cells.of(candidates, threads)
+    # Each row visits a whole cell at least, so many rows need small cells.
+    cells = Cells.of(
+        candidates,
+        threads,
+        max(budget.survey_cells, 4 * len(sample) * len(candidates) // budget.survey_pairs),
+    )
     order = cells.order()
     probes = cells.probes(sample.codes, budget.survey_pairs / (len(candidates) * len(sample)), threads)
 
