@@ -18,7 +18,7 @@ etcd checksums its log but not its database, and the periodic comparison of the 
 
 ## 3. A job could end in `DecodeError('Input data was truncated')`
 
-Three times in the first 250 faults: `tests/faults/test_overlaps.py` (seed 104), seed 7, and seed 31 with
+Three times in the first 270 or so faults: `tests/faults/test_overlaps.py` (seed 104), seed 7, and seed 31 with
 `--faults 24 --hold 0.3 --kinds wipe,old_disk`. In the first, a coordinator adopted a job whose driver had been killed, and
 failed 80 ms later on the empty report of a task that had already run.
 
