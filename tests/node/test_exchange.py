@@ -6,7 +6,7 @@ import pyarrow as pa
 
 from medoid.node.tasks.board import Board
 from medoid.node.tasks.cache import Cache
-from medoid.node.tasks.calls import Relayed
+from medoid.node.tasks.calls import Relayed, Slices
 from medoid.node.tasks.exchange import Exchange
 from medoid.rows.ipc import encode_table
 from medoid.selection.graph import Output
@@ -16,13 +16,13 @@ TABLE = pa.table({"x": range(1_000)})
 
 async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_path):
     async def fetch(*_, **__):
-        return [len(encoded := encode_table(TABLE))], memoryview(encoded)
+        return {"k": len(encoded := encode_table(TABLE))}, memoryview(encoded)
 
     cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
     exchange = Exchange("here", SimpleNamespace(fetch=fetch), None, cache)
     assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
-    assert await exchange.pull("j", ["k"], ["here"], None) == {"k": TABLE}
-    assert await exchange.pull("j", ["k"], ["here"], (0, 1)) == {}
+    assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
+    assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}
     assert cache.get("k", "j") is None
 
 
@@ -36,3 +36,24 @@ async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_l
     assert cache.get("k", "second").table == TABLE
     cache.release("second")
     assert cache.get("k", "second") is None
+
+
+async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
+    nodes, calls = {}, []
+
+    def add(url):
+        async def fetch(target, _, slices, **__):
+            calls.append((url, target))
+            answer = await nodes[target].serve_slices(slices, None)
+            return answer.reply, memoryview(b"".join(answer.bulk))
+
+        cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
+        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
+        return cache
+
+    holders = {f"k{i}": f"{host}:{i}" for i, host in enumerate("aabbbc")}
+    for i, (key, url) in enumerate(holders.items()):
+        await add(url).put(key, "j", Output(TABLE, offsets=[0, i, 1_000]))
+    found = await nodes["a:0"].pull(Slices("j", holders | {"lost": "b:3"}, (1, 2)))
+    assert found == {key: TABLE.slice(i) for i, key in enumerate(holders)}
+    assert sorted(target[0] for caller, target in calls if caller == "a:0") == ["a", "b", "c"]

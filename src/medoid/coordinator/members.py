@@ -1,13 +1,19 @@
 """The cluster's nodes, as this coordinator last read them."""
 
+import asyncio
+import math
+import time
+
 import msgspec
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd
 from medoid.errors import Conflict, NotFound
 from medoid.net.peers import Peers
+from medoid.net.server import PING
 from medoid.node.config import NodeInfo
 
+KEEP_CONNECTIONS = 600.0
 _NODES = "nodes/"
 _CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
 
@@ -17,6 +23,7 @@ class Members:
         self._etcd = store
         self._peers = peers
         self._revision = 0
+        self._warmed: dict[str, float] = {}
         self.nodes: dict[str, NodeInfo] = {}
 
     def is_up(self, name: str) -> bool:
@@ -28,6 +35,14 @@ class Members:
             nodes = [records.decode(entry.value, NodeInfo) for entry in await self._etcd.scan(_NODES)]
             if changed.revision > self._revision:
                 self.nodes, self._revision = {node.name: node for node in nodes}, changed.revision
+
+    async def keep_warm(self) -> None:
+        """Hold two connections to each node, for a task and its ping: a thousand handshakes take seconds."""
+        for node in list(self.nodes.values()):
+            if time.monotonic() - self._warmed.get(node.url, -math.inf) > KEEP_CONNECTIONS / 2:
+                self._warmed[node.url] = time.monotonic()
+                pings = [self._peers.call(node.url, PING, None) for _ in range(2)]
+                await asyncio.gather(*pings, return_exceptions=True)
 
     async def join(self, node: NodeInfo, _: memoryview) -> None:
         """Record a node that has started. It stays draining if it was."""

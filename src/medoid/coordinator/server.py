@@ -12,7 +12,7 @@ from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.jobs.expiry import Expiry
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
-from medoid.coordinator.members import Members
+from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
@@ -20,7 +20,7 @@ from medoid.node.config import JOIN
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
-    async with Peers(config.security) as peers, open_session(config.security) as session:
+    async with Peers(config.security, KEEP_CONNECTIONS) as peers, open_session(config.security) as session:
         etcd = Etcd(config.etcd, session)
         members = Members(etcd, peers)
         context = Context(config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=members)
@@ -36,6 +36,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         async with running(
             every(RENEW_EVERY, context.lease.renew),
             every(0.5, members.refresh),
+            every(1, members.keep_warm),
             every(0.3, jobs.oversee),
             every(min(config.job_ttl / 4, 10), Expiry(jobs.catalog, data, config.job_ttl).step),
             data.background(),

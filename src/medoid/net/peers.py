@@ -38,9 +38,9 @@ class _Peer:
     probe: asyncio.Task[bool] | None = None
 
 
-def open_session(security: Security) -> aiohttp.ClientSession:
+def open_session(security: Security, keep_seconds: float = 30) -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(
-        limit=0, ssl=security.client_tls or True, keepalive_timeout=30, socket_factory=_kept_alive
+        limit=0, ssl=security.client_tls or True, keepalive_timeout=keep_seconds, socket_factory=_kept_alive
     )
     return aiohttp.ClientSession(
         connector=connector,
@@ -65,14 +65,16 @@ def _kept_alive(address: aiohttp.AddrInfoType) -> socket.socket:
 class Peers:
     """Calls to other processes, by URL. Use it as an async context manager."""
 
-    def __init__(self, security: Security) -> None:
+    def __init__(self, security: Security, keep_seconds: float = 30) -> None:
+        """An unused connection is kept for `keep_seconds`."""
         self._security = security
+        self._keep_seconds = keep_seconds
         self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
         self._awaited: set[str] = set()
         self._wake = asyncio.Event()
 
     async def __aenter__(self) -> Self:
-        self._session = open_session(self._security)
+        self._session = open_session(self._security, self._keep_seconds)
         self._watchdog = asyncio.create_task(self._watch())
         return self
 

@@ -10,16 +10,19 @@ _LOOK_EVERY = 10.0
 _BUSY = 0.1  # CPU seconds in that time
 
 
+def shrink() -> None:
+    pa.default_memory_pool().release_unused()
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only glibc has it
+        trim(0)
+
+
 async def shrink_when_idle() -> None:
     """Allocators keep what a burst of work freed, and a box may have a thousand nodes."""
-    trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # only glibc has it
     worked = False
     while True:
         before = time.process_time()
         await asyncio.sleep(_LOOK_EVERY)
         busy = time.process_time() - before > _BUSY
         if worked and not busy:
-            pa.default_memory_pool().release_unused()
-            if trim:
-                trim(0)
+            shrink()
         worked = busy

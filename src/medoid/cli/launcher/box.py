@@ -14,6 +14,8 @@ _CGROUP = Path("/sys/fs/cgroup")
 def prepare_process() -> None:
     """Call before NumPy is imported: its BLAS would start a thread for every core in every process."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # Arrow's own allocator keeps freed memory for each thread, and a node cannot give that back.
+    os.environ["ARROW_DEFAULT_MEMORY_POOL"] = "system"
     os.umask(0o077)
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):

@@ -23,6 +23,7 @@ from medoid.node.file_calls import FileRef, PartitionRef
 from medoid.node.tasks import calls
 from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices
 from medoid.node.tasks.exchange import pull_slices
+from medoid.rows.ipc import decode_table
 from medoid.selection.graph import Job, Output
 from medoid.selection.plan import ALGORITHM_VERSION, next_stage
 
@@ -85,10 +86,9 @@ class Execution:
 
     async def _fetch(self, index: int) -> Output | None:
         stage, url, report = self.driver.result(index)
-        with contextlib.suppress(Unavailable):
-            slices = Slices(self._work.id, [calls.output_key(self._work.digest, stage, index)])
-            if (table := (await pull_slices(self._context.peers, url, slices))[0]) is not None:
-                return Output(table, report)
+        key = calls.output_key(self._work.digest, stage, index)
+        if found := await pull_slices(self._context.peers, url, Slices(self._work.id, {key: url})):
+            return Output(decode_table(found[key]), report)
         self.driver.lose(stage, index, url, time.monotonic())
         return None
 

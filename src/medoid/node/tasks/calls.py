@@ -62,7 +62,8 @@ class Lost(msgspec.Struct, frozen=True, tag=True):
 
 class Slices(msgspec.Struct, frozen=True):
     job: str
-    keys: list[str]
+    holders: dict[str, str]
+    """For each output's key, the URL of the node that has it."""
     buckets: tuple[int, int] | None = None
 
 
@@ -72,8 +73,8 @@ def output_key(digest: str, stage: str, index: int) -> str:
 
 
 RUN: Rpc[RunTask, Done | Lost] = Rpc("tasks.run", RunTask, Done | Lost)  # type: ignore[arg-type]
-PULL = Rpc("tasks.pull", Slices, list[int | None])
-"""The reply has the size of each slice in the bulk bytes, or None for an output that is not there."""
+PULL = Rpc("tasks.pull", Slices, dict[str, int])
+"""The reply has the size of each slice in the bulk bytes. It leaves out those that are not to be had."""
 RELAY = Rpc("tasks.relay", Relayed, type(None))
 RELEASE = Rpc("tasks.release", str, type(None))
 """The job with this ID has ended."""

@@ -3,16 +3,15 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Sequence
 from contextlib import suppress
 
-import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import Peers
-from medoid.net.wire import WithBulk
+from medoid.net.wire import Bytes, WithBulk
 from medoid.node.files import Files
 from medoid.node.tasks.cache import KEEP_SECONDS, Cache
 from medoid.node.tasks.calls import PULL, RELAY, Relayed, Slices
@@ -24,14 +23,14 @@ _ATTACHMENT_SECONDS = 20
 _COPY = "copy/"  # a relayed table has no report and no buckets, so it must never pass for its task's output
 
 
-async def pull_slices(peers: Peers, url: str, slices: Slices) -> list[pa.Table | None]:
-    """One table for each key, or None where the node has no such output."""
-    sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
-    tables: list[pa.Table | None] = []
-    for size in sizes:
-        tables.append(None if size is None else decode_table(bulk[:size]))
-        bulk = bulk[size or 0 :]
-    return tables
+async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[str, memoryview]:
+    """The encoded slices, by key, that a node could give."""
+    found = {}
+    with suppress(Unavailable):
+        sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
+        for key, size in sizes.items():
+            found[key], bulk = bulk[:size], bulk[size:]
+    return found
 
 
 class Exchange:
@@ -42,34 +41,35 @@ class Exchange:
         self._cache = cache
         self._flights = SingleFlight[Output]()
 
-    async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[list[int | None]]:
-        parts = [None if table is None else encode_table(table) for table in self._own_slices(slices)]
-        sizes = [None if part is None else part.size for part in parts]
-        return WithBulk(sizes, [part for part in parts if part is not None])
+    async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[dict[str, int]]:
+        """This node's own slices, and those that it is asked to fetch from its neighbours."""
+        own, *others = self._by_holder(slices, self._url).items()
+        parts: dict[str, Bytes] = {key: encode_table(table) for key, table in self._own(own[1]).items()}
+        for found in await asyncio.gather(*(pull_slices(self._peers, *other) for other in others)):
+            parts |= found
+        return WithBulk({key: len(part) for key, part in parts.items()}, list(parts.values()))
 
     async def serve_relay(self, wanted: Relayed, _: memoryview) -> WithBulk[None]:
         return WithBulk(None, [encode_table((await self._keep(wanted)).table)])
 
-    async def pull(
-        self, job: str, keys: Sequence[str], holders: Sequence[str], buckets: tuple[int, int] | None
-    ) -> dict[str, pa.Table]:
+    async def pull(self, slices: Slices) -> dict[str, pa.Table]:
         """The slices that could be had, by key."""
-        by_holder = defaultdict[str, list[str]](list)
-        for key, url in zip(keys, holders, strict=True):
-            by_holder[url].append(key)
-        # If every merger went through the nodes in one order, they would all wait on the same few.
-        queue = random.sample(list(by_holder), len(by_holder))
-        found = {}
+        direct = self._by_holder(slices, self._url)
+        found = self._own(direct.pop(self._url))
+        # A new encrypted connection costs more than a slice, so one node of each other host answers for it.
+        hosts = defaultdict[str, list[str]](list)
+        for url in direct:
+            hosts[url if _host(url) == _host(self._url) else _host(url)].append(url)
+        # If every merger went through the hosts in one order, they would all wait on the same few.
+        queue = random.sample(list(hosts.values()), len(hosts))
 
         async def work() -> None:
             while queue:
-                slices = Slices(job, by_holder[url := queue.pop()], buckets)
-                with suppress(Unavailable):
-                    own = url == self._url
-                    tables = self._own_slices(slices) if own else await pull_slices(self._peers, url, slices)
-                    found.update(
-                        {key: t for key, t in zip(slices.keys, tables, strict=True) if t is not None}
-                    )
+                urls = queue.pop()
+                holders = {key: url for url in urls for key in direct[url].holders}
+                asked = random.choice([url for url in urls if self._peers.is_up(url)] or urls)
+                parts = await pull_slices(self._peers, asked, replace(slices, holders=holders))
+                found.update({key: decode_table(part) for key, part in parts.items()})
 
         await asyncio.gather(*(work() for _ in range(min(_PULLS_AT_ONCE, len(queue)))))
         return found
@@ -80,14 +80,22 @@ class Exchange:
             return (await self._keep(wanted)).table, self._url
         return await self._ask(wanted)
 
-    def _own_slices(self, slices: Slices) -> list[pa.Table | None]:
-        outputs = [self._cache.get(key, slices.job) for key in slices.keys]
-        if slices.buckets is None:
-            outputs = [
-                output or self._cache.get(_COPY + key, slices.job)
-                for output, key in zip(outputs, slices.keys, strict=True)
-            ]
-        return [output.slice(slices.buckets) if output else None for output in outputs]
+    @staticmethod
+    def _by_holder(slices: Slices, first: str) -> dict[str, Slices]:
+        holders = defaultdict[str, dict[str, str]](dict, {first: {}})
+        for key, url in slices.holders.items():
+            holders[url][key] = url
+        return {url: replace(slices, holders=of_one) for url, of_one in holders.items()}
+
+    def _own(self, slices: Slices) -> dict[str, pa.Table]:
+        found = {}
+        for key in slices.holders:
+            output = self._cache.get(key, slices.job)
+            if not output and slices.buckets is None:
+                output = self._cache.get(_COPY + key, slices.job)
+            if output:
+                found[key] = output.slice(slices.buckets)
+        return found
 
     def _cached(self, wanted: Relayed) -> Output | None:
         return self._cache.get(_COPY + wanted.key, *_lifetime(wanted))
@@ -105,15 +113,19 @@ class Exchange:
     async def _ask(self, wanted: Relayed) -> tuple[pa.Table, str | None]:
         for hop, url in enumerate(wanted.via):
             if url != self._url and self._peers.is_up(url):
-                rest = msgspec.structs.replace(wanted, via=wanted.via[hop + 1 :])
+                rest = replace(wanted, via=wanted.via[hop + 1 :])
                 with suppress(Unavailable, NotFound):
                     return decode_table((await self._peers.fetch(url, RELAY, rest))[1]), url
         if wanted.file:
             return decode_table(await self._files.read(wanted.file)), None
         assert wanted.holder
-        if found := await self.pull(wanted.job, [wanted.key], [wanted.holder], None):
+        if found := await self.pull(Slices(wanted.job, {wanted.key: wanted.holder})):
             return found[wanted.key], wanted.holder
         raise NotFound(f"{wanted.holder} cannot give {wanted.key}")
+
+
+def _host(url: str) -> str:
+    return url.rpartition(":")[0]
 
 
 def _lifetime(wanted: Relayed) -> tuple[str, float]:

@@ -22,10 +22,11 @@ from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
+from medoid.node.idle import shrink
 from medoid.node.tasks import calls
 from medoid.node.tasks.board import QUICK_SECONDS, Board
 from medoid.node.tasks.cache import Cache
-from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Source, output_key
+from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices, Source, output_key
 from medoid.node.tasks.exchange import Exchange
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.selection.graph import Inputs, Job, Output, Pull
@@ -64,6 +65,11 @@ class Runner:
 
     async def _release(self, job: str, _: memoryview) -> None:
         self._cache.release(job)
+        self._shrink_soon()
+
+    def _shrink_soon(self) -> None:
+        """A box may have far more nodes than cores, so a node that has had its turn keeps no spare memory."""
+        asyncio.get_running_loop().call_later(0.05, lambda: self._computing or shrink())
 
     async def _run(self, call: RunTask, _: memoryview) -> Done | Lost:
         if call.algorithm != ALGORITHM_VERSION:
@@ -83,11 +89,12 @@ class Runner:
         return outcome
 
     async def _take_turn(self, key: str, call: RunTask) -> Done | Lost:
+        asked = time.monotonic()
         async with contextlib.AsyncExitStack() as turn:
             await turn.enter_async_context(
                 self._board.turn(call.team, call.threads, call.task.memory, call.box_seconds)
             )
-            cpu_start = time.process_time()
+            cpu_start, started = time.process_time(), time.monotonic()
             pulled = self._pulled.pop(key, _Pulled())
             inputs = await self._gather(call, pulled)
             if isinstance(inputs, Lost):
@@ -98,8 +105,13 @@ class Runner:
             work = asyncio.create_task(self._compute(key, call, inputs, turn.pop_all()))
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
+        gathered = time.monotonic()
+        done = await asyncio.shield(work)
+        times = started - asked, gathered - started, time.monotonic() - gathered, call.threads
+        message = "%s task %d waited %.2f s, pulled for %.2f s and ran for %.2f s on %d threads"
+        log.debug(message, call.stage, call.task.index, *times, extra={"job": call.job})
         return msgspec.structs.replace(
-            await asyncio.shield(work),
+            done,
             cpu_seconds=time.process_time() - cpu_start,
             bytes_moved=sum(table.nbytes for table in pulled.tables.values()),
             copies=pulled.copies,
@@ -144,8 +156,8 @@ class Runner:
                     pulled.tables[pull, key], holder = await self._exchange.obtain(relayed)
                     pulled.copies.append((stage, index, holder or url))
         else:
-            holders = [url for _, _, url in wanted.values()]
-            found = await self._exchange.pull(call.job, list(wanted), holders, pull.buckets)
+            holders = {key: url for key, (_, _, url) in wanted.items()}
+            found = await self._exchange.pull(Slices(call.job, holders, pull.buckets))
             pulled.tables.update({(pull, key): table for key, table in found.items()})
         return [output for key, output in wanted.items() if (pull, key) not in pulled.tables]
 
@@ -164,7 +176,7 @@ class Runner:
                 )
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             await self._cache.put(key, call.job, output, keep=30)
-        log.debug("ran %s task %d", call.stage, call.task.index, extra={"job": call.job})
+        self._shrink_soon()
         return Done(report=output.report, peak_memory=peak)
 
 
