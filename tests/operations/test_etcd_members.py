@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import shutil
+import signal
 import ssl
 
 import aiohttp
@@ -123,14 +125,15 @@ async def test_a_bad_disk_rejoins_as_a_learner(local, tmp_path, fault, whole_clu
     shutil.rmtree(tmp_path / "old")
 
 
-async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local):
+@pytest.mark.parametrize("killed", ["etcd-2", "etcd"])
+async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local, killed):
     async with local.etcd() as store, under_writes(store):
         before = await member_ids(store)
         await store.txn([], [etcd.put("precious", b"the right value")])
         database = local.data_dir("etcd-2") / "member/snap/db"
         eventually(lambda: b"the right value" in database.read_bytes())
         await asyncio.sleep(0.5)  # until etcd has committed those pages, and will not replay the write
-        local.kill("etcd-2")
+        local.kill(killed)
         database.write_bytes(database.read_bytes().replace(b"the right value", b"the sight value"))
         await asyncio.to_thread(local.up)
 
@@ -140,7 +143,14 @@ async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local):
         await until(replaced)
         assert (await etcd.Etcd(store.urls[2:], store._session).get("precious")).value == b"the right value"
         assert (await member_ids(store))[:2] == before[:2]
-    assert any("records differ" in line["message"] for line in local.log("etcd-2"))
+
+
+async def test_a_member_that_hangs_is_replaced(local):
+    async with local.etcd() as store, under_writes(store):
+        before, hung = await member_ids(store), local.pid("etcd-0")
+        os.kill(hung, signal.SIGSTOP)  # etcd alone, not its keeper
+        await asyncio.to_thread(eventually, lambda: local.pid("etcd-0") != hung, 300)
+        assert (await member_ids(store))[0] != before[0]
 
 
 async def progress_passes(store, slot, disk):

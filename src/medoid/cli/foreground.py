@@ -235,4 +235,5 @@ def node(
     for number in range(count):
         place.bind.plus(number).listen().close()
     start_logging(prefix)
+    box.preload()
     supervise([functools.partial(run, number) for number in range(count)])

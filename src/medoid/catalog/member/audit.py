@@ -1,4 +1,4 @@
-"""Notice a damaged database. etcd keeps no checksums of it, and would serve a flipped bit for ever."""
+"""Notice an etcd that runs but is not well: its database is damaged, or it hangs."""
 
 import asyncio
 import contextlib
@@ -7,11 +7,14 @@ import time
 import aiohttp
 import msgspec
 
-from medoid.catalog.member.config import MemberConfig, raft_url
+from medoid.catalog import etcd
+from medoid.catalog.member.config import MemberConfig, client_url, raft_url
+from medoid.errors import Error
 from medoid.net.addresses import Address
 
 _EVERY, _RETRY_AFTER = 10.0, 1.0
 _REST_FACTOR = 50  # hashing reads the whole database, so a large one is audited less often
+_HUNG_AFTER = 20  # looks of up to 3 s, so that time in which the keeper was paused too does not count
 _TIMEOUT = aiohttp.ClientTimeout(total=30)
 
 
@@ -25,8 +28,11 @@ class _Hash(msgspec.Struct):
     compact_revision: int = 0
 
 
-async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) -> None:
-    """Return if this member's records differ from those on which the other two agree."""
+async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) -> str:
+    """Return if this member's records differ from those on which the other two agree.
+
+    etcd keeps no checksums of its database, and would serve a flipped bit for ever.
+    """
 
     async def hash_of(member: Address, revision: int) -> _Hash:
         # Members ask each other this way. The JSON gateway of etcd 3.4 cannot reach the same call.
@@ -46,6 +52,27 @@ async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) ->
             ]
             if mine.compact_revision == one.compact_revision == other.compact_revision:
                 if mine.hash != one.hash == other.hash:
-                    return
+                    return "this member's records differ from those of both others"
                 rest = max(rest, _EVERY)
         await asyncio.sleep(rest)
+
+
+async def until_hung(config: MemberConfig, store: etcd.Etcd, learner: bool) -> str:
+    """Return if this member has long been silent while both others commit writes."""
+    commit = "kv/txn", {"success": [etcd.delete("never-written")]}
+
+    async def answers(member: Address, path: str, body: dict) -> bool:
+        try:
+            return bool(await store.call_member(client_url(member), path, body, 2))
+        except Error:
+            return False
+
+    silent = 0
+    while silent < _HUNG_AFTER:
+        await asyncio.sleep(1)
+        if await answers(config.address, *(("maintenance/status", {}) if learner else commit)):
+            silent = 0
+        else:
+            others = await asyncio.gather(*(answers(other, *commit) for other in config.others))
+            silent = silent + 1 if all(others) else 0
+    return "etcd hangs while the other two members work"

@@ -10,7 +10,7 @@ import aiohttp
 
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.admission import STANCE, Stance, next_step
-from medoid.catalog.member.audit import until_damaged
+from medoid.catalog.member.audit import until_damaged, until_hung
 from medoid.catalog.member.config import PORTS, MemberConfig, client_url, keeper_address, name_of, raft_url
 from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import etcd_process
@@ -25,7 +25,8 @@ from medoid.net.server import make_app, run_until_signalled, serve
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-Way = Literal["found", "start", "learn"]
+Way = Literal["found", "start", "rejoin", "learn"]
+"""Both "start" and "rejoin" run on the member's own disk: the first without a quorum, the second into one."""
 
 _LONGEST_REST = 30.0
 _DISTRUST_FOR = 5.0
@@ -58,7 +59,7 @@ class _Keeper:
         self._name = name_of(config.address)
         self._disk = Disk(config.data_dir)
         self._session = session
-        others = Etcd([client_url(other) for other in config.others], session)
+        self._others = others = Etcd([client_url(other) for other in config.others], session)
         self._seat = Seat(config, others)
         self._upkeep = Upkeep(config, others, self._seat)
         self._wait_with(self._disk.read())
@@ -111,7 +112,7 @@ class _Keeper:
     async def _ask_quorum(self) -> Way:
         while True:
             try:
-                return "start" if await self._seat.is_current(self._contents) else "learn"
+                return "rejoin" if await self._seat.is_current(self._contents) else "learn"
             except (Unavailable, Refused):
                 await asyncio.sleep(0.1)
 
@@ -141,10 +142,12 @@ class _Keeper:
         else:
             log.info("starting %s", "a new catalog" if way == "found" else "on this disk")
             self._stance = Stance(self._name, "voting")
-        if way != "start":  # a disk is erased only after the others have committed its member's removal
+        if way in ("found", "learn"):  # only once the others have committed the old seat's removal
             self._disk.erase(untrusted=way == "learn")
         try:
-            async with etcd_process(self._config, cluster, founding=way == "found") as process:
+            async with etcd_process(
+                self._config, cluster, founding=way == "found", compare=way == "rejoin"
+            ) as process:
                 self._on_pid(process.pid)
                 return await _first(process.wait(), self._tend(learner))
         finally:
@@ -159,18 +162,27 @@ class _Keeper:
                 await asyncio.sleep(0.3)
 
     async def _tend(self, learner: str | None) -> int:
-        """Returns, as if etcd had failed, only if its database is damaged."""
+        """Returns only to give up on this etcd, as if it had failed."""
         if learner:
-            await self._seat.promote(learner)
+            if fault := await _first(
+                self._seat.promote(learner), until_hung(self._config, self._others, True)
+            ):
+                log.error("%s", fault)
+                return 1
             self._disk.mark(untrusted=False)
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
-        await asyncio.sleep(1)
-        async with running(every(1, self._upkeep.step)):
-            await until_damaged(self._config, self._session)
-        log.error("this member's records differ from those of both others")
+        async with running(self._keep_up()):
+            fault = await _first(
+                until_damaged(self._config, self._session), until_hung(self._config, self._others, False)
+            )
+        log.error("%s", fault)
         self._disk.mark(untrusted=True)
         return 1
+
+    async def _keep_up(self) -> None:
+        await asyncio.sleep(1)  # it is still starting
+        await every(1, self._upkeep.step)
 
 
 async def _first(*work: Coroutine[Any, Any, T]) -> T:

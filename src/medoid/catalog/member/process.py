@@ -17,13 +17,17 @@ log = logging.getLogger("etcd")
 
 @contextlib.asynccontextmanager
 async def etcd_process(
-    config: MemberConfig, cluster: Mapping[str, str], founding: bool
+    config: MemberConfig, cluster: Mapping[str, str], founding: bool, compare: bool
 ) -> AsyncIterator[asyncio.subprocess.Process]:
-    """Run etcd for the length of a block. `cluster` maps names to Raft URLs, and matters on an empty disk."""
+    """Run etcd for the length of a block. `cluster` maps names to Raft URLs, and matters on an empty disk.
+
+    With `compare`, etcd ends before it serves anyone if its records differ from a running member's.
+    """
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
-    # The cluster's own authority vouches for a peer, whichever of its addresses it calls from. This is
-    # a variable because the flag's name depends on etcd's version, and an unknown flag is fatal.
+    # The cluster's own authority vouches for a peer, whichever of its addresses it calls from. These are
+    # variables because the flags' names depend on etcd's version, and an unknown flag is fatal.
     environment["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
+    environment["ETCD_EXPERIMENTAL_INITIAL_CORRUPT_CHECK"] = str(compare).lower()
     process = await asyncio.create_subprocess_exec(
         find_etcd(),
         *(f"--{name}={value}" for name, value in _flags(config, cluster, founding).items()),

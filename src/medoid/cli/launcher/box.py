@@ -1,6 +1,7 @@
 """This machine's share of cores and memory, and the settings that every server process needs."""
 
 import contextlib
+import importlib
 import math
 import os
 import resource
@@ -20,6 +21,13 @@ def prepare_process() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def preload() -> None:
+    """Import before forking what every node would otherwise import by itself, during its first task."""
+    for module in ("numpy.ma", "numpy.random", "lark", "dateutil.relativedelta", "encodings.idna"):
+        with contextlib.suppress(ImportError):  # Arrow uses dateutil only if it is there
+            importlib.import_module(module)
 
 
 def default_cores() -> int:

@@ -36,6 +36,8 @@ def main(folder: str, role: str, *names: str) -> None:
         home.data_dir(slot).mkdir(parents=True, exist_ok=True)
         run(slot, claim)
 
+    if role != "etcd":
+        box.preload()
     for slot in layout.slots:
         if slot.name in names:
             fork(functools.partial(child, slot))
