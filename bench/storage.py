@@ -98,6 +98,9 @@ def speed(options: argparse.Namespace) -> None:
     time.sleep(options.settle)
     with cpu_of("20 idle seconds"):
         time.sleep(20)
+    nodes = [psutil.Process(process["pid"]) for process in status()["processes"] if process["role"] == "node"]
+    held = [node.memory_full_info().pss / 1e6 for node in nodes]
+    print(f"an idle node's share of memory: median {np.median(held):.0f} MB, most {max(held):.0f} MB")
 
 
 def growth(options: argparse.Namespace) -> None:

@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator
 
+import numpy.ma  # noqa: F401  NumPy would load it on first use: once in every node, not once before the forks
 import pyarrow as pa
 from aiohttp import web
 
@@ -64,10 +65,10 @@ class Files:
             total = sum(sizes.values()) + _LEAST_SCRUBBED * len(sizes)
             for name, size in sizes.items():
                 try:
-                    if self._disk.has(name):
-                        await self._shelf.work(self._disk.verify, name)
+                    await self._shelf.work(self._disk.verify, name)
                 except Error as error:
-                    log.warning("%s", error)
+                    if name in self._disk.damaged():  # and not just deleted meanwhile
+                        log.warning("%s", error)
                 await asyncio.sleep((size + _LEAST_SCRUBBED) / max(_SCRUB_RATE, total / 86_400))
 
     async def read(self, file: FileRef) -> pa.Buffer:

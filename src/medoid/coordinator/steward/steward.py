@@ -27,7 +27,7 @@ from medoid.net.loops import every
 STEWARD = Table("steward", str)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
 _RESIGN_FOR = 3.0
-_NODES_A_SECOND = 200
+_NODES_A_SECOND = 100
 _REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
 _LONGEST_REST = 20.0
 
