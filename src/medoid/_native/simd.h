@@ -15,6 +15,9 @@
 #define MEDOID_SET avx2
 #define MEDOID_TARGET "avx2,popcnt"
 #else
+#if defined(__SSE2__)
+#include <emmintrin.h>
+#endif
 #define MEDOID_SET portable
 #endif
 
@@ -53,6 +56,9 @@ using Part = int8_t;
 #elif defined(MEDOID_AVX2)
 constexpr int kLanes = 8;
 using Part = int16_t;  // vpmaddubsw on bytes would saturate
+#elif defined(__SSE2__)  // every x86-64 has it, but no fast 32-bit multiply
+constexpr int kLanes = 4;
+using Part = int16_t;
 #else
 constexpr int kLanes = 4;
 using Part = int32_t;
@@ -98,7 +104,13 @@ MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm256_min_ps(a, b); }
 MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm256_max_ps(a, b); }
 MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LT_OQ)); }
 #else
-MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) { return sum + panel * strip; }
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
+#if defined(__SSE2__)
+  return sum + (Ints)_mm_madd_epi16((__m128i)panel, (__m128i)strip);
+#else
+  return sum + panel * strip;
+#endif
+}
 MEDOID_INLINE Floats lesser(Floats a, Floats b) { return a < b ? a : b; }
 MEDOID_INLINE Floats greater(Floats a, Floats b) { return a > b ? a : b; }
 MEDOID_INLINE unsigned below(Floats a, Floats b) {
