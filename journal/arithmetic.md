@@ -47,6 +47,9 @@ norm is computed by the same expression, so exact copies are at distance 0 and g
 AVX2 has a byte multiply, `vpmaddubsw`, which saturates at 16 bits. Widening to 16 bits and using `vpmaddwd` is
 exact, and takes as many instructions as the usual sign trick that avoids the saturation.
 
+The portable kernel first multiplied 32-bit integers, which SSE2 cannot, and was slower than float32. With SSE2's
+16-bit multiply it went from 59 to 330 million pairs a second. Other CPUs keep the plain loop.
+
 Gains are float64 sums in order of row. Rounding is monotone, so a stale gain is still an upper bound and lazy greedy
 is still exactly greedy. Swaps add and subtract from running totals, where floats would drift, so they use int64.
 
@@ -70,7 +73,7 @@ A test on distances alone would send data that is 90% near-copies down the slow 
 Each source is compiled three times. Compiler flags would be simplest, but the linker keeps one copy of each inline
 library function, and it might keep the AVX-512 one. So the instruction set is switched on by a pragma, after the
 library headers. A disassembly of the objects shows no AVX instruction outside the two namespaces that may have one.
-GCC 12 and Clang 23 both pass the tests against NumPy. No ARM machine was at hand, so the portable code has run only
+GCC 12 and Clang 23 both pass the tests against NumPy. No ARM machine was at hand, so the plain loop has run only
 on x86.
 
 Threads start and end within each call. A pool would save tens of microseconds, and be a hazard at every fork.

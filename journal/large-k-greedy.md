@@ -79,10 +79,16 @@ Lazy greedy was 2.1 s of a 5.4 s root. Any order of refreshing stale gains gives
 all bounds within about 4% of the highest in parallel. The first version found those by a scan, which was then over
 half of what stayed serial; they are now shelved by their leading bits.
 
+On a real root's input (200,000 candidates, a million groups, k = 50,000, 8 threads of a busy machine) that left
+3.1 s. Swaps and the ranking after them were 0.7 s of it, mostly serial, for about 0.005 of the gap, so the largest
+roots go without. With the opening phases sharing one sample, it takes 2.2 s and 10 CPU seconds. Half of that is the
+last graph, and cutting its pairs from 8,000 to 3,000 a row costs about 0.02 of the gap.
+
 ## Tried and dropped
 
 - Using the survey's output as a merger's pool, without the greedy after it, takes half the time. But a pool of 4k
   then kept only 0.88 to 0.90 at k = 400, where a quick greedy's keeps 0.99 to 1.00.
+- Lower floors on the budgets of small mergers (25,000 rows) save a third of their time, and cost up to 0.04.
 - A longer shortlist on the same edges is worse (noise, k = 100: 0.78 to 0.61), since the sample has to shrink.
 - Halving the phases' growth from 4 to 2 changed nothing beyond noise.
 
@@ -95,6 +101,9 @@ half of what stayed serial; they are now shelved by their leading bits.
 | 90% near-copies | 1.020 | 1.019 | 1.025 | 1.007 | 1.011 | 1.013 | 1.014 |
 | noise | 0.905 | 0.833 | 0.913 | 0.898 | 0.808 | 0.947 | 0.965 |
 | text, effort 0.25 | 0.889 | 0.891 | 0.883 | 0.902 | 0.868 | 0.784 | 0.912 |
+
+As whole jobs with the default plan, the 36 held-out jobs of `python -m bench.quality --size small` had a median of
+1.014 and a worst of 0.962 at their first run, after the tuning was over.
 
 Noise in 64 dimensions is the limit: no cell or sample says much about it, and only looking at more pairs helps
 (0.96 or more at effort 4, for k = 50, 400 and 5,000).

@@ -78,7 +78,9 @@ class Need:
     def edges(self, sites: Codes, rows: np.ndarray) -> float:
         """An estimate of how many pairs of a site and one of the rows can still gain."""
         some = self.take(spread(rows, 509))
-        distance = kernels.distances(sites[spread(np.arange(len(sites)), 1021)], some.codes)
+        # The more sites, the rarer the edges that must still be counted.
+        count = min(max(len(sites) // 64, 251), 4093)
+        distance = kernels.distances(sites[spread(np.arange(len(sites)), count)], some.codes)
         return np.count_nonzero(distance < some.limit) / max(distance.size, 1) * len(sites) * len(rows)
 
     def draw_within(self, sites: Codes, count: int, edges: float, salt: int) -> tuple[np.ndarray, np.ndarray]:
