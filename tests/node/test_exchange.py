@@ -19,7 +19,7 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_pa
         return {"k": len(encoded := encode_table(TABLE))}, memoryview(encoded)
 
     cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-    exchange = Exchange("here", SimpleNamespace(fetch=fetch), None, cache)
+    exchange = Exchange("here", SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
     assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
     assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
     assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}

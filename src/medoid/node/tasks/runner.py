@@ -69,7 +69,7 @@ class Runner:
 
     def _shrink_soon(self) -> None:
         """A box may have far more nodes than cores, so a node that has had its turn keeps no spare memory."""
-        asyncio.get_running_loop().call_later(0.05, lambda: self._computing or shrink())
+        asyncio.get_running_loop().call_later(0.05, lambda: None if self._computing else shrink())
 
     async def _run(self, call: RunTask, _: memoryview) -> Done | Lost:
         if call.algorithm != ALGORITHM_VERSION:
