@@ -17,6 +17,8 @@ def prepare_process() -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     # Arrow's own allocator keeps freed memory for each thread, and a node cannot give that back.
     os.environ["ARROW_DEFAULT_MEMORY_POOL"] = "system"
+    # Arrow's own allocator keeps freed memory, which an idle node could not give back.
+    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     os.umask(0o077)
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):
