@@ -2,15 +2,25 @@
 
 import asyncio
 import ctypes
+import gc
 import time
 
+import psutil
 import pyarrow as pa
 
 _LOOK_EVERY = 10.0
 _BUSY = 0.1  # CPU seconds in that time
 
 
-def shrink() -> None:
+def shrink_if_crowded() -> None:
+    """Spare memory makes the next task faster, but a box may have far more nodes than cores."""
+    memory = psutil.virtual_memory()
+    if memory.available < memory.total * 3 // 4:
+        _shrink()
+
+
+def _shrink() -> None:
+    gc.collect()  # closed connections hold their buffers in cycles
     pa.default_memory_pool().release_unused()
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only glibc has it
         trim(0)
@@ -24,5 +34,5 @@ async def shrink_when_idle() -> None:
         await asyncio.sleep(_LOOK_EVERY)
         busy = time.process_time() - before > _BUSY
         if worked and not busy:
-            shrink()
+            _shrink()
         worked = busy

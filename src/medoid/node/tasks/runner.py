@@ -22,7 +22,7 @@ from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
-from medoid.node.idle import shrink
+from medoid.node.idle import shrink_if_crowded
 from medoid.node.tasks import calls
 from medoid.node.tasks.board import QUICK_SECONDS, Board
 from medoid.node.tasks.cache import Cache
@@ -68,8 +68,7 @@ class Runner:
         self._shrink_soon()
 
     def _shrink_soon(self) -> None:
-        """A box may have far more nodes than cores, so a node that has had its turn keeps no spare memory."""
-        asyncio.get_running_loop().call_later(0.05, lambda: None if self._computing else shrink())
+        asyncio.get_running_loop().call_later(0.05, lambda: None if self._computing else shrink_if_crowded())
 
     async def _run(self, call: RunTask, _: memoryview) -> Done | Lost:
         if call.algorithm != ALGORITHM_VERSION:
