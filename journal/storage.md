@@ -75,6 +75,17 @@ subset could differ from `select --from` on the same files. Each version therefo
 row), and within one import the highest part wins. Holding all parts back until the end would do too, but would keep
 the whole import on the intake nodes.
 
+## A coordinator sends a large batch once
+
+At first the coordinator sent all three copies itself, which is the shortest path for a small insert and still is how those go.
+For an import it makes the coordinator's event loop and link carry four times the data. Now one of the three nodes gets the
+batch and sends the other two copies. With TLS, 403 MB in 16 MB batches, three runs each on a busy box:
+
+| | seconds | CPU seconds in the coordinators' event loops | in all their threads |
+|---|---|---|---|
+| three copies from the coordinator (a6676cf) | 1.8 to 2.3 | 2.4 to 2.8 | 3.8 to 4.7 |
+| one copy, passed on | 1.5 to 1.7 | 1.3 to 1.5 | 2.5 to 3.0 |
+
 ## What went wrong
 
 **Hedging made a seal collapse.** Every read and every build was tried on a second node after half a second or so. The first
@@ -84,7 +95,8 @@ has a budget of hedges in flight (2 for reads, 16 for a seal's builds), which is
 the intake nodes became fixed threes, so a partition pulls from 11 nodes and not 32. That gave 17 s and 197 CPU seconds.
 
 **The rest was not storage at all.** I guessed at connections and fsync. A profile showed Python's parser: Arrow imports
-pandas at its first conversion, in each of the 100 nodes. Keeping pandas out gave 3.6 s and 36 CPU seconds.
+pandas at its first conversion, in each of the 100 nodes. Keeping pandas out gave 3.6 s and 36 CPU seconds. NumPy does
+the same with `numpy.ma`: loading that before the forks took a first seal on 300 nodes from 45 CPU seconds to 26.
 
 **A node stayed full.** After a refused write a node reported a full disk until its next good write, and repair sends
 nothing to full nodes. The full-disk test took 18 s to become healthy, and only by luck. Such a node now tries a write itself.

@@ -154,3 +154,14 @@ def test_full_disks_refuse_writes_and_lose_nothing(cluster, points):
         points.send([77], points.vectors(1), patience=0)
     points.check("v1")
     limit(resource.RLIM_INFINITY, *nodes)
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_large_writes_are_passed_on_around_a_machine_that_has_stopped(cluster, fault):
+    points = Tracked(cluster, dim=64)
+    getattr(cluster, fault)("m2")
+    for start in range(0, 60_000, 10_000):
+        points.insert(range(start, start + 10_000))
+    points.check()
+    cluster.resume("m2")
+    cluster.up().wait_healthy()

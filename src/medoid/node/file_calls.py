@@ -48,6 +48,13 @@ class Put(msgspec.Struct, frozen=True):
     use_reserve: bool = True
 
 
+class Spread(msgspec.Struct, frozen=True):
+    """Write the bulk bytes to three of the targets. The reply names them."""
+
+    put: Put
+    targets: list[Target]
+
+
 class Read(msgspec.Struct, frozen=True):
     """The same sections, or all, of each file. The reply has their sizes, and the bulk their bytes."""
 
@@ -128,6 +135,7 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
 
 
 PUT = Rpc("put", Put, type(None))
+SPREAD = Rpc("spread", Spread, list[str])
 READ = Rpc("read", Read, list[list[int]])
 COPY = Rpc("copy", Copy, type(None))
 REMOVE = Rpc("remove", Remove, type(None))

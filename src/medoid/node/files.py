@@ -45,6 +45,7 @@ class Files:
     def add_routes(self, app: web.Application) -> None:
         segments = Segments(self._shelf)
         serve(app, calls.PUT, self._shelf.put)
+        serve(app, calls.SPREAD, self._shelf.spread)
         serve(app, calls.READ, self._read)
         serve(app, calls.COPY, self._copy)
         serve(app, calls.REMOVE, self._remove)

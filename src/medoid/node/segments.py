@@ -4,7 +4,7 @@ import msgspec
 import pyarrow as pa
 
 from medoid.node.fetching import all_of, cut, fetch_many
-from medoid.node.file_calls import Built, Compact, FileRef, Seal
+from medoid.node.file_calls import Built, Compact, FileRef, Put, Seal, Spread
 from medoid.node.shelf import Shelf
 from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
@@ -61,8 +61,10 @@ class Segments:
     async def _write(self, order: Seal | Compact, built: Built, file: Packed | None) -> Built:
         if file is None:
             return built
-        holders = await self._shelf.spread(order.name, order.stamp, file, order.targets)
-        return msgspec.structs.replace(built, holders=holders)
+        holders = await self._shelf.spread(
+            Spread(Put(order.name, file.digest, order.stamp), order.targets), file.data
+        )
+        return msgspec.structs.replace(built, holders=tuple(holders))
 
 
 def _pack(versions: pa.Table | None) -> tuple[Built, Packed | None]:

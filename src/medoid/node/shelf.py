@@ -12,8 +12,8 @@ from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
 from medoid.node.copies import send_copy, write_copies
 from medoid.node.fetching import Sections, all_of, fetch
-from medoid.node.file_calls import FileRef, Put, Target
-from medoid.storage.container import Container, Packed
+from medoid.node.file_calls import FileRef, Put, Spread, Target
+from medoid.storage.container import Container
 from medoid.storage.disk import Disk
 
 log = logging.getLogger(__name__)
@@ -40,17 +40,14 @@ class Shelf:
 
         await asyncio.get_running_loop().run_in_executor(self._writers, write)
 
-    async def spread(self, name: str, stamp: int, file: Packed, targets: Sequence[Target]) -> tuple[str, ...]:
-        """Write a file made here to its holders, and name them."""
-        put = Put(name, file.digest, stamp)
-
+    async def spread(self, order: Spread, data: memoryview) -> list[str]:
         async def send(target: Target) -> None:
             if target.name == self._name:
-                return await self.put(put, file.data)
-            await send_copy(self.peers, put, file.data, target)
+                return await self.put(order.put, data)
+            await send_copy(self.peers, order.put, data, target)
 
-        ordered = sorted(targets, key=lambda target: not self.peers.is_up(target.url))
-        return await write_copies(send, len(file.data), ordered)
+        targets = sorted(order.targets, key=lambda target: not self.peers.is_up(target.url))
+        return list(await write_copies(send, len(data), targets))
 
     async def read(self, files: Sequence[FileRef], sections: Sections = None) -> list[list[memoryview]]:
         """Verified sections of each file, in memory of their own."""

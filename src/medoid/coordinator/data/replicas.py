@@ -5,6 +5,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import partial
 
 from xxhash import xxh3_64_intdigest
 
@@ -14,13 +15,14 @@ from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.copies import COPIES, send_copy, write_copies
-from medoid.node.fetching import fetch
-from medoid.node.file_calls import FileRef, Put, Target
+from medoid.node.fetching import Hedges, deadline, fetch, patience
+from medoid.node.file_calls import SPREAD, FileRef, Put, Spread, Target
 from medoid.storage.container import Bytes, Packed, pack
 
 _INTAKE_NODES = 33
 _SPARES = 8
 _SHUNNED_FOR = 5.0
+_RELAYED = 1 << 20
 _PACKED_INLINE = 1 << 20
 
 
@@ -32,6 +34,7 @@ class Replicas:
         self._known: dict[str, NodeInfo] | None = None
         self._machines: list[list[Target]] = []
         self._version = 0
+        self._relays = Hedges(4)
         self._shunned: dict[str, float] = {}
 
     @property
@@ -94,14 +97,33 @@ class Replicas:
         return (await fetch(self._peers, self.ref(file)))[0]
 
     async def _write(self, put: Put, data: memoryview, targets: list[Target]) -> File:
+        if len(data) > _RELAYED:
+            return File(put.name, len(data), put.digest, await self._relay(put, data, targets))
+
         async def send(target: Target) -> None:
             try:
                 await send_copy(self._peers, put, data, target)
             except Unavailable:
-                self._shunned[target.name] = time.monotonic() + _SHUNNED_FOR
+                self._shun(target)
                 raise
 
         return File(put.name, len(data), put.digest, await write_copies(send, len(data), targets))
+
+    async def _relay(self, put: Put, data: memoryview, targets: list[Target]) -> tuple[str, ...]:
+        """Send a large file once, and let that node send the other copies: a coordinator has one link."""
+        order, first = Spread(put, targets), targets[:COPIES]
+        attempts = (
+            partial(self._peers.call, target.url, SPREAD, order, [data], 2 * deadline(len(data)))
+            for target in sorted(random.sample(first, len(first)), key=lambda target: not self._works(target))
+        )
+        holders = await self._relays.first_answer(attempts, 2 * patience(len(data)), "the write failed")
+        for target in first:
+            if target.name not in holders:
+                self._shun(target)
+        return tuple(holders)
+
+    def _shun(self, target: Target) -> None:
+        self._shunned[target.name] = time.monotonic() + _SHUNNED_FOR
 
     def _works(self, target: Target) -> bool:
         return self._peers.is_up(target.url) and self._shunned.get(target.name, 0) < time.monotonic()

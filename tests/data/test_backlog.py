@@ -1,0 +1,37 @@
+"""Pushing back on writers when sealing lags."""
+
+import pytest
+
+from medoid.catalog.data import BATCHES, Batch, Collection, File
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.backlog import Backlog, next_epoch
+from medoid.errors import Busy
+from medoid.rows.schema import Schema
+
+COLLECTION = Collection(
+    name="c", uid="u", owner="", schema=Schema(dim=2), partitions=1, placement_key=0, created=0, request_id=""
+)
+BULK = Batch(file=File("f", 16 << 20, "", ()), bulk=True, origin=0, stamp=0)
+
+
+def waiting(count):
+    return [Stored(f"u/{number}", BULK, number, number) for number in range(count)]
+
+
+def test_an_epoch_takes_a_bounded_prefix():
+    assert next_epoch(COLLECTION, waiting(100)) == waiting(16)
+
+
+async def test_three_epochs_behind_an_import_waits_but_a_small_insert_does_not(monkeypatch):
+    async def scan(_):
+        return batches
+
+    monkeypatch.setattr(BATCHES, "scan", scan)
+    backlog, batches = Backlog(None), waiting(48)
+    await backlog.refresh()
+    await backlog.wait_for_room(COLLECTION, 1000)
+    with pytest.raises(Busy):
+        await backlog.wait_for_room(COLLECTION, 16 << 20)
+    batches.pop()
+    await backlog.refresh()
+    await backlog.wait_for_room(COLLECTION, 16 << 20)
