@@ -178,7 +178,9 @@ def test_no_request_gets_an_internal_error_or_hangs(target):
         headers = {"Authorization": f"Bearer {target.token}", "Content-Type": kind}
         reply = pool.urlopen(method, path, body, headers)
         accepted += reply.status == 200
-        if reply.status >= 500 or (reply.status != 200 and reply.json()["status"] != reply.status):
+        out_of_time = reply.status == 503 and b'"timeout"' in (body or b"")  # as the request itself asked
+        plain = reply.status == 200 or reply.json()["status"] == reply.status
+        if not plain or (reply.status >= 500 and not out_of_time):
             faults.setdefault(reply.data[:90], (method, path[:200], (body or b"")[:300], reply.data[:300]))
     for info in target.client().jobs():
         failure = target.transport().call("GET", f"/v1/jobs/{info.job}?wait=60")["failure"]

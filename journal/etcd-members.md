@@ -1,0 +1,59 @@
+# An etcd member that has forgotten must not vote
+
+## The problem
+
+Raft assumes that a member remembers what it acknowledged. Let members 0 and 1 commit 50 writes while 2 is down. Then stop 0,
+give 1 an old copy of its disk, and start 1 and 2. They elect a leader, and all 50 writes are gone without an alarm. The
+`old but trusted` case in `tests/operations/test_etcd_members.py` does exactly this, with our guard switched off.
+
+An empty disk is easy to see. An old one is not, and after a crash nothing on the machine can show it.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A start counter on the disk, witnessed by the others | A copy taken during the current run has the current counter. |
+| Compare the folder's inode and birth time | Catches `cp`, misses a volume snapshot, which is the likelier way to get an old disk. |
+| Rejoin as a learner at every restart | Simple and safe. But every plain restart throws away a good copy and passes through a two-voter cluster, and it has no answer when all three restart. |
+| After a full restart, `--force-new-cluster` on the best disk | It drops entries beyond the recorded commit index, and that index is not synced with each write. |
+| **Start only on evidence that anything forgotten is safe elsewhere** | Chosen. A plain restart keeps its disk and its seat. |
+
+Only the last was built; the others were ruled out on paper.
+
+There are two kinds of evidence (`catalog/member/admission.py`).
+
+1. Both others commit a write while this member is stopped. They then both hold everything and are a majority, so whatever
+   this member forgot no longer matters.
+2. Another member is also waiting, and its log is behind. Whatever the two committed together is then on this disk. The member
+   furthest behind never gets this evidence, so it cannot help elect anyone until the other two have a quorum.
+
+A test walks through every small case of log lengths, forgetting, reachability and members already running. It checks that no
+possible majority lacks a committed entry, and that one always forms when all three are heard.
+
+The second kind needs a stopped member's log position. etcd cannot be asked, since it serves no one before it has joined a
+quorum. So the keeper reads the write-ahead log itself. The first version took the last record on trust. A record torn by a power cut
+would then have read as a damaged disk, on all three members at once, and none would have started. It now checks the CRC.
+
+Evidence makes an old disk harmless; it does not identify it. For that each keeper writes its member's log index into etcd every
+second, and a disk that ends before that mark rejoins as a learner. Two cases slip through and vote, harmlessly: a copy less
+than a second old (etcd usually panics on it, and then it rejoins anyway), and, in a full restart, an old disk that is still
+ahead of a lagging member's.
+
+## The price
+
+Two restarted members do not form a cluster while the third is unreachable, though plain etcd would. That is forced: their view
+is the same as in the example above. It takes two machines failing at once, and an empty replacement ends the wait.
+
+## What else we met
+
+- **Founding has a race.** If two empty members start as soon as they see three empty disks, the third may find a running cluster
+  and has to join as a learner. So all three first agree, and only then start.
+- **A failure can be shared.** "etcd exited, so the disk is bad" would leave all three waiting for each other after a full disk on
+  one box. A keeper that is not taken in within 5 s tries its own disk again.
+- **The database has no checksums.** Fault tests flipped one bit in one member's file and got a wrong subset. Values now carry a
+  digest, and keepers compare their members' hashes every 10 s, which also covers keys and revisions. Damage to a key can still be
+  served for that long. We expected the JSON gateway to offer that hash; in 3.4 its path leads to a different call, so we ask on the peer port.
+- **etcd can hang instead of exiting.** Fault tests found this too, after flipped bits. A member that is silent for about a
+  minute while both others commit is killed and rejoins.
+- **A full catalog locks out its own cure.** The steward compacts history, but it must write to be steward. So on the quota alarm
+  the keepers compact, defragment and lift it.
