@@ -51,6 +51,8 @@ class Shape:
     id_type: str = "int64"
     vector_type: str = "float32"
     planted: bool = False
+    bulk: bool = False
+    """Many of its writes are over 1 MiB, and those take another path."""
 
     def ids(self, numbers):
         if self.id_type == "string":
@@ -101,7 +103,7 @@ def shapes(prefix, scale=1.0, extremes=False):
         Shape(f"{prefix}-clips", "speech", rows(1_500), 7, 31, traffic=2),
         Shape(f"{prefix}-planted", "search", 2_000, 64, 24, traffic=1, planted=True),
     ] + extremes * [
-        Shape(f"{prefix}-wide", "vision", rows(4_000), 384, 2, traffic=4),
+        Shape(f"{prefix}-wide", "vision", rows(4_000), 384, 2, traffic=4, bulk=True),
         Shape(f"{prefix}-shards", "speech", rows(1_500), 16, 150, traffic=2, id_type="string"),
     ]
 

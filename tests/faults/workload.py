@@ -142,6 +142,8 @@ class Workload:
 def draw_numbers(rng, shape):
     """Rows that everyone fights over, a run of neighbours, or rows from anywhere."""
     count, space, chance = min(int(rng.lognormvariate(2, 1.5)) + 1, 1000), 2 * shape.rows, rng.random()
+    if shape.bulk and rng.random() < 0.3:
+        count = rng.randint(700, 1000)
     if chance < 0.3:
         return rng.sample(range(model.PERMANENT - 15, model.PERMANENT + 25), min(count, 20))
     if chance < 0.6:
