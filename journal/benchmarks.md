@@ -50,11 +50,23 @@ not another approximation. Lazy greedy does not make that cheap. Counted in pass
 That is three more passes for each tenfold k, and one pass over 4M points has 1.6e13 pairs. So the values are computed
 once and stored. One run to the largest k gives every smaller k as a prefix.
 
-The full-size sets need a GPU. The suite's vectors are rounded to float16, which makes the tensor cores' products exact,
-so a GPU can run the same float32 greedy as NumPy. No GPU was to be had when the suite was written: that kernel compiles
-but has not run. The options on a CPU were an int8 kernel, faster but no longer exact and too like the code under test,
-or less data. We thinned each set to between 30,000 and 134,000 rows, where NumPy takes 1 to 4 minutes for most
-objectives on one core. The cost is that a job with 1,000 partitions has a k of only 20 to 33.
+The plan was a GPU, whose tensor cores multiply float16 vectors exactly. None was to be had, and its kernel never ran
+(`bench/greedy_gpu.py` at commit 82fa1e8). So there are three tiers on CPUs:
+
+| data | yardstick | cost |
+|---|---|---|
+| thinned to 30,000 to 134,000 rows | exact greedy | 1 to 4 minutes on one core for most objectives |
+| 70,000 to 670,000 rows | exact greedy, with threads over the points | minutes on 8 cores |
+| 2M and 4M rows | screened greedy | plain greedy would take about 140 core-hours for each objective at 4M |
+
+An int8 kernel would have been faster, but no longer exact, and too like the code under test.
+
+Screened greedy sums a candidate's gain over a growing prefix of the shuffled points, and stops once an upper confidence
+bound has fallen far enough. Only a gain summed over all points can win. It saved less than we guessed. We expected about
+200 pairs for each candidate and pick, and counted 3,000 (15,000 candidates, 300,000 points, k = 100). The two step
+sizes hardly mattered: 304,000 to 352,000 pairs a candidate over four settings. The cost grows with k rather than with
+the points, so it pays only where the points are many thousand times k. That is why the multi-million jobs stop at a
+small k, and why a 9M-point set with k = 50,000 was dropped.
 
 Stored values are tied to the data by a fingerprint compared to 1e-5, not by a hash: an embedding model's last bits may
 differ between CPUs, and a hash would then discard values that are still right.
@@ -63,8 +75,18 @@ differ between CPUs, and a hash would then discard values that are still right.
 
 A test with 8 partitions of 50,000 points and k = 100 gives each leaf 500 points a pick, and hides the real difficulty:
 at full size there are 4. So the partition count follows from k, as points / 4k. For the same reason each job runs again
-with the merge capacity scaled down, as the default would give most of them a single merger. The 9M-point jobs are there
-because their picks pass the default capacity unaided; they too wait for a GPU's yardstick.
+with the merge capacity scaled down, as the default would give most of them a single merger. Only the 2M and 4M sets pass the
+default capacity unaided.
+
+The scaled runs are where the misses are. On the thinned sets at commit e32da55 no default job was under 0.93, and 18 of
+108 scaled ones were under 0.90. A suite with the defaults alone would have said nothing of the tree.
+
+## Fair rivals
+
+FAISS 1.16.1 ships OpenBLAS 0.3.15, which takes this Xeon for a Prescott, while NumPy's copy picks SkylakeX. `bench/blas.py`
+sets the kernel before FAISS loads, and `bench.rivals` prints both libraries' choices. The float32 scorers get a process
+for each core with its share already in memory, and only their arithmetic is timed. Apricot runs on an exact graph and on an
+HNSW one, since a user in a hurry would build the second.
 
 ## Placement by source without a switch in the product
 
