@@ -10,7 +10,7 @@ from medoid.selection.tree.batch import Batch, Groups
 
 _WIDTH = 0.22  # of a typical group's radius
 _RADIUS_OF_COPIES = {16: 0.7, 8: 0.6, 4: 0.5, 2: 0.3}  # fewer copies are noisier, so they stay closer
-_ROWS_PER_PICK, _LEAST_ROWS, _MOST_NUMBERS = 512, 1 << 14, 1 << 25
+_ROWS_PER_PICK, _LEAST_ROWS, _MOST_NUMBERS = 256, 1 << 14, 1 << 25
 _DIRECTIONS = 4096
 
 

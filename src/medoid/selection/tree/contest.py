@@ -1,6 +1,6 @@
 """A batch in the form that greedy reads."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -52,6 +52,12 @@ class Contest:
 
     def chosen(self, picks: Picks) -> Batch:
         return self.batch.take(self.order[picks.index])
+
+    def among_first(self, rows: int) -> "Contest":
+        """The contest on a uniform sample, for a batch without groups."""
+        order, codes = self.order[:rows], self.candidates[:rows]
+        demand = Demand(codes, self.batch.weight[order])
+        return replace(self, order=order, points=order, candidates=codes, demand=demand)
 
     def pick(self, count: int, effort: float = 1.0) -> Picks:
         batch = self.batch

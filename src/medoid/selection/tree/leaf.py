@@ -13,7 +13,7 @@ from medoid.selection.tree.batch import Batch, pack
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.frame import cells_of
 from medoid.selection.tree.messages import LeafOrder, LeafReport
-from medoid.selection.tree.summary import with_own_groups
+from medoid.selection.tree.summary import with_moved_picks, with_own_groups
 
 _EVIDENCE = 3.5  # points that a pick must serve to be more than a coincidence
 
@@ -24,14 +24,9 @@ def run_leaf(
     """`rows` are those of the share that may be picked, and `given` the vectors already chosen."""
     assert inputs.share is not None and task.partition is not None
     order = msgspec.msgpack.decode(task.params, type=LeafOrder)
-    share = picks = Batch.of_rows(rows, weights)
-    finalist = 0
-    if len(share) > order.quota.whole:
-        contest = Contest.of(share, job.request, order.quota.picks, given, inputs.threads)
-        chosen = contest.pick(order.quota.picks, order.effort)
-        if len(share) > order.quota.most or not _are_guesses(chosen, share.weight[contest.order]):
-            picks = with_own_groups(contest, chosen)
-        finalist = job.request.k if task.partition == 0 and order.sample else 0
+    share = Batch.of_rows(rows, weights)
+    picks = share if len(share) <= order.quota.whole else _summary(job, share, order, given, inputs.threads)
+    finalist = job.request.k if task.partition == 0 and order.sample and picks is not share else 0
     bucket, needs = _route(job, picks, order.buckets, inputs)
     counts = np.bincount(bucket, minlength=order.buckets)
     routed = picks.reorder(sort_by_cell(bucket, order.buckets)) if order.buckets > 1 else picks
@@ -43,6 +38,17 @@ def run_leaf(
         msgspec.msgpack.encode(report),
         np.concatenate([[0], counts, [len(extra) for extra in extras]]).cumsum(),
     )
+
+
+def _summary(job: Job, share: Batch, order: LeafOrder, given: np.ndarray | None, threads: int) -> Batch:
+    """The picks that stand for the share, or the share itself if there is no evidence to drop points on."""
+    quota = order.quota
+    contest = Contest.of(share, job.request, quota.picks, given, threads)
+    searched = contest.among_first(quota.searched) if len(share) > 2 * quota.searched else contest
+    picks = searched.pick(quota.picks, order.effort)
+    if len(share) <= quota.most and _are_guesses(picks, share.weight[searched.order]):
+        return share
+    return with_own_groups(contest, picks) if searched is contest else with_moved_picks(contest, picks)
 
 
 def _are_guesses(picks: Picks, weight: np.ndarray) -> bool:

@@ -13,6 +13,8 @@ class Quota(msgspec.Struct, frozen=True, array_like=True):
     """How many picks stand for a larger one."""
     most: int
     """Up to this many rows, a share also goes on whole if its picks turn out to be guesses."""
+    searched: int
+    """Greedy runs on this many rows. The others count as demand, and can replace a pick in their group."""
 
 
 class LeafOrder(msgspec.Struct, frozen=True, array_like=True):

@@ -1,46 +1,58 @@
 """How much each level of the tree may take and send. All of it follows from the snapshot and the request."""
 
 import bisect
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from medoid.errors import BadRequest
 from medoid.selection.graph import Job
+from medoid.selection.objectives import objective_of
+from medoid.selection.request import Request
+from medoid.selection.tree.costs import row_memory
 from medoid.selection.tree.messages import Quota
 
+_MAX_MEMORY = 15 << 30  # for one task's picks, whatever the request allows
 _MAX_MERGERS = 8192
-_MAX_MEMORY = 12 << 30  # for one task's picks, whatever the request allows
-_WHOLE_SHARE = 64  # points for each of the k picks, up to which a leaf drops nothing
 _FILL = 0.8  # mergers take whole buckets, so they are not full
-
-
-def row_memory(dim: int, picking: bool) -> int:
-    """The most bytes that a task needs for each row that it takes, if it picks or if it only routes."""
-    return 18 * dim + (2176 if picking else 128)
-
-
-def _most_rows(job: Job) -> int:
-    return max(_MAX_MEMORY // row_memory(job.schema.dim, picking=True), job.request.k)
+_WHOLE_SHARE = 64  # points for each of the k picks, up to which routing costs less than summing up
+_SEARCHED, _LEAST_SEARCHED = 16_384, 1 << 23  # by all leaves together: for each of the k picks, and in all
+_MANY_LEAVES = 64
+_MERGERS, _MERGER_ROWS = 256, 1 << 16  # more or smaller mergers cost more in requests than they save
+_PICKS_PER_REGION = 32
+_SHARP_MERGERS, _SHARP_ROWS = 1024, 1 << 17
 
 
 @dataclass(frozen=True)
 class Sizes:
-    k: int
+    request: Request
     capacity: int
-    by_region: bool
+    """The request's, unless memory allows less."""
+    most_capacity: int
     shares: np.ndarray
 
     @staticmethod
     def of(job: Job) -> "Sizes":
-        request = job.request
-        assert request.merge_capacity is not None
-        capacity = min(request.merge_capacity, _most_rows(job))
-        return Sizes(request.k, capacity, request.routing == "region", np.array(job.rows, np.int64))
+        assert job.request.merge_capacity is not None
+        most = max(_MAX_MEMORY // row_memory(job.schema.dim), job.request.k)
+        return Sizes(job.request, min(job.request.merge_capacity, most), most, np.array(job.rows, np.int64))
 
     @property
-    def mergers(self) -> int:
-        """The most mergers that the root can hear. By hash each sends k picks; by region a part of them."""
+    def k(self) -> int:
+        return self.request.k
+
+    @property
+    def by_region(self) -> bool:
+        return self.request.routing == "region"
+
+    @property
+    def is_sharp(self) -> bool:
+        """Under a threshold the best pick may show in just two or three pairs, so the search is closer."""
+        return not objective_of(self.request).smooth
+
+    @property
+    def most_mergers(self) -> int:
+        """As many as the root can hear. By hash each sends k picks; by region only a part of them."""
         if self.capacity < self.k:
             return 1
         return max(1, min(_MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
@@ -48,7 +60,11 @@ class Sizes:
     @property
     def room(self) -> int:
         """The picks that the leaves can send in all."""
-        return max(self.capacity, int(_FILL * self.mergers * self.capacity))
+        return max(self.capacity, int(_FILL * self.most_mergers * self.capacity))
+
+    @property
+    def hash_buckets(self) -> int:
+        return 16 * min(self.most_mergers, _MERGERS)
 
     @property
     def pool(self) -> int:
@@ -57,38 +73,58 @@ class Sizes:
 
     @property
     def groups(self) -> int:
-        """By region: the groups that the root takes. Quality hangs on these far more than on the pool."""
-        return min(self.capacity, max(64 * self.k, 1 << 17))
+        """By region: the groups that the root takes. Quality hangs on these more than on the pool."""
+        return min(self.capacity, max(64 * self.k, 1 << 16))
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""
         return int(np.minimum(self.shares, limit).sum())
 
     def leaf_quota(self) -> Quota:
-        picks = max(2 * self.k, min(max(32 * self.k, 1 << 14), 1 << 16) // len(self.shares))
-        most = self.k + bisect.bisect(range(self.k + 1, self.capacity + 1), self.room, key=self.sent)
+        k, leaves, everything = self.k, len(self.shares), int(self.shares.sum())
+        most = k + bisect.bisect(range(k + 1, self.capacity + 1), self.room, key=self.sent)
+        picks = min(most, max(2 * k, min(max(32 * k, 1 << 14), 1 << 16) // leaves))
         if not self.by_region:
-            picks = min(most, max(self.k, min(picks, self.capacity // len(self.shares))))
-            return Quota(picks, picks, picks)
-        if self.shares.sum() <= self.capacity:
-            return Quota(self.capacity, self.capacity, self.capacity)
-        return Quota(min(max(_WHOLE_SHARE * self.k, picks), most), min(picks, most), most)
+            picks = max(k, min(picks, self.capacity // leaves))
+            return Quota(picks, picks, picks, everything)
+        if everything <= self.capacity:
+            return Quota(everything, everything, everything, everything)
+        whole = min(most, max(_WHOLE_SHARE * k, picks))
+        if self.is_sharp or self.request.weight is not None:
+            # A uniform sample would miss the few points that decide.
+            return Quota(whole, picks, most, everything)
+        picks = min(picks, max(k, 256)) if leaves >= _MANY_LEAVES else picks
+        return Quota(whole, picks, most, max(max(_SEARCHED * k, _LEAST_SEARCHED) // leaves, 16 * picks))
+
+    def is_flat(self, rows: int, summarised: bool) -> bool:
+        """Whether the root takes the leaves' picks itself. Those that bring groups take it far longer."""
+        assert self.request.merge_capacity is not None
+        if self.by_region and summarised and rows > max(self.pool, self.request.merge_capacity // 4, 1 << 17):
+            return False
+        return rows <= self.capacity
+
+    def merger_rows(self, rows: int) -> int:
+        """What a merger should take, of `rows` in all."""
+        wanted = min(_MERGERS, max(rows // _MERGER_ROWS, 8), self.most_mergers // 2)
+        if self.by_region:
+            wanted = min(wanted, max(8, self.k // _PICKS_PER_REGION))
+            if self.is_sharp:
+                wanted = max(wanted, min(rows // _SHARP_ROWS, _SHARP_MERGERS))
+        return min(self.capacity, -(-rows // max(wanted, 2)))
 
     def fits(self) -> bool:
         return self.sent(self.k) <= self.room
 
-    def refusal(self, job: Job) -> BadRequest:
-        def fits(capacity: int) -> bool:
-            return Sizes(self.k, capacity, self.by_region, self.shares).fits()
-
-        enough = bisect.bisect(range(self.sent(self.k) + 1), False, key=fits)
-        enough = max(enough, self.capacity) * 5 // 4 + 1
+    def refusal(self) -> BadRequest:
+        picks = self.sent(self.k)
+        least = bisect.bisect(range(picks + 1), False, key=lambda size: replace(self, capacity=size).fits())
+        enough = max(least, self.capacity) * 5 // 4 + 1
         advice = f"a merge capacity of {enough} would do"
-        if enough > _most_rows(job):
+        if enough > self.most_capacity:
             advice = f"the {enough:,} that they need would not fit in memory; route by region or lower k"
         return BadRequest(
             f"two levels of mergers that take {self.capacity:,} picks each cannot merge the "
-            f"{self.sent(self.k):,} picks of {len(self.shares):,} partitions into {self.k:,}: {advice}"
+            f"{picks:,} picks of {len(self.shares):,} partitions into {self.k:,}: {advice}"
         )
 
 
@@ -96,4 +132,4 @@ def check_capacity(job: Job) -> None:
     """Refuses a request that two levels cannot meet. One that drops rows waits for the leaves' counts."""
     sizes = Sizes.of(job)
     if not sizes.fits() and job.request.where is None and not job.attachments.get("exclude"):
-        raise sizes.refusal(job)
+        raise sizes.refusal()

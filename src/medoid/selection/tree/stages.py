@@ -1,4 +1,4 @@
-"""The plan of the tree: "leaf", then "merge" if one task cannot take all the picks, then "root"."""
+"""The plan of the tree: "leaf", then "merge" if one task should not take all the picks, then "root"."""
 
 from dataclasses import dataclass, replace
 
@@ -8,21 +8,15 @@ import numpy as np
 from medoid.errors import Error
 from medoid.selection import eligible
 from medoid.selection.graph import Job, Pull, Reports, Stage, Task
-from medoid.selection.objectives import objective_of
+from medoid.selection.tree.costs import Costs
 from medoid.selection.tree.frame import cell_count
 from medoid.selection.tree.messages import LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
 from medoid.selection.tree.packing import Load, deal, dues
-from medoid.selection.tree.sizes import Sizes, row_memory
+from medoid.selection.tree.sizes import Sizes
 
-_BUCKETS_PER_MERGER = 16
 _SAMPLE = 4096  # rows on which the root compares the finalists
-_MERGERS = 256  # more would cost more in requests than they save
-_MERGER_ROWS = 1 << 14  # fewer are not worth a task
-_PICKS_PER_REGION = 32
-_SLOW_ROWS = 1 << 17
 _MIN_OFFERED = 512
-_EFFORT = 0.25  # below the root, greedy only draws up a shortlist
-_SHARP_EFFORT, _SHARP_ROWS, _SHARP_MERGERS = 0.99, 1 << 17, 1024
+_EFFORT, _SHARP_EFFORT = 0.25, 0.99  # below the root, greedy only draws up a shortlist
 
 
 def picking_stage(
@@ -31,7 +25,7 @@ def picking_stage(
     """The next stage of the tree, or None if the root is done. Every task's last pulls are `given`."""
     if "root" in reports:
         return None
-    planner = _Planner(job, Sizes.of(job), given, given_rows)
+    planner = _Planner(job, Sizes.of(job), Costs(job.schema, given_rows), given)
     if "leaf" not in reports:
         return planner.leaves()
     leaves = [msgspec.msgpack.decode(report, type=LeafReport) for report in reports["leaf"]]
@@ -42,88 +36,58 @@ def picking_stage(
         return planner.root_over_mergers(leaves, mergers)
     counts = np.stack([leaf.counts for leaf in leaves])
     rows = int(counts.sum(dtype=np.int64))
-    if rows <= planner.sizes.capacity and not planner.is_slow_alone(leaves, rows):
+    summarised = rows < sum(leaf.candidates for leaf in leaves)
+    if planner.sizes.is_flat(rows, summarised):
         return planner.root(leaves, [Pull("leaf", (0, len(leaves)), (0, counts.shape[1]))], rows, {})
-    return planner.mergers(leaves, counts)
+    return planner.mergers(leaves, counts, summarised)
 
 
 @dataclass(frozen=True)
 class _Planner:
     job: Job
     sizes: Sizes
+    costs: Costs
     given: tuple[Pull, ...]
-    given_rows: int
-
-    @property
-    def is_sharp(self) -> bool:
-        """Under a threshold the best pick may show in just two or three pairs, so mergers search harder."""
-        return not objective_of(self.job.request).smooth
-
-    @property
-    def effort(self) -> float:
-        return _SHARP_EFFORT if self.is_sharp else _EFFORT
 
     def leaves(self) -> Stage:
-        sizes = self.sizes
-        quota = sizes.leaf_quota()
-        buckets = (
-            cell_count(self.job) if sizes.by_region else _BUCKETS_PER_MERGER * min(sizes.mergers, _MERGERS)
-        )
+        sizes, quota = self.sizes, self.sizes.leaf_quota()
+        buckets = cell_count(self.job) if sizes.by_region else sizes.hash_buckets
         if sizes.sent(quota.most) <= sizes.capacity:
             buckets = 1
-        params = msgspec.msgpack.encode(LeafOrder(quota, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE))
+        order = LeafOrder(quota, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE)
         attachments = (*(["frame"] if sizes.by_region and buckets > 1 else []), *eligible.id_lists(self.job))
         tasks = []
         for partition, rows in enumerate(self.job.rows):
-            memory, seconds = self._cost(rows, quota.picks if rows > quota.whole else 0)
-            tasks.append(
-                Task(
-                    index=partition,
-                    partition=partition,
-                    pulls=self.given,
-                    attachments=attachments,
-                    params=params,
-                    memory=memory,
-                    seconds=seconds,
-                )
-            )
+            cost = self.costs.routing(rows)
+            if rows > quota.whole:
+                cost = self.costs.picking(rows, quota.picks, _EFFORT, quota.searched)
+            task = self._task(partition, [], order, cost)
+            tasks.append(msgspec.structs.replace(task, partition=partition, attachments=attachments))
         return Stage(name="leaf", round=1, tasks=tuple(tasks))
 
-    def is_slow_alone(self, leaves: list[LeafReport], rows: int) -> bool:
-        """Whether mergers pay although one task could take all: picks that bring groups weigh far more."""
-        assert self.job.request.merge_capacity is not None
-        summarised = rows < sum(leaf.candidates for leaf in leaves)
-        many = rows > max(self.sizes.pool, _SLOW_ROWS, self.job.request.merge_capacity // 4)
-        return self.sizes.by_region and summarised and many
-
-    def mergers(self, leaves: list[LeafReport], counts: np.ndarray) -> Stage:
-        sizes, total = self.sizes, int(counts.sum(dtype=np.int64))
-        wanted = min(_MERGERS, total // _MERGER_ROWS, sizes.mergers // 2)
-        if sizes.by_region:
-            wanted = min(wanted, max(8, sizes.k // _PICKS_PER_REGION))
-            if self.is_sharp:
-                wanted = max(wanted, min(total // _SHARP_ROWS, _SHARP_MERGERS))
-        loads = deal(counts, min(sizes.capacity, -(-total // max(wanted, 2))), sizes.capacity)
-        if len(loads) > sizes.mergers:
+    def mergers(self, leaves: list[LeafReport], counts: np.ndarray, summarised: bool) -> Stage:
+        sizes = self.sizes
+        loads = deal(counts, sizes.merger_rows(int(counts.sum(dtype=np.int64))), sizes.capacity)
+        if len(loads) > sizes.most_mergers:
             loads = deal(counts, sizes.capacity, sizes.capacity)
         orders = self._regional(loads, leaves, counts) if sizes.by_region else self._hashed(loads)
-        offered = sum(order.picks for order in orders)
-        if (
-            sizes.capacity < sizes.k
-            or len(loads) > sizes.capacity
-            or (not sizes.by_region and offered > sizes.capacity)
-        ):
-            raise replace(sizes, shares=np.array([leaf.candidates for leaf in leaves])).refusal(self.job)
-        tasks = (
-            self._task(index, [Pull("leaf", load.leaves, load.buckets)], order, load.rows, order.picks)
-            for index, (load, order) in enumerate(zip(loads, orders, strict=True))
-        )
+        least_for_root = len(loads) if sizes.by_region else sum(order.picks for order in orders)
+        if max(sizes.k, least_for_root) > sizes.capacity:
+            raise replace(sizes, shares=np.array([leaf.candidates for leaf in leaves])).refusal()
+        tasks = []
+        for index, (load, order) in enumerate(zip(loads, orders, strict=True)):
+            cost = self.costs.picking(load.rows * (1 + summarised), order.groups or order.picks, order.effort)
+            tasks.append(self._task(index, [Pull("leaf", load.leaves, load.buckets)], order, cost))
         return Stage(name="merge", round=2, tasks=tuple(tasks))
+
+    @property
+    def _effort(self) -> float:
+        return _SHARP_EFFORT if self.sizes.is_sharp else _EFFORT
 
     def _hashed(self, loads: list[Load]) -> list[MergeOrder]:
         k = self.sizes.k
         picks = max(k, min(4 * k, self.sizes.capacity // len(loads)))
-        return [MergeOrder(load.rows, min(load.rows, picks), self.effort, None) for load in loads]
+        return [MergeOrder(load.rows, min(load.rows, picks), self._effort, None) for load in loads]
 
     def _regional(self, loads: list[Load], leaves: list[LeafReport], counts: np.ndarray) -> list[MergeOrder]:
         k = self.sizes.k
@@ -134,7 +98,7 @@ class _Planner:
             MergeOrder(
                 load.rows,
                 min(load.rows, max(int(offered * due) + 1, min(k, _MIN_OFFERED))),
-                self.effort,
+                self._effort,
                 min(load.rows, int(groups * due) + 1),
             )
             for load, due in zip(loads, dues(loads, counts, needs), strict=True)
@@ -163,17 +127,11 @@ class _Planner:
             # From the last leaves, because the first one's points flatter its own picks.
             first = max(0, len(leaves) - 1 - int(np.searchsorted(candidates, _SAMPLE)))
             pulls = [*pulls, *rivals.values(), Pull("leaf", (first, len(leaves)), (buckets, buckets + 1))]
-        return Stage(name="root", round=round, tasks=(self._task(0, pulls, order, rows, sizes.k),))
+        # A pick from a leaf that summed up, or from a merger by hash, brings its group.
+        paired = rows < order.candidates and not (sizes.by_region and round == 3)
+        cost = self.costs.picking(rows * (1 + paired), 0, effort=3)
+        return Stage(name="root", round=round, tasks=(self._task(0, pulls, order, cost),))
 
-    def _task(self, index: int, pulls: list[Pull], order: msgspec.Struct, rows: int, picks: int) -> Task:
-        memory, seconds = self._cost(rows, picks)
+    def _task(self, index: int, pulls: list[Pull], order: msgspec.Struct, cost: tuple[int, float]) -> Task:
         params = msgspec.msgpack.encode(order)
-        return Task(index=index, pulls=(*pulls, *self.given), params=params, memory=memory, seconds=seconds)
-
-    def _cost(self, rows: int, picks: int) -> tuple[int, float]:
-        """Bytes and seconds for choosing `picks` of `rows`, or just for routing them if `picks` is 0."""
-        dim = self.job.schema.dim
-        memory = (96 << 20) + rows * row_memory(dim, picks > 0) + self.given_rows * 6 * dim
-        if not picks:
-            return memory, rows * (1 + dim / 64) * 4e-7
-        return memory, rows * (2 + dim / 64) * 5e-6
+        return Task(index=index, pulls=(*pulls, *self.given), params=params, memory=cost[0], seconds=cost[1])

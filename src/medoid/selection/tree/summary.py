@@ -11,7 +11,8 @@ from medoid.selection.tree.batch import Batch, Groups
 from medoid.selection.tree.blur import blurred
 from medoid.selection.tree.contest import Contest
 
-_MOST_REGROUPED = 8192  # groups, above which a step of k-means costs more than it is worth
+# A step of k-means is too dear for more groups than this, and moves little with fewer rows in each.
+_MOST_REGROUPED, _LEAST_REGROUPED = 8192, 10
 _LEAST_HIDDEN = 0.1  # of what a pick gives its points
 
 
@@ -23,6 +24,26 @@ def with_own_groups(contest: Contest, picks: Picks) -> Batch:
         sites = contest.candidates[picks.index]
         group[stray] = nearest(contest.demand.codes[stray], sites, contest.threads)[0]
     return _summary(contest, picks, group, len(picks.index))
+
+
+def with_moved_picks(contest: Contest, picks: Picks) -> Batch:
+    """Picks made on a sample, each moved to the point nearest the mean of its group of all the points."""
+    codes, count = contest.candidates, len(picks.index)
+    group = nearest(codes, codes[picks.index], contest.threads)[0]
+    group, groups = _regrouped(contest, group, _groups(contest, group, count))
+    distance = row_distances(codes, contest.space.encode_means(groups.mean)[group])
+    # The bits of a distance sort as it does, so the least key names each group's most central point.
+    keys = np.maximum(distance, 0).view(np.int32).astype(np.int64) << 32 | np.arange(len(codes))
+    least = np.full(count, np.iinfo(np.int64).max)
+    np.minimum.at(least, group, keys)
+    used = groups.weight > 0
+    # Copies leave some groups empty. Spare points take their places, so that no pick is lost or repeated.
+    central = least[used] & 0xFFFFFFFF
+    index = np.empty(count, np.int64)
+    index[used], index[~used] = central, np.setdiff1d(np.arange(count), central)[: count - len(central)]
+    loss = contest.objective.loss(row_distances(codes, codes[index][group]))
+    moved = Picks(index, picks.gain, group, loss)
+    return replace(contest.chosen(moved), weight=_hidden(contest, moved, group, groups), groups=groups)
 
 
 def with_groups(contest: Contest, picks: Picks, count: int) -> Batch:
@@ -38,11 +59,17 @@ def with_groups(contest: Contest, picks: Picks, count: int) -> Batch:
 
 def _summary(contest: Contest, picks: Picks, group: np.ndarray, count: int) -> Batch:
     groups = _groups(contest, group, count)
-    if count <= min(_MOST_REGROUPED, len(group) // 2) and len(used := np.flatnonzero(groups.weight)):
-        centres = contest.space.encode_means(groups.mean[used])
-        group = np.where(group < 0, -1, used[nearest(contest.demand.codes, centres, contest.threads)[0]])
-        groups = _groups(contest, group, count)
+    if count <= min(_MOST_REGROUPED, len(group) // _LEAST_REGROUPED) and groups.weight.any():
+        group, groups = _regrouped(contest, group, groups)
     return replace(contest.chosen(picks), weight=_hidden(contest, picks, group, groups), groups=groups)
+
+
+def _regrouped(contest: Contest, group: np.ndarray, groups: Groups) -> tuple[np.ndarray, Groups]:
+    """One step of k-means."""
+    used = np.flatnonzero(groups.weight)
+    centres = contest.space.encode_means(groups.mean[used])
+    group = np.where(group < 0, -1, used[nearest(contest.demand.codes, centres, contest.threads)[0]])
+    return group, _groups(contest, group, len(groups))
 
 
 def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
