@@ -105,6 +105,10 @@ last graph, and cutting its pairs from 8,000 to 3,000 a row costs about 0.02 of 
 As whole jobs with the default plan, the 36 held-out jobs of `python -m bench.quality --size small` had a median of
 1.014 and a worst of 0.962 at their first run, after the tuning was over.
 
+For k = 5,000, apricot on the exact 100-neighbour graph closes 0.90 on text and 0.94 on the corpus, in 17 to 18 CPU
+seconds before the graph is counted (0.42 and 0.58 with the matrix the other way round). `medoid.select` on one
+thread closes 0.995 and 0.978 in under 4, exact scoring included.
+
 Noise in 64 dimensions is the limit: no cell or sample says much about it, and only looking at more pairs helps
 (0.96 or more at effort 4, for k = 50, 400 and 5,000).
 
