@@ -1,5 +1,7 @@
 """Whole jobs through each shape of tree: valid, repeatable, and near exact greedy."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -9,9 +11,14 @@ import medoid
 from bench import check
 from bench.corpus import Corpus
 from medoid.errors import BadRequest, Error
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.selection import plan, tree
 from medoid.selection.graph import Inputs
-from medoid.selection.tree import merge, root
+from medoid.selection.tree import merge, root, wire
+from medoid.selection.tree.batch import Batch, Groups
+from medoid.selection.tree.messages import Quota
+from medoid.selection.tree.sizes import Sizes
+from medoid.selection.tree.vectors import Vectors
 from tests.selection.jobs import Snapshot
 
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 1.1}, {"objective": "coverage", "threshold": 0.56}]
@@ -166,3 +173,33 @@ def test_the_frame_depends_on_the_rows_alone():
         frames.append(snapshot.run(snapshot.job("frame")).table)
     assert frames[0].equals(frames[1])
     assert frames[0]["unit"].unique().to_pylist() == [True, False]
+
+
+@pytest.mark.parametrize(("variance", "most_error"), [(1.0, 0.02), (1e-9, 0)])
+@pytest.mark.parametrize("paired", [True, False])
+def test_groups_cross_the_wire_rounded_only_when_that_is_harmless(variance, most_error, paired):
+    rng = np.random.default_rng(0)
+    batch = Batch.of_rows(Snapshot(50, 1, id_type="string").share(0), None)
+    means = (100 + rng.normal(size=(50, 8))).astype(np.float32)
+    groups = Groups(rng.random(50), Vectors([means]), np.full(50, variance, np.float32))
+    table = wire.pack(replace(batch, groups=groups), paired)
+    pieces = [decode_table(encode_table(table[a:b])) for a, b in [(0, 1), (1, 1), (1, 20), (20, 50)]]
+    back = wire.unpack(pieces, 8)
+    assert back.to_rows().equals(batch.to_rows())
+    assert (back.groups.weight == groups.weight).all()
+    error = np.abs(back.groups.mean.read() - means).max()
+    assert error <= most_error
+    assert (error > 0) == (most_error > 0)
+    rows = rng.integers(50, size=30)
+    assert (back.groups.mean.take(rows) == back.groups.mean.read()[rows]).all()
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES[:2], ids=["cosine", "rbf"])
+@pytest.mark.parametrize("distinct", [12_000, 25])
+def test_leaves_that_search_only_a_sample_lose_little(corpus, monkeypatch, objective, distinct):
+    points = medoid.Points(corpus[np.arange(len(corpus)) % distinct], partitions=2, threads=2)
+    whole = points.select(30, **objective)
+    monkeypatch.setattr(Sizes, "leaf_quota", lambda _: Quota(whole=100, picks=100, most=100, searched=2000))
+    sampled = points.select(30, merge_capacity=500, **objective)
+    assert len(set(sampled.ids)) == 30
+    assert sampled.value >= 0.97 * whole.value

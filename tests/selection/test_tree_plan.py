@@ -55,7 +55,7 @@ def simulate(job, skew=0.0, kept=1.0):
             for order, gain in zip(orders, gains, strict=True)
         ]
         stage = tree.picking_stage(job, reports)
-        pool = sum(pull.buckets[1] - 1 for pull in stage.tasks[0].pulls[: len(orders)])
+        pool = sum(pull.buckets[1] for pull in stage.tasks[0].pulls[: len(orders)])
         assert pool >= min(job.request.k, eligible.sum())
         loads += [pool, sum(order.groups or 0 for order in orders)]
     stages["root"] = stage

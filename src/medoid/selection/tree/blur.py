@@ -7,6 +7,7 @@ import numpy as np
 from medoid.selection.codes import embed, scramble
 from medoid.selection.objectives import Objective
 from medoid.selection.tree.batch import Batch, Groups
+from medoid.selection.tree.vectors import Vectors
 
 _WIDTH = 0.22  # of a typical group's radius
 _RADIUS_OF_COPIES = {16: 0.7, 8: 0.6, 4: 0.5, 2: 0.3}  # fewer copies are noisier, so they stay closer
@@ -51,7 +52,7 @@ def scattered(batch: Batch, unit: bool, k: int) -> Groups:
     A whole group goes to one pick, while its points would divide between several. Greedy on bare means
     therefore favours picks at the groups' centres, and undervalues a second pick nearby.
     """
-    groups, dim = batch.groups, batch.vectors.shape[1]
+    groups, dim = batch.groups, batch.vectors.dim
     is_wide = groups.variance > 0
     count = int(is_wide.sum())
     room = min(max(_ROWS_PER_PICK * k, _LEAST_ROWS), _MOST_NUMBERS // max(dim, 64)) - (len(groups) - count)
@@ -59,19 +60,20 @@ def scattered(batch: Batch, unit: bool, k: int) -> Groups:
     if copies == 1 or not count:
         return groups
     wide, narrow = groups[np.flatnonzero(is_wide)], groups[np.flatnonzero(~is_wide)]
-    radius = _RADIUS_OF_COPIES[copies]
+    radius, means = _RADIUS_OF_COPIES[copies], wide.mean.read()
     steps = _directions(batch.vectors, unit)[scramble(np.arange(copies // 2 * len(wide))) % _DIRECTIONS]
     steps = steps.reshape(-1, len(wide), dim) * (radius * np.sqrt(wide.variance))[:, None]
     return Groups(
         np.append(np.tile(wide.weight / copies, copies), narrow.weight),
-        np.concatenate([*(wide.mean + steps), *(wide.mean - steps), narrow.mean]),
+        Vectors([*(means + steps), *(means - steps), narrow.mean.read()]),
         np.append(np.tile(wide.variance * (1 - radius * radius), copies), narrow.variance),
     )
 
 
-def _directions(vectors: np.ndarray, unit: bool) -> np.ndarray:
+def _directions(vectors: Vectors, unit: bool) -> np.ndarray:
     """Unit vectors along which the data varies: from one pick to another."""
-    ends = embed(vectors[scramble(np.arange(2 * _DIRECTIONS), 1) % np.uint64(len(vectors))], unit)
+    rows = scramble(np.arange(2 * _DIRECTIONS), 1) % np.uint64(len(vectors))
+    ends = embed(vectors.take(rows.astype(np.int64)), unit)
     steps = ends[::2].astype(np.float64) - ends[1::2]
     lengths = np.sqrt((steps * steps).sum(axis=1, keepdims=True))
     return (steps / np.where(lengths > 0, lengths, 1)).astype(np.float32)

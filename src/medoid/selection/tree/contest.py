@@ -14,6 +14,7 @@ from medoid.selection.tree.batch import Batch
 from medoid.selection.tree.blur import blurred
 
 _PLACE_BITS = 28
+_TRIAL_ROWS = 8192
 
 
 @dataclass(frozen=True)
@@ -36,16 +37,20 @@ class Contest:
         keys |= np.arange(len(batch), dtype=np.uint64)
         order = (np.sort(keys) & ((1 << _PLACE_BITS) - 1)).astype(np.int64)
         objective = objective_of(request)
-        space = fit_space(batch.vectors, objective, picks, threads)
-        codes = space.encode(batch.vectors, threads)[order]
+        space = fit_space(batch.vectors.take(order[:_TRIAL_ROWS]), objective, picks, threads)
+        places = np.empty_like(order)
+        places[order] = np.arange(len(order))
+        codes = batch.vectors.encode(space.encode, places, len(batch), threads)
         points, weight = order, batch.weight[order]
         demand = Demand(codes, weight)
-        if len(groups := batch.groups):
-            points = order[weight > 0]
+        if count := len(groups := batch.groups):
+            own = np.flatnonzero(weight)
+            rows = groups.mean.encode(space.encode_means, np.arange(count), count + len(own), threads)
+            for whole, part in zip(rows.arrays, codes[own].arrays, strict=True):
+                whole[count:] = part
+            points = order[own]
             demand = Demand(
-                Codes.concatenate([space.encode_means(groups.mean, threads), codes[np.flatnonzero(weight)]]),
-                np.append(groups.weight, batch.weight[points]),
-                np.pad(groups.variance, (0, len(points))),
+                rows, np.append(groups.weight, weight[own]), np.pad(groups.variance, (0, len(own)))
             )
         given_codes = space.encode(given, threads) if given is not None and len(given) else None
         return Contest(batch, objective, space, order, codes, demand, points, given_codes, threads)

@@ -9,11 +9,12 @@ from medoid.selection.graph import Inputs, Job, Output, Task
 from medoid.selection.greedy import Picks
 from medoid.selection.kernels import sort_by_cell
 from medoid.selection.objectives import objective_of
-from medoid.selection.tree.batch import Batch, pack
+from medoid.selection.tree.batch import Batch
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.frame import cells_of
 from medoid.selection.tree.messages import LeafOrder, LeafReport
 from medoid.selection.tree.summary import with_moved_picks, with_own_groups
+from medoid.selection.tree.wire import pack
 
 _EVIDENCE = 3.5  # points that a pick must serve to be more than a coincidence
 
@@ -69,5 +70,7 @@ def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.nda
         # Another key than the one that settles ties.
         return partition_of(mix(picks.hashes, ~job.request.seed), buckets), np.empty(0)
     objective = objective_of(job.request)
-    cell, distance = cells_of(inputs.attachments["frame"], picks.vectors, objective.unit, inputs.threads)
+    cell, distance = cells_of(
+        inputs.attachments["frame"], picks.vectors.read(), objective.unit, inputs.threads
+    )
     return cell, np.bincount(cell, picks.stands_for * objective.loss(distance), buckets)

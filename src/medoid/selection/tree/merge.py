@@ -8,10 +8,11 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.selection.graph import Inputs, Job, Output, Task
-from medoid.selection.tree.batch import Batch, pack, unpack
+from medoid.selection.tree.batch import Batch
 from medoid.selection.tree.contest import Contest
 from medoid.selection.tree.messages import MergeOrder, MergeReport
 from medoid.selection.tree.summary import with_groups, with_own_groups
+from medoid.selection.tree.wire import pack, unpack
 
 
 def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Output:
@@ -22,12 +23,11 @@ def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) ->
     offer = (
         with_own_groups(contest, picks) if order.groups is None else with_groups(contest, picks, order.groups)
     )
-    groups = 0 if order.groups is None else len(offer.groups)
-    table = pack(offer, groups)
     # The root takes a prefix, so a pick is worth as much as the best one after it.
     gains = np.maximum.accumulate(picks.gain[::-1])[::-1]
-    report = MergeReport(groups, gains.astype("<f8").tobytes())
-    return Output(table, msgspec.msgpack.encode(report), np.append(0, np.arange(groups, len(table) + 1)))
+    report = MergeReport(len(offer.groups), gains.astype("<f8").tobytes())
+    table = pack(offer, paired=order.groups is None)
+    return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
 
 def receive(job: Job, tables: Sequence[pa.Table], expected: int | None = None) -> Batch:

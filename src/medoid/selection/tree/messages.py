@@ -58,11 +58,11 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
     picks: int
     effort: float
     groups: int | None
-    """How many groups to send apart from the picks. None sends each pick with its own."""
+    """How many groups to send, all with the first pick. None sends each pick with its own."""
 
 
 class MergeReport(msgspec.Struct, frozen=True, array_like=True):
-    """Bucket 0 holds the groups that travel apart, and each later bucket one pick."""
+    """Each bucket holds one pick, best first."""
 
     groups: int
     packed_gains: bytes

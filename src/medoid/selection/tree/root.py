@@ -49,10 +49,10 @@ def run_root(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> 
 
 def _losses(contest: Contest, picks: Batch, sample: Batch) -> np.ndarray:
     """The weighted loss of each sampled point."""
-    sites = contest.space.encode(picks.vectors, contest.threads)
+    sites = contest.space.encode(picks.vectors.read(), contest.threads)
     if contest.given is not None:
         sites = Codes.concatenate([sites, contest.given])
-    distance = nearest(contest.space.encode(sample.vectors), sites, contest.threads)[1]
+    distance = nearest(contest.space.encode(sample.vectors.read()), sites, contest.threads)[1]
     return contest.objective.loss(distance) * sample.weight
 
 

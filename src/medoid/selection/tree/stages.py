@@ -38,7 +38,9 @@ def picking_stage(
     rows = int(counts.sum(dtype=np.int64))
     summarised = rows < sum(leaf.candidates for leaf in leaves)
     if planner.sizes.is_flat(rows, summarised):
-        return planner.root(leaves, [Pull("leaf", (0, len(leaves)), (0, counts.shape[1]))], rows, {})
+        return planner.root(
+            leaves, [Pull("leaf", (0, len(leaves)), (0, counts.shape[1]))], rows, rows * summarised, {}
+        )
     return planner.mergers(leaves, counts, summarised)
 
 
@@ -72,7 +74,7 @@ class _Planner:
             loads = deal(counts, sizes.capacity, sizes.capacity)
         orders = self._regional(loads, leaves, counts) if sizes.by_region else self._hashed(loads)
         least_for_root = len(loads) if sizes.by_region else sum(order.picks for order in orders)
-        if max(sizes.k, least_for_root) > sizes.capacity:
+        if max(sizes.k, least_for_root) > (sizes.pool if sizes.by_region else sizes.capacity):
             raise replace(sizes, shares=np.array([leaf.candidates for leaf in leaves])).refusal()
         tasks = []
         for index, (load, order) in enumerate(zip(loads, orders, strict=True)):
@@ -108,15 +110,20 @@ class _Planner:
         sizes, gains = self.sizes, [merger.gains for merger in mergers]
         taken = np.array([len(offer) for offer in gains])
         if sizes.by_region:
-            best = np.argsort(-np.concatenate(gains), kind="stable")[: sizes.pool]
+            # Every merger's first pick is taken, because it brings the groups.
+            worth = np.concatenate(gains)
+            worth[taken.cumsum() - taken] = np.inf
+            best = np.argsort(-worth, kind="stable")[: sizes.pool]
             taken = np.bincount(np.repeat(np.arange(len(gains)), taken)[best], minlength=len(gains))
-        pulls = [Pull("merge", (i, i + 1), (0, 1 + picks)) for i, picks in enumerate(taken.tolist())]
+        pulls = [Pull("merge", (i, i + 1), (0, picks)) for i, picks in enumerate(taken.tolist())]
         rivals = {}
         if not sizes.by_region and taken[0] >= sizes.k:
-            rivals["merger"] = Pull("merge", (0, 1), (1, 1 + sizes.k))
-        return self.root(leaves, pulls, int(taken.sum()) + sum(merger.groups for merger in mergers), rivals)
+            rivals["merger"] = Pull("merge", (0, 1), (0, sizes.k))
+        return self.root(leaves, pulls, int(taken.sum()), sum(merger.groups for merger in mergers), rivals)
 
-    def root(self, leaves: list[LeafReport], pulls: list[Pull], rows: int, rivals: dict[str, Pull]) -> Stage:
+    def root(
+        self, leaves: list[LeafReport], pulls: list[Pull], rows: int, groups: int, rivals: dict[str, Pull]
+    ) -> Stage:
         sizes, buckets = self.sizes, len(leaves[0].counts)
         if not sizes.by_region and leaves[0].candidates > sizes.leaf_quota().whole:
             rivals = {**rivals, "leaf": Pull("leaf", (0, 1), (buckets + 1, buckets + 2))}
@@ -127,9 +134,7 @@ class _Planner:
             # From the last leaves, because the first one's points flatter its own picks.
             first = max(0, len(leaves) - 1 - int(np.searchsorted(candidates, _SAMPLE)))
             pulls = [*pulls, *rivals.values(), Pull("leaf", (first, len(leaves)), (buckets, buckets + 1))]
-        # A pick from a leaf that summed up, or from a merger by hash, brings its group.
-        paired = rows < order.candidates and not (sizes.by_region and round == 3)
-        cost = self.costs.picking(rows * (1 + paired), 0, effort=3)
+        cost = self.costs.picking(rows + groups, 0, effort=3)
         return Stage(name="root", round=round, tasks=(self._task(0, pulls, order, cost),))
 
     def _task(self, index: int, pulls: list[Pull], order: msgspec.Struct, cost: tuple[int, float]) -> Task:

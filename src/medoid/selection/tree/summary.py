@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from medoid.selection.codes import group_sums
 from medoid.selection.greedy import Picks
 from medoid.selection.kernels import nearest, row_distances
 from medoid.selection.tree.batch import Batch, Groups
 from medoid.selection.tree.blur import blurred
 from medoid.selection.tree.contest import Contest
+from medoid.selection.tree.vectors import Vectors
 
 # A step of k-means is too dear for more groups than this, and moves little with fewer rows in each.
 _MOST_REGROUPED, _LEAST_REGROUPED = 8192, 10
@@ -31,7 +31,7 @@ def with_moved_picks(contest: Contest, picks: Picks) -> Batch:
     codes, count = contest.candidates, len(picks.index)
     group = nearest(codes, codes[picks.index], contest.threads)[0]
     group, groups = _regrouped(contest, group, _groups(contest, group, count))
-    distance = row_distances(codes, contest.space.encode_means(groups.mean)[group])
+    distance = row_distances(codes, contest.space.encode_means(groups.mean.read())[group])
     # The bits of a distance sort as it does, so the least key names each group's most central point.
     keys = np.maximum(distance, 0).view(np.int32).astype(np.int64) << 32 | np.arange(len(codes))
     least = np.full(count, np.iinfo(np.int64).max)
@@ -67,7 +67,7 @@ def _summary(contest: Contest, picks: Picks, group: np.ndarray, count: int) -> B
 def _regrouped(contest: Contest, group: np.ndarray, groups: Groups) -> tuple[np.ndarray, Groups]:
     """One step of k-means."""
     used = np.flatnonzero(groups.weight)
-    centres = contest.space.encode_means(groups.mean[used])
+    centres = contest.space.encode_means(groups.mean.take(used))
     group = np.where(group < 0, -1, used[nearest(contest.demand.codes, centres, contest.threads)[0]])
     return group, _groups(contest, group, len(groups))
 
@@ -77,16 +77,16 @@ def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
     batch, old, threads = contest.batch, contest.batch.groups, contest.threads
     of_old, of_picks = group[: len(old)], np.full(len(batch), -1, np.int32)
     of_picks[contest.points] = group[len(old) :]
-    sums, squares = group_sums(batch.vectors, contest.objective.unit, of_picks, count, batch.weight, threads)
+    sums, squares = batch.vectors.group_sums(contest.objective.unit, of_picks, count, batch.weight, threads)
     if len(old):
-        old_sums, old_squares = group_sums(old.mean, False, of_old, count, old.weight, threads)
+        old_sums, old_squares = old.mean.group_sums(False, of_old, count, old.weight, threads)
         sums += old_sums
         squares += old_squares + np.bincount(of_old + 1, old.weight * old.variance, count + 1)[1:]
     weight = np.bincount(group + 1, contest.demand.weight, count + 1)[1:].astype(np.float64)
     divisor = np.where(weight > 0, weight, 1)
     sums /= divisor[:, None]
     variance = np.maximum(squares / divisor - (sums * sums).sum(axis=1), 0)
-    return Groups(weight, sums.astype(np.float32), variance.astype(np.float32))
+    return Groups(weight, Vectors([sums.astype(np.float32)]), variance.astype(np.float32))
 
 
 def _hidden(contest: Contest, picks: Picks, group: np.ndarray, groups: Groups) -> np.ndarray:
@@ -98,7 +98,7 @@ def _hidden(contest: Contest, picks: Picks, group: np.ndarray, groups: Groups) -
     owner, group = picks.owner[rows], group[rows]
     pairs, pair = np.unique(owner.astype(np.int64) * len(groups) + group, return_inverse=True)
     pick, group = np.divmod(pairs, len(groups))
-    means = contest.space.encode_means(groups.mean, contest.threads)
+    means = contest.space.encode_means(groups.mean.read(), contest.threads)
     distance = row_distances(contest.candidates[picks.index[pick]], means[group]) + groups.variance[group]
     seen = blurred(contest.objective, groups).loss(distance)[pair]
     assert contest.demand.weight is not None
