@@ -89,6 +89,7 @@ last graph, and cutting its pairs from 8,000 to 3,000 a row costs about 0.02 of 
 - Using the survey's output as a merger's pool, without the greedy after it, takes half the time. But a pool of 4k
   then kept only 0.88 to 0.90 at k = 400, where a quick greedy's keeps 0.99 to 1.00.
 - Lower floors on the budgets of small mergers (25,000 rows) save a third of their time, and cost up to 0.04.
+- Fewer edges for that root (16 a row, not 40) cut its peak from 413 to 333 MB, for a seventh more CPU time.
 - A longer shortlist on the same edges is worse (noise, k = 100: 0.78 to 0.61), since the sample has to shrink.
 - Halving the phases' growth from 4 to 2 changed nothing beyond noise.
 
