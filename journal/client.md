@@ -75,8 +75,17 @@ takes the None for the module.)
 
 ## The worst gap that is left
 
-At 10M rows `select --from` took 31 s, where a cluster on the same 12 cores took 13 s, and 7 s more to import. In a profile,
-reading and sorting took 6 s, mostly on one thread, and the leaves kept only 3.7 of 12 cores busy. The guess was the GIL, but
-sampling showed it held for 5.8 s of the whole run. The kernel's figures put the leaf threads at 25% running, 29% waiting for
-a core and 46% blocked. The box's load was over 100, and it shares cores by session, which favours a cluster's; a thread
-that loses its core while it holds the GIL stops all the others. How much of the gap a quiet machine keeps is not known.
+At 10M rows `select --from` took 31 s, where a cluster on the same 12 cores took 13 s, and 7 s more to import. Reading and
+sorting took 6 s, mostly on one thread, and the leaves kept only 3.7 of 12 cores busy. The box's load of over 100 seemed to
+explain that, since the GIL was held for only 5.8 s of the run. A quiet machine (32-core EPYC, commit 35b60a7) showed
+otherwise. For 32 leaves of 100,000 x 32 and k = 1,000, in three runs:
+
+| threads of one process | seconds | CPU seconds |
+|---|---|---|
+| 8 | 5.4 to 5.7 | 33 to 37 |
+| 32 | 8.3 to 8.6 | 43 to 45 |
+
+Keeping freed memory in the allocator changed nothing. Sampling puts half of a leaf's time in the survey's loop over small
+batches, each of which gives up the GIL and waits for it many times, so the likely cost is handing the GIL over, not
+holding it. Fewer, larger calls in that loop are the next thing to try. Forked workers would avoid it too, but a library
+should not fork its caller.
