@@ -134,7 +134,7 @@ class _Planner:
             # From the last leaves, because the first one's points flatter its own picks.
             first = max(0, len(leaves) - 1 - int(np.searchsorted(candidates, _SAMPLE)))
             pulls = [*pulls, *rivals.values(), Pull("leaf", (first, len(leaves)), (buckets, buckets + 1))]
-        cost = self.costs.picking(rows + groups, 0, effort=3)
+        cost = self.costs.picking(rows + groups, 0, effort=1.5)
         return Stage(name="root", round=round, tasks=(self._task(0, pulls, order, cost),))
 
     def _task(self, index: int, pulls: list[Pull], order: msgspec.Struct, cost: tuple[int, float]) -> Task:
