@@ -19,7 +19,7 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_pa
         return {"k": len(encoded := encode_table(TABLE))}, memoryview(encoded)
 
     cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-    exchange = Exchange("here", SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
+    exchange = Exchange("here", SimpleNamespace(fetch=fetch, just_failed=lambda _: False), None, cache)
     assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
     assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
     assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}
@@ -48,7 +48,7 @@ async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
             return answer.reply, memoryview(b"".join(answer.bulk))
 
         cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
+        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, just_failed=lambda _: False), None, cache)
         return cache
 
     holders = {f"k{i}": f"{host}:{i}" for i, host in enumerate("aabbbc")}

@@ -114,6 +114,10 @@ class Peers:
             self._start_probe(url)
         return peer.up
 
+    def just_failed(self, url: str) -> bool:
+        """Whether the peer was found silent so recently that calling it would only mean waiting again."""
+        return not self.is_up(url) and time.monotonic() - self._peers[url].quiet_since < 2 * PATIENCE
+
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""
         return await asyncio.shield(self._start_probe(url))

@@ -68,6 +68,10 @@ class _Slot:
     attempts: list[Attempt] = field(default_factory=list)
     wanted: bool = False
     tries: int = 0
+    node: NodeInfo | None = None
+    """Where it is to run next."""
+    moved: bool = False
+    """It was started before, on another node."""
     resting: dict[str, float] = field(default_factory=dict)
     """Nodes that failed it, and until when each is avoided."""
     trouble: tuple[float, str] | None = None
@@ -98,7 +102,7 @@ class Driver:
         self._queues = defaultdict[str, deque[tuple[_Slot, NodeInfo]]](deque)
         self._in_flight = Counter[str]()
         self._stops: list[Stop] = []
-        self._next_review = 0.0
+        self._next_review = self._last_success = 0.0
         self._plan_ended = False
 
     @property
@@ -114,6 +118,11 @@ class Driver:
         """What has held the job up for longest."""
         trouble = self._worst_trouble()
         return trouble[1] if trouble else None
+
+    def stalled_for(self, now: float) -> float:
+        """For how long a task has been in trouble, and none has finished."""
+        trouble = self._worst_trouble()
+        return now - max(trouble[0], self._last_success) if trouble else 0
 
     def result(self, index: int) -> tuple[str, str, bytes]:
         """Of a finished job's last stage: its name, and one task's holder and report."""
@@ -142,10 +151,7 @@ class Driver:
             slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
         self._note_trouble(slot, reason, now)
         if not slot.attempts:
-            if attempt.node.name in slot.resting:
-                self._unplaced[slot] = None
-            else:
-                self._queues[attempt.node.box].appendleft((slot, attempt.node))
+            self._unplaced[slot] = None
 
     def lose(self, stage: str, index: int, url: str, now: float) -> None:
         """A node cannot give an output that it was thought to hold."""
@@ -244,16 +250,23 @@ class Driver:
     def _place(self, slot: _Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
         if self._sources(slot, inputs) is None:
             return
-        if node := self._choose(slot, now):
+        node = slot.node
+        if not node or slot.resting.get(node.name, 0) > now or not self._world.is_up(node.name):
+            node, slot.moved = self._choose(slot, now), slot.tries > 0
+        if node:
+            slot.node = node
             del self._unplaced[slot]
-            self._queues[node.box].append((slot, node))
+            queue = self._queues[node.box]
+            queue.insert(0 if slot.tries else len(queue), (slot, node))
         elif not slot.trouble:
             self._note_trouble(slot, "no node that can run it is up", now)
 
     def _start_queued(self, inputs: dict[Pull, list[str] | None], now: float) -> Iterator[Attempt]:
         """A box gets only a little more than it can run, so that the rest can still go elsewhere."""
         for box, queue in list(self._queues.items()):
-            while queue and self._in_flight[box] < _IN_FLIGHT_PER_CORE * queue[0][1].cores:
+            while queue and (
+                queue[0][0].moved or self._in_flight[box] < _IN_FLIGHT_PER_CORE * queue[0][1].cores
+            ):
                 slot, node = queue.popleft()
                 if not slot.wanted or slot.attempts:
                     continue
@@ -268,8 +281,8 @@ class Driver:
     def _start(self, slot: _Slot, node: NodeInfo, sources: list[list[str]], now: float) -> Attempt:
         stage, task = slot.stage, slot.task
         relays = stage.placement.relays(node) if len(stage.slots) >= _RELAY_FROM else []
-        # A task that runs again holds up the whole job, and has its box nearly to itself.
-        threads = node.cores if slot.tries else stage.placement.threads(task, node)
+        # A task that had to move, or is late, holds up the whole job.
+        threads = node.cores if slot.moved or slot.attempts else stage.placement.threads(task, node)
         attempt = Attempt(
             stage=stage.trace.name,
             task=task,
@@ -317,7 +330,7 @@ class Driver:
             raise Error(
                 f"{attempt.stage} task {attempt.task.index} gave another answer on {attempt.node.name}"
             )
-        trace = slot.stage.trace
+        trace, self._last_success = slot.stage.trace, now
         trace.done += slot.report is None
         trace.cached += done.cached
         trace.cpu_seconds += done.cpu_seconds
@@ -336,7 +349,7 @@ class Driver:
                 self._drop(needless)
 
     def _drop(self, slot: _Slot) -> None:
-        slot.wanted, slot.trouble = False, None
+        slot.wanted, slot.trouble, slot.node = False, None, None
         slot.stage.wanted -= 1
         self._wanted.remove(slot)
         self._unplaced.pop(slot, None)

@@ -61,6 +61,7 @@ class Execution:
         self._ended: list[tuple[Attempt, Done | Lost | Error]] = []
         self._wake = asyncio.Event()
         self._used: set[str] = set()
+        self.keep_outputs = False
         world = World(
             self._nodes, context.members.is_up, lambda partition: self._partitions[partition].holders
         )
@@ -73,8 +74,9 @@ class Execution:
     async def __aexit__(self, *_: Any) -> None:
         for call in self._calls.values():
             call.cancel()
-        _releases.add(release := asyncio.ensure_future(self._release()))
-        release.add_done_callback(_releases.discard)
+        if not self.keep_outputs:
+            _releases.add(release := asyncio.ensure_future(self._release()))
+            release.add_done_callback(_releases.discard)
 
     async def outputs(self) -> AsyncIterator[Output]:
         """Run the job, and give the outputs of its last stage in order."""

@@ -14,8 +14,8 @@ from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import reissued, result_table
 from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.jobs.driver import STUCK_SECONDS, Driver, Stuck
-from medoid.coordinator.jobs.execution import Work, digest_of
+from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
+from medoid.coordinator.jobs.execution import Execution, Work, digest_of
 from medoid.coordinator.jobs.queries import Queries
 from medoid.errors import Cancelled, Error, NotFound, Unavailable
 from medoid.rows.ipc import decode_table, encode_table
@@ -48,24 +48,31 @@ class Run:
         self._queries = queries
         self._record = record
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
-        self._driver: Driver | None = None
+        self._execution: Execution | None = None
         self._obstacle: str | None = None
         self.task = asyncio.create_task(self._run())
 
     @property
     def info(self) -> JobInfo:
-        trace = self._preparation + (self._driver.trace if self._driver else [])
+        trace = self._preparation + (self._execution.driver.trace if self._execution else [])
         return msgspec.structs.replace(
             self._record.info,
             seconds=max(0, time.time() - self._record.info.submitted),
             step=sum(stage.done + 1 for stage in trace),
             trace=trace,
-            waiting_for=self.trouble or (None if self._driver else "its turn, or its snapshot's frame"),
+            waiting_for=self._obstacle
+            or (self._execution.driver.waiting_for if self._execution else "its turn"),
         )
 
     @property
-    def trouble(self) -> str | None:
-        return self._obstacle or (self._driver.waiting_for if self._driver else None)
+    def stalled_for(self) -> float:
+        return self._execution.driver.stalled_for(time.monotonic()) if self._execution else 0
+
+    def leave(self) -> None:
+        """Stop, but leave the tasks' outputs to the coordinator that has taken over."""
+        if self._execution:
+            self._execution.keep_outputs = True
+        self.task.cancel()
 
     async def _run(self) -> None:
         record = self._record
@@ -144,7 +151,7 @@ class Run:
             id=info.job, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=attachments
         )
         async with self._queries.execute(work) as execution:
-            self._driver, self._obstacle = execution.driver, None
+            self._execution, self._obstacle = execution, None
             (output,) = [output async for output in execution.outputs()]
         return result_table(
             job,

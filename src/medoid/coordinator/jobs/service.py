@@ -118,13 +118,12 @@ class Jobs:
         self._handed_over = {job: at for job, at in self._handed_over.items() if job in running}
         for job, run in runs.items():
             if job not in running:
-                asyncio.get_running_loop().call_later(
-                    0.1, run.task.cancel
-                )  # it may be ending the record itself
+                # Not at once: it may be ending the record itself.
+                asyncio.get_running_loop().call_later(0.1, run.task.cancel)
             elif running[job].driver not in (url, None):
-                run.task.cancel()
-            elif run.trouble and run.info.seconds > _HAND_OVER_SECONDS and job not in self._handed_over:
-                # Perhaps only this coordinator is cut off from the nodes: let another try.
+                run.leave()
+            elif run.stalled_for > _HAND_OVER_SECONDS and job not in self._handed_over and self._cut_off():
+                log.info("offering the job to a coordinator that can reach the nodes", extra={"job": job})
                 self._handed_over[job] = time.monotonic()
                 await self.catalog.resign(job, url)
         for job in random.sample(list(running), len(running)):
@@ -145,6 +144,11 @@ class Jobs:
             notes=[f"{teams.total()} jobs are queued or running: {busiest}"] if teams else [],
             gauges=[Gauge("jobs_running", count, {"team": team}) for team, count in teams.items()],
         )
+
+    def _cut_off(self) -> bool:
+        """Whether more machines are silent than one failure would explain."""
+        members = self._context.members
+        return len({node.machine for node in members.nodes.values() if not members.is_up(node.name)}) > 1
 
     async def _ask_driver(self, url: str, watch: Watch) -> JobInfo | None:
         with contextlib.suppress(Unavailable):
