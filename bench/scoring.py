@@ -8,11 +8,11 @@ import os
 import time
 from collections.abc import Callable
 
-import faiss
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 from bench import check
+from bench.blas import faiss
 from bench.corpus import Corpus
 from bench.stream import unit
 from medoid._native import KERNELS
