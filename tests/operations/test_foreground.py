@@ -1,14 +1,18 @@
 """The commands for separate machines, following docs/install.md."""
 
+import asyncio
 import json
 import signal
+import ssl
 
 import psutil
 import pytest
 import urllib3
+import uvloop
 
 import medoid
 from medoid.cli.foreground import _take_place
+from medoid.net.security import load_security
 from tests.operations.load import under_load
 from tests.support.cluster import clean_env, eventually, run_medoid
 from tests.support.foreground import Machines
@@ -59,6 +63,27 @@ def test_nothing_is_served_in_plain_text_or_to_a_client_with_another_authority(m
         "collection", "list", env=machines.env() | {"MEDOID_CA": str(tmp_path / "ca.pem")}, code=2
     )
     assert "not trusted" in done.stderr
+
+
+def test_one_handshake_with_a_machine_serves_for_all_its_nodes_and_for_no_other(machines):
+    tls = load_security(machines.credentials, tls=True).client_tls
+
+    async def resumed(port, name=machines.host):
+        _, writer = await asyncio.open_connection(machines.host, port, ssl=tls, server_hostname=name)
+        reused = writer.get_extra_info("ssl_object").session_reused
+        writer.close()
+        await writer.wait_closed()
+        return reused
+
+    first, other = machines.ports["node", 0], machines.ports["node", 1]
+    assert [uvloop.run(resumed(port)) for port in (first, first + 1, first, other)] == [
+        False,
+        True,
+        True,
+        False,
+    ]
+    with pytest.raises(ssl.SSLCertVerificationError):
+        uvloop.run(resumed(other, name="another-host"))
 
 
 def test_a_node_that_dies_is_started_again(machines):

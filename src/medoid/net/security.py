@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from medoid.errors import BadRequest
+from medoid.net.resuming import ResumingClient
 
 # The files of one machine's credentials folder.
 SECRET, AUTHORITY, CERTIFICATE, KEY = "secret", "ca.pem", "cert.pem", "key.pem"
@@ -30,7 +31,7 @@ class Security:
 
 def load_security(folder: Path, tls: bool) -> Security:
     """Read a credentials folder. With `tls` the process listens encrypted."""
-    client, server = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    client, server = ResumingClient(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     try:
         secret = (folder / SECRET).read_text().strip()
         client.load_verify_locations(folder / AUTHORITY)
