@@ -56,7 +56,7 @@ The plan was a GPU, whose tensor cores multiply float16 vectors exactly. None wa
 | data | yardstick | cost |
 |---|---|---|
 | thinned to 30,000 to 134,000 rows | exact greedy | 1 to 4 minutes on one core for most objectives |
-| 70,000 to 670,000 rows | exact greedy, with threads over the points | minutes on 8 cores |
+| 70,000 to 670,000 rows | exact greedy, with threads over the points | 4 to 15 minutes on 8 cores for each objective at 400,000 x 64 |
 | 2M and 4M rows | screened greedy | plain greedy would take about 140 core-hours for each objective at 4M |
 
 An int8 kernel would have been faster, but no longer exact, and too like the code under test.
@@ -84,7 +84,8 @@ The scaled runs are where the misses are. On the thinned sets at commit e32da55 
 ## Fair rivals
 
 FAISS 1.16.1 ships OpenBLAS 0.3.15, which takes this Xeon for a Prescott, while NumPy's copy picks SkylakeX. `bench/blas.py`
-sets the kernel before FAISS loads, and `bench.rivals` prints both libraries' choices. The float32 scorers get a process
+sets the kernel before FAISS loads, and `bench.rivals` prints both libraries' choices. Our first scoring table missed this, and had
+FAISS at 50 s where it needs 13 to 18. The float32 scorers get a process
 for each core with its share already in memory, and only their arithmetic is timed. Apricot runs on an exact graph and on an
 HNSW one, since a user in a hurry would build the second.
 
