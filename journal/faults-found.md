@@ -10,17 +10,25 @@ Seed 4, at 4e907e7. A coordinator was cut off for 7 s and its lease ended. Once 
 seed 1, under a single fault, where no user happened to see it. The checker caught it because it allows no error but
 `Unavailable`.
 
+A lapsed lease is now an `Unavailable` (0d50bea).
+
 ## 2. One flipped bit on one etcd member changed a snapshot
 
-`tests/faults/test_catalog_damage.py`, at 627a219. The only wrong answer so far. With a member stopped, `"epoch":2` was turned
+`tests/faults/test_catalog_damage.py`, at 627a219. The only wrong answer that a fault gave. With a member stopped, `"epoch":2` was turned
 into `"epoch":3` in its database. It started, served the record, and a job on that snapshot returned the picks of the next one.
 etcd checksums its log but not its database, and the periodic comparison of the members' hashes came too late.
+
+Each value now ends in a digest of its key and itself, and a read that fails it goes to the next member (0d50bea). Keepers
+compare hashes at start and every 10 s, and the odd member out is rebuilt.
 
 ## 3. A job could end in `DecodeError('Input data was truncated')`
 
 Three times in the first 270 or so faults: `tests/faults/test_overlaps.py` (seed 104), seed 7, and seed 31 with
 `--faults 24 --hold 0.3 --kinds wipe,old_disk`. In the first, a coordinator adopted a job whose driver had been killed, and
 failed 80 ms later on the empty report of a task that had already run.
+
+A fourth job, on seed 40 with `--extremes`, was refused because a task "gave another answer". The cause was the same: a
+relayed copy of an output, which has no report, passed for the task's cached output (fixed in de58a8d). Seeds 7, 31, 40 and 104 then passed.
 
 ## 4. Promise 5 failed on small clusters in large partitions
 
@@ -42,8 +50,20 @@ Gaussian points in 64 dimensions, under `coverage`. Greedy finds the optimum. In
 A cluster with no more points than there are partitions looks like lone points in each leaf. That did no harm while leaves sent
 everything on, and it did once a share was many times k and the snapshot was past the merge capacity.
 
+A leaf now keeps its whole share when its own greedy leaves most of it unserved. The 0.44 and 0.28 rows then gave 1.00 at b31b351, as
+did two new instances with a million decoys in groups of four. Routing by hash still has the weakness, and the promise now says so.
+
 ## 5. A hung etcd was never restarted
 
 Seed 3, at 4e907e7. Six seconds after bits were flipped in its files, a running etcd stopped answering but did not exit. Its keeper
 watched only for an exit, and logged time-outs for the five minutes until the run gave up. Users saw nothing, since the other two
 members served, but the cluster was one failure from an outage for good.
+
+The keeper now replaces an etcd that is silent for about 60 s while both others commit (7586081).
+
+## 6. One dead node sent a job round all the coordinators
+
+`python -m tests.faults.delays`, at b31b351. Killing one node in round 1 added 11 s to a job of 3 s; by hand, up to 21 s. The logs showed
+each coordinator driving the job in turn, though none had been touched. The rule that hands a job over fired on any trouble, and the
+driver that left freed the finished outputs (fixed in 0eff6e3). The fault runs had passed, since the answer was right and they assert
+nothing about time: only the benchmark showed it.
