@@ -2,10 +2,13 @@
 
 import pyarrow as pa
 
+# Otherwise Arrow refuses an array of 2**31 values: 2.8 million vectors of 768.
+_OPTIONS = pa.ipc.IpcWriteOptions(allow_64bit=True)
+
 
 def encode_table(table: pa.Table) -> pa.Buffer:
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
+    with pa.ipc.new_stream(sink, table.schema, options=_OPTIONS) as writer:
         writer.write_table(table)
     return sink.getvalue()
 
