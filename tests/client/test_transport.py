@@ -197,3 +197,29 @@ def test_names_stay_one_path_segment():
 def test_a_malformed_url_is_refused(url):
     with pytest.raises(medoid.BadRequest, match="not a coordinator's URL"):
         Transport([url], None)
+
+
+def test_a_download_waits_for_a_slow_start_but_not_for_a_stalled_middle(serve, monkeypatch):
+    monkeypatch.setattr("medoid.client.transport._STREAM_SILENCE", 0.2)
+    table = pa.table({"id": range(100)})
+    body, release = encode_table(table).to_pybytes(), threading.Event()
+
+    def stalls(call):
+        call.answer(200, body, cut=len(body) // 2)
+        release.wait()
+
+    def starts_slowly(call):
+        release.wait(1)
+        call.answer(200, body)
+
+    server = serve(in_turn(stalls, starts_slowly))
+    assert pa.concat_tables(download(Transport([server.url], None, patience=0), "/v1/x")) == table
+    release.set()
+
+
+def test_a_download_that_gets_further_each_time_is_not_given_up(serve):
+    table = pa.table({"id": range(1000)})
+    body = encode_table(pa.Table.from_batches(table.to_batches(10))).to_pybytes()
+    cuts = iter([*(len(body) * part // 10 for part in range(1, 10)), None])
+    server = serve(lambda call: call.answer(200, body, cut=next(cuts)))
+    assert pa.concat_tables(download(Transport([server.url], None), "/v1/x")) == table

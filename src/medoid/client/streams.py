@@ -20,7 +20,8 @@ def download(transport: Transport, path: str, query: Mapping[str, Any] | None = 
     The rows always come in the same order, so a stream that breaks is fetched again and its start dropped.
     """
     delivered: int | None = None
-    for _ in range(_TRIES):
+    failures = 0  # since the last new row
+    while failures < _TRIES:
         position = 0
         try:
             with transport.request("GET", path, query=query, headers={"Accept": ARROW}, stream=True) as reply:
@@ -32,12 +33,12 @@ def download(transport: Transport, path: str, query: Mapping[str, Any] | None = 
                 for batch in reader:
                     if position + len(batch) > delivered:
                         yield pa.table(batch.slice(delivered - position))
-                        delivered = position + len(batch)
+                        delivered, failures = position + len(batch), 0
                     position += len(batch)
                 reply.read()  # raises unless the body ends as it should
             return
         except (HTTPError, OSError, pa.ArrowInvalid) as error:
-            problem = error
+            problem, failures = error, failures + 1
     raise Unavailable(f"the download of {path} broke off {_TRIES} times: {problem}")
 
 

@@ -8,6 +8,7 @@ import math
 import os
 import queue
 import random
+import socket
 import ssl
 import threading
 import time
@@ -29,7 +30,12 @@ _CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked wheth
 _PING_TIMEOUT = 1.0
 _SHUN = 10.0  # seconds for which a coordinator that failed is tried last
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
-_STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=60.0)  # nothing else notices a pause in mid-stream
+_STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=None)  # a whole job may run before the first byte
+_STREAM_SILENCE = 60.0  # after that; nothing else notices a pause in mid-stream
+# A coordinator that lost power closes nothing, and answers pings once it is back.
+_SOCKET_OPTIONS = [(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)]
+if hasattr(socket, "TCP_KEEPIDLE"):
+    _SOCKET_OPTIONS.append((socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10))
 
 
 def path_of(*parts: str) -> str:
@@ -77,7 +83,11 @@ class Transport:
         """One for each process: a forked child on its parent's connections would get others' answers."""
         if (pid := os.getpid()) not in self._pools:
             self._pools[pid] = urllib3.PoolManager(
-                len(self.urls), maxsize=64, retries=False, ssl_context=self._tls
+                len(self.urls),
+                maxsize=64,
+                retries=False,
+                ssl_context=self._tls,
+                socket_options=_SOCKET_OPTIONS,
             )
         return self._pools[pid]
 
@@ -190,6 +200,8 @@ class Transport:
             )
             if outcome.status >= 300:
                 outcome = _refusal(url, outcome)
+            elif request.stream and (open_socket := getattr(outcome.connection, "sock", None)):
+                open_socket.settimeout(_STREAM_SILENCE)
         except Exception as error:
             outcome = error
             if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
