@@ -178,7 +178,9 @@ def test_no_request_gets_an_internal_error_or_hangs(target):
         headers = {"Authorization": f"Bearer {target.token}", "Content-Type": kind}
         reply = pool.urlopen(method, path, body, headers)
         accepted += reply.status == 200
-        out_of_time = reply.status == 503 and b'"timeout"' in (body or b"")  # as the request itself asked
+        # Only the refusal that the request's own, short time-out asks for.
+        waited = re.search(rb"could not be taken within (\S+) s", reply.data)
+        out_of_time = reply.status == 503 and waited and float(waited[1]) < 1
         plain = reply.status == 200 or reply.json()["status"] == reply.status
         if not plain or (reply.status >= 500 and not out_of_time):
             faults.setdefault(reply.data[:90], (method, path[:200], (body or b"")[:300], reply.data[:300]))
