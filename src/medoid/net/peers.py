@@ -22,6 +22,8 @@ from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
 
 PING_AFTER = 0.5
 PATIENCE = 1.5
+_MOST_PATIENCE = 6.0
+_MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
 
 
@@ -72,6 +74,7 @@ class Peers:
         self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
         self._awaited: set[str] = set()
         self._wake = asyncio.Event()
+        self._slow_answer = 0.0, 0.0
 
     async def __aenter__(self) -> Self:
         self._session = open_session(self._security, self._keep_seconds)
@@ -158,14 +161,23 @@ class Peers:
             peer.probe = asyncio.create_task(self._probe(url, peer))
         return peer.probe
 
+    def _patience(self) -> float:
+        """When live peers are slow to answer, the machines are overloaded, and retries would make it worse."""
+        waited, when = self._slow_answer
+        return min(
+            max(PATIENCE, waited * _MARGIN * (time.monotonic() - when < _MOST_PATIENCE)), _MOST_PATIENCE
+        )
+
     async def _probe(self, url: str, peer: _Peer) -> bool:
         answers = peer.answers
         ping = asyncio.create_task(self._exchange(url, PING, Body(None, ())))
         ping.add_done_callback(lambda task: task.cancelled() or task.exception())
         # Count ticks, not seconds: time in which this process was paused is not the peer's silence.
-        for _ in range(round(PATIENCE / _TICK)):
-            if (await asyncio.wait([ping], timeout=_TICK))[0]:
-                break
+        waited = 0.0
+        while waited < self._patience() and not (await asyncio.wait([ping], timeout=_TICK))[0]:
+            waited += _TICK
+        if ping.done() and peer.answers > answers and peer.up and waited * _MARGIN >= self._patience():
+            self._slow_answer = waited, time.monotonic()
         ping.cancel()
         peer.quiet_since = time.monotonic()
         peer.up = peer.answers > answers

@@ -1,6 +1,7 @@
 """Moving task outputs between nodes: pulled in slices, or relayed whole."""
 
 import asyncio
+import logging
 import random
 from collections import defaultdict
 from contextlib import suppress
@@ -18,7 +19,10 @@ from medoid.node.tasks.calls import PULL, RELAY, Relayed, Slices
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.selection.graph import Output
 
-_PULLS_AT_ONCE = 64
+log = logging.getLogger(__name__)
+
+_PULLS_AT_ONCE = 32
+_GATEWAYS = 8  # on each host; these keep connections to all their neighbours
 _ATTACHMENT_SECONDS = 20
 _COPY = "copy/"  # a relayed table has no report and no buckets, so it must never pass for its task's output
 
@@ -26,10 +30,13 @@ _COPY = "copy/"  # a relayed table has no report and no buckets, so it must neve
 async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[str, memoryview]:
     """The encoded slices, by key, that a node could give."""
     found = {}
-    with suppress(Unavailable):
+    try:
         sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
-        for key, size in sizes.items():
-            found[key], bulk = bulk[:size], bulk[size:]
+    except Unavailable as error:
+        log.info("a pull failed: %s", error, extra={"job": slices.job})
+        return {}
+    for key, size in sizes.items():
+        found[key], bulk = bulk[:size], bulk[size:]
     return found
 
 
@@ -69,7 +76,7 @@ class Exchange:
             while queue:
                 urls = queue.pop()
                 holders = {key: url for url in urls for key in direct[url].holders}
-                asked = random.choice(urls)
+                asked = random.choice(sorted(urls)[:_GATEWAYS])
                 parts = await pull_slices(self._peers, asked, replace(slices, holders=holders))
                 found.update({key: decode_table(part) for key, part in parts.items()})
 
