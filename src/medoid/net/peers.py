@@ -162,7 +162,7 @@ class Peers:
         return peer.probe
 
     def _patience(self) -> float:
-        """When live peers are slow to answer, the machines are overloaded, and retries would make it worse."""
+        """When live peers are slow to answer, the machines are overloaded: retries would make it worse."""
         waited, when = self._slow_answer
         return min(
             max(PATIENCE, waited * _MARGIN * (time.monotonic() - when < _MOST_PATIENCE)), _MOST_PATIENCE
