@@ -59,7 +59,8 @@ Seed 3, at 4e907e7. Six seconds after bits were flipped in its files, a running 
 watched only for an exit, and logged time-outs for the five minutes until the run gave up. Users saw nothing, since the other two
 members served, but the cluster was one failure from an outage for good.
 
-The keeper now replaces an etcd that is silent for about 60 s while both others commit (7586081).
+The keeper now replaces an etcd that is silent for about 60 s while both others commit (7586081). Seed 3 then passed, but
+that proves little, since which byte is flipped depends on timing; the keeper has a test that hangs etcd for certain.
 
 ## 6. One dead node sent a job round all the coordinators
 
@@ -67,3 +68,15 @@ The keeper now replaces an etcd that is silent for about 60 s while both others 
 each coordinator driving the job in turn, though none had been touched. The rule that hands a job over fired on any trouble, and the
 driver that left freed the finished outputs (fixed in 0eff6e3). The fault runs had passed, since the answer was right and they assert
 nothing about time: only the benchmark showed it.
+
+| seconds added, mean of two | killed node, round 1 | paused node, round 1 | paused node, round 2 | killed machine, round 3 |
+|---|---|---|---|---|
+| before | 11.1 | 8.2 | 8.5 | 4.9 |
+| after (e5ae979) | 0.2 | 1.6 | 0.9 | 1.5 |
+
+## Runs that found nothing
+
+Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the
+deletion of files and the giving up of nodes (seed 21, `--faults 6 --hold 70 --kinds pause,cut,wipe,old_disk,cannot_be_called,full_disk`).
+
+Still open: under TLS, a coordinator that has been cut off logs uvloop's "Fatal error on SSL protocol". No request failed for it.
