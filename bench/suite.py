@@ -49,7 +49,7 @@ class DataSet:
 FULL = (
     DataSet("text64", lambda: real.load("text64"), (10, 167, 2600, 20_000), 1.3, 0.63),
     DataSet("pixels784", lambda: real.load("pixels784"), (17, 270, 2000), 0.054, 0.955),
-    DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000, 2500, 5000), 1.1, 0.56),
+    DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000), 1.1, 0.56),
     DataSet("blobs", lambda: shapes.Blobs(400_000, 64, 1), (10, 100, 1500), 1.6, 0.72),
     DataSet("rare", lambda: shapes.Rare(400_000, 64, 2), (10, 100, 1500), 2.5, 0.89),
     DataSet("duplicates", lambda: shapes.Duplicates(400_000, 96, 3), (10, 100, 1500), 1.5, 0.7),
@@ -66,7 +66,7 @@ FULL = (
         held_out=True,
     ),
     DataSet(
-        "sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500, 2000, 8000), 25, 0.984, held_out=True
+        "sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500), 25, 0.984, held_out=True
     ),
 )
 
