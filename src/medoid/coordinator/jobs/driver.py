@@ -316,10 +316,9 @@ class Driver:
             if backups >= max(2, len(slot.stage.slots) // 10):
                 break
             last = slot.attempts[-1]
-            late_after = 1 + 2 * (
-                usual[slot.stage] or 1 + 2 * max(last.box_seconds, slot.task.seconds / last.threads)
-            )
-            if now - last.started < late_after * len(slot.attempts):
+            if now - last.started < _late_after(last, len(slot.stage.slots), usual[slot.stage]) * len(
+                slot.attempts
+            ):
                 continue
             if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now)):
                 backups += 1
@@ -372,3 +371,11 @@ class Driver:
 def _usual_duration(stage: _Stage) -> float | None:
     """How long the stage's tasks take, once half of them have shown it."""
     return statistics.median(stage.durations) if 2 * len(stage.durations) >= len(stage.slots) else None
+
+
+def _late_after(attempt: Attempt, tasks: int, usual: float | None) -> float:
+    if usual is not None:
+        return 1 + 2 * usual
+    # Only the plan's estimate to go by. If many tasks overrun it, it is wrong: backups would slow them all.
+    estimate = max(attempt.box_seconds, attempt.task.seconds / attempt.threads)
+    return (3 + 4 * estimate) * (1 if tasks <= 4 else 10)
