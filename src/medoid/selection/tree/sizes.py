@@ -20,6 +20,7 @@ _SEARCHED, _LEAST_SEARCHED = 16_384, 1 << 23  # by all leaves together: for each
 _MANY_LEAVES = 64
 _MERGERS, _MERGER_ROWS = 256, 1 << 16  # more or smaller mergers cost more in requests than they save
 _PICKS_PER_REGION = 32
+_OFFERED = 12
 _SHARP_MERGERS, _SHARP_ROWS = 1024, 1 << 17
 
 
@@ -69,7 +70,12 @@ class Sizes:
     @property
     def pool(self) -> int:
         """By region: the picks that the root takes from the mergers."""
-        return min(self.capacity, max(4 * self.k, min(8 * self.k, 200_000), 1 << 14))
+        return min(self.capacity, max(4 * self.k, min(8 * self.k, 400_000), 1 << 14))
+
+    @property
+    def offered(self) -> int:
+        """By region: the picks that all mergers make. A region may deserve far more than its due."""
+        return max(3 * self.pool // 2, min(_OFFERED * self.k, 2 * self.capacity))
 
     @property
     def groups(self) -> int:

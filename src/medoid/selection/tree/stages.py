@@ -93,7 +93,7 @@ class _Planner:
 
     def _regional(self, loads: list[Load], leaves: list[LeafReport], counts: np.ndarray) -> list[MergeOrder]:
         k = self.sizes.k
-        offered = max(2 * k, 3 * self.sizes.pool // 2)
+        offered = max(2 * k, self.sizes.offered)
         groups = self.sizes.groups - len(loads)
         needs = np.stack([leaf.needs for leaf in leaves if leaf.packed_needs]).cumsum(axis=0)[-1]
         return [
