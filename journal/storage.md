@@ -86,6 +86,30 @@ batch and sends the other two copies. With TLS, 403 MB in 16 MB batches, three r
 | three copies from the coordinator (a6676cf) | 1.8 to 2.3 | 2.4 to 2.8 | 3.8 to 4.7 |
 | one copy, passed on | 1.5 to 1.7 | 1.3 to 1.5 | 2.5 to 3.0 |
 
+On one idle box without TLS it made no difference: 79 to 99 MB/s before and 84 to 95 after, for 2 GB. There every byte is
+written six times to one disk, and a third of the cores are busy. I take the disk to be the limit, but did not prove it.
+
+## A digest of the rows, not of their history
+
+The first digest chained the batches' digests, so importing the same files twice gave two digests, and a third in process.
+People cite it. Now each version stores a checksum among its keys, and the head keeps their sum: a seal adds the new rows'
+and subtracts those of the rows it replaces, without reading an old vector. The model test checks the running sum against
+a recomputation after every epoch.
+
+## Waits under one fault
+
+Worst wait in seconds, with inserts and snapshots running on 12 nodes, 4 machines and 48 partitions; one run at b62237e on a
+busy box. Machines m0 to m2 also hold a coordinator and an etcd member.
+
+| Fault | 20 rows | 2 MB | Snapshot |
+|---|---|---|---|
+| none | 0.13 | 0.08 | 0.32 |
+| node paused | 0.06 | 0.54 | 1.67 |
+| machine m3 paused | 0.23 | 0.58 | 2.22 |
+| steward paused | 1.52 | 0.08 | 1.70 |
+| machine m1 paused | 1.51 | 1.98 | 3.71 |
+| machine m2 killed | 1.07 | 1.08 | 1.24 |
+
 ## What went wrong
 
 **Hedging made a seal collapse.** Every read and every build was tried on a second node after half a second or so. The first

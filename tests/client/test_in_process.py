@@ -36,14 +36,13 @@ def test_every_kind_of_input_gives_the_same_subset():
     table = table_of(VECTORS, **ATTRIBUTES)
     frame = pd.DataFrame({"id": range(3000), "emb": list(VECTORS), **ATTRIBUTES})
     shuffled = np.random.default_rng(0).permutation(3000)
+    shuffled_attributes = {name: values[shuffled] for name, values in ATTRIBUTES.items()}
     options = {"k": 20, "where": "day < 200", "partitions": 2}
     results = [
         medoid.select(VECTORS, attributes=ATTRIBUTES, **options),
         medoid.select(VECTORS.tolist(), attributes=ATTRIBUTES, **options),
         medoid.select(np.asfortranarray(VECTORS, np.float64), attributes=ATTRIBUTES, threads=1, **options),
-        medoid.select(
-            VECTORS[shuffled], ids=shuffled, attributes={"day": ATTRIBUTES["day"][shuffled]}, **options
-        ),
+        medoid.select(VECTORS[shuffled], ids=shuffled, attributes=shuffled_attributes, **options),
         medoid.select(table, **options),
         medoid.select(frame, **options),
         medoid.select(frame.iloc[shuffled], **options),

@@ -1,11 +1,15 @@
 """Collections, writes, snapshots and imports on a healthy cluster."""
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date, datetime
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
+import medoid
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound
+from medoid.rows.schema import from_matrix
 from tests.data.helpers import Tracked
 
 
@@ -192,3 +196,34 @@ def test_an_insert_reaches_a_collection_that_replaced_one_of_its_name(cluster):
         for step, _ in enumerate(cluster.urls):
             points.insert([10 + step])
         points.check()
+
+
+def test_the_same_rows_have_one_digest_however_they_came_and_in_process(cluster):
+    points, vectors = Tracked(cluster, partitions=3), np.arange(1, 33, dtype=np.float32).reshape(4, 8)
+    attributes = {
+        "flag": [True, None, False, True],
+        "count": [-1, 2, None, 4],
+        "score": [None, 0.5, 1.5, 2.5],
+        "text": ["a", "", "c", None],
+        "day": [date(2020, 1, 1), None, date(1960, 1, 1), None],
+        "at": [None, datetime(2020, 1, 1, 5), None, None],
+    }
+    table = pa.table({"id": range(4), "vector": from_matrix(vectors), **attributes})
+
+    def digest_after(*rows, vectors=vectors, **changes):
+        for row in rows:
+            columns = {name: table[name][row : row + 1] for name in attributes} | changes
+            points.send([row], vectors[row : row + 1], columns)
+        return points.call("POST", "/snapshots", {})["digest"]
+
+    digest = digest_after(3, 1, 0, 2)
+    assert (
+        digest
+        == medoid.select(table, k=1, partitions=3).snapshot_digest
+        == "bce62f003d28ef2a87f5d0d09a81e21d"
+    )
+    assert len({digest, digest_after(0, text=["b"]), digest_after(0, vectors=-vectors)}) == 3
+    points.insert([9])
+    assert digest_after(0) != digest
+    points.delete([9])
+    assert digest_after() == digest

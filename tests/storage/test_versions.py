@@ -5,6 +5,7 @@ import pyarrow as pa
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from medoid.rows.digest import MODULUS, checksums, total
 from medoid.rows.placement import last_writes
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
@@ -46,6 +47,7 @@ def batch_of(kind, ids, value):
 @given(st.lists(EPOCH, min_size=1, max_size=7))
 def test_every_snapshot_reads_as_the_model(epochs):
     model, snapshots, segments, value, parts = {}, {}, [], 0, set()
+    checksum = 0
     for epoch, (batches, named, start, length) in enumerate(epochs, 1):
         pieces, replaced, before = [], {}, len(model)
         for kind, ids, part in batches:
@@ -69,6 +71,8 @@ def test_every_snapshot_reads_as_the_model(epochs):
         applied = writes.apply(writes.label(pieces[::-1]), segments, epoch, SCHEMA)
         assert (applied.gained, applied.replaced) == (len(model) - before, replaced)
         segments += [stored(applied.versions)] if applied.versions else []
+        checksum = (checksum + applied.checksum) % MODULUS
+        assert checksum == total(checksums(segment.share_of(segments, epoch, SCHEMA)))
         if named:
             snapshots[epoch] = dict(model)
         start = start % (len(segments) + 1)

@@ -37,7 +37,8 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     """Every batch committed at this revision or before is in the segments, and no other."""
     schema: Schema
     rows: int = 0
-    digest: str
+    checksum: int = 0
+    """The total of the live rows' checksums."""
     layout: File | None = None
     replaced: dict[int, int] = {}
     """For each unfinished import, its sealed rows whose ID was there already."""

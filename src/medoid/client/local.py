@@ -9,7 +9,6 @@ from typing import Any, Self, Unpack
 import msgspec
 import numpy as np
 import pyarrow as pa
-import xxhash
 
 from medoid.api.jobs import StageTrace
 from medoid.api.results import list_digest, result_table, with_public_names
@@ -18,8 +17,9 @@ from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
+from medoid.rows.digest import checksums, rows_digest, total
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
-from medoid.rows.schema import HASH, ID, VECTOR, Schema, to_matrix
+from medoid.rows.schema import ID, Schema
 from medoid.selection import local
 from medoid.selection.graph import Job, Output, Stage
 from medoid.selection.plan import ALGORITHM_VERSION
@@ -147,10 +147,9 @@ class Points:
 
     @cached_property
     def _digest(self) -> str:
-        """Of the IDs' hashes and the vectors."""
-        digest = xxhash.xxh3_128(self._rows[HASH].to_numpy().tobytes())
-        digest.update(to_matrix(self._rows[VECTOR]).data)
-        return digest.hexdigest()
+        """As a cluster's snapshot of the same rows would have."""
+        partitions = len(self._offsets) - 1
+        return rows_digest(self.schema, partitions, self._rows.num_rows, total(checksums(self._rows)))
 
 
 class _Trace:

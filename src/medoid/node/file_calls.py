@@ -131,6 +131,7 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     digest: str = ""
     holders: tuple[str, ...] = ()
     gained: int = 0
+    checksum: int = 0
     replaced: dict[int, int] = {}
 
 

@@ -36,7 +36,9 @@ class Segments:
             keys = [decode_table(section) for (section,) in older] + newest
             applied = writes.apply(tables, keys, order.epoch, order.schema)
             built, file = _pack(segment.merge([*newest, applied.versions]) if applied.versions else None)
-            return msgspec.structs.replace(built, gained=applied.gained, replaced=applied.replaced), file
+            return msgspec.structs.replace(
+                built, gained=applied.gained, checksum=applied.checksum, replaced=applied.replaced
+            ), file
 
         return await self._write(order, *await self._shelf.work(build))
 

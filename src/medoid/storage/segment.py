@@ -20,7 +20,9 @@ ORIGIN = "$origin"
 """The import and part that wrote the version, or 0."""
 DELETED = "$deleted"
 """The version is a tombstone: its vector is zeros and its attributes are null."""
-KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED]
+CHECKSUM = "$checksum"
+"""The version's part in the digest of a snapshot that holds it; 0 for a tombstone."""
+KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 KEYS_SECTION = 0
 
 

@@ -6,9 +6,10 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from medoid.rows.digest import MODULUS, checksums, total
 from medoid.rows.placement import gather
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
-from medoid.storage.segment import DELETED, EPOCH, ORIGIN, group_by_id, join, versions_with
+from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, ORIGIN, group_by_id, join, versions_with
 
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
@@ -19,6 +20,8 @@ class Applied(NamedTuple):
     versions: pa.Table
     gained: int
     """Live rows after, less live rows before."""
+    checksum: int
+    """What to add to the total of the live rows' checksums."""
     replaced: dict[int, int]
     """For each import, its rows whose ID was live already."""
 
@@ -64,7 +67,15 @@ def apply(writes: Sequence[pa.Table], older_keys: Sequence[pa.Table], epoch: int
 
     versions = _take(writes, by_commit[place[winners[changes]]], schema).drop_columns(ORDER)
     versions = versions.append_column(EPOCH, pa.array(np.full(versions.num_rows, epoch, np.uint32)))
-    return Applied(versions, gained, {int(n): int(c) for n, c in zip(imports, counts, strict=True) if n})
+    sums = checksums(versions) * ~deleted[winners[changes]]
+    old_sums = np.concatenate([np.zeros(0, np.uint64), *(table[CHECKSUM].to_numpy() for table in old)])
+    superseded = order[np.flatnonzero(first_new)[changes & was_live] - 1]
+    return Applied(
+        versions.append_column(CHECKSUM, pa.array(sums)),
+        gained,
+        (total(sums) - total(old_sums[superseded])) % MODULUS,
+        {int(number): int(count) for number, count in zip(imports, counts, strict=True) if number},
+    )
 
 
 def _winners(origins: np.ndarray, follows: np.ndarray) -> np.ndarray:

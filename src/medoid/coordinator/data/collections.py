@@ -6,7 +6,6 @@ import time
 from medoid.api.collections import CreateCollection
 from medoid.catalog.data import BY_UID, COLLECTIONS, DROPPED, HEADS, PINS, Collection, Head
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
@@ -53,7 +52,7 @@ class Collections:
             created=time.time(),
             request_id=request.request_id or secrets.token_hex(8),
         )
-        head = Head(schema=schema, digest=digest_of(schema, new.partitions, str(new.placement_key)))
+        head = Head(schema=schema)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}")],
             [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head)],

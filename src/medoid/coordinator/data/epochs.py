@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import Batch, Collection, File, Head
-from medoid.catalog.layout import Layout, Partition, Segment, digest_of
+from medoid.catalog.layout import Layout, Partition, Segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.homes import deal, fingerprint
@@ -22,6 +22,7 @@ from medoid.errors import Unavailable
 from medoid.net.peers import Peers
 from medoid.node.fetching import all_of, fetch_many, lay_out
 from medoid.node.file_calls import SEAL, Built, BulkBatch, Seal, Target
+from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import gather, partition_offsets
 from medoid.rows.schema import HASH
@@ -71,7 +72,7 @@ class Epochs:
                     sealed_through=batches[-1].created,
                     schema=collection.schema,
                     rows=sum(partition.rows for partition in new.partitions),
-                    digest=digest_of(head.digest, [batch.record.file.digest for batch in batches]),
+                    checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 

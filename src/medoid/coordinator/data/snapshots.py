@@ -32,6 +32,7 @@ from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.breathing import breathing
 from medoid.node.file_calls import PartitionRef
+from medoid.rows.digest import rows_digest
 from medoid.rows.schema import Schema
 
 
@@ -242,7 +243,7 @@ def _record(
         epoch=head.epoch,
         schema=head.schema,
         rows=head.rows,
-        digest=head.digest,
+        digest=rows_digest(head.schema, collection.partitions, head.rows, head.checksum),
         created=time.time(),
         used=now,
         request_id=request_id,

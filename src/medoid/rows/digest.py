@@ -1,0 +1,43 @@
+"""A digest of a set of rows that does not depend on their order, or on the writes that led to them.
+
+It is built on a sum of one checksum for each row, so a write changes it without the other rows being read.
+It tells accidents apart, and is no proof against forgery. Stored data depends on it, so it never changes.
+"""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
+
+from medoid.rows.placement import hash_ids, mix
+from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
+
+MODULUS = 1 << 64
+
+
+def checksums(rows: pa.Table) -> np.ndarray:
+    """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""
+    matrix = to_matrix(rows[VECTOR])
+    words = matrix.view(np.uint16 if matrix.shape[1] * matrix.itemsize % 4 else np.uint32)
+    sums = np.einsum("ij,j->i", words, mix(np.arange(words.shape[1]), 0) | np.uint64(1), dtype=np.uint64)
+    for name in rows.column_names:
+        if not name.startswith("$"):
+            present = rows[name].is_valid().to_numpy()
+            sums[present] += _hash_values(rows[name].drop_null(), xxh3_64_intdigest(name.encode()))
+    return mix(mix(sums, 1) ^ rows[HASH].to_numpy(), 2)
+
+
+def _hash_values(values: pa.ChunkedArray, key: int) -> np.ndarray:
+    if pa.types.is_large_string(values.type):
+        return hash_ids(values, key)
+    numbers = values.to_numpy()
+    return mix(numbers.view(np.uint64) if numbers.itemsize == 8 else numbers, key)
+
+
+def total(sums: np.ndarray) -> int:
+    return int(sums.sum(dtype=np.uint64))
+
+
+def rows_digest(schema: Schema, partitions: int, rows: int, checksum: int) -> str:
+    """`checksum` is the total of the rows' checksums."""
+    return xxh3_128_hexdigest(msgspec.json.encode([schema, partitions, rows, checksum], order="sorted"))
