@@ -18,7 +18,7 @@ MODULUS = 1 << 64
 def checksums(rows: pa.Table) -> np.ndarray:
     """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""
     matrix = to_matrix(rows[VECTOR])
-    words = matrix.view(np.uint16 if matrix.shape[1] * matrix.itemsize % 4 else np.uint32)
+    words: np.ndarray = matrix.view(np.uint16 if matrix.shape[1] * matrix.itemsize % 4 else np.uint32)
     sums = np.einsum("ij,j->i", words, mix(np.arange(words.shape[1]), 0) | np.uint64(1), dtype=np.uint64)
     for name in rows.column_names:
         if not name.startswith("$"):
