@@ -69,7 +69,6 @@ class Clock:
         self._stored = Stored("", Time(""), 0, 0)
         self._read_at = -math.inf
         self._stamps: list[int] = []
-        self._marked = False
 
     @property
     def time(self) -> Time:
@@ -96,19 +95,17 @@ class Clock:
 
     async def refresh(self) -> None:
         start, oldest = time.monotonic(), min(self._stamps, default=math.inf)
-        mark, marked = [], self._lease.id != 0 and oldest <= self.time.now - _MARK_AFTER
-        if marked:
-            mark = [_MARKS.put(str(self._lease.id), int(oldest), self._lease.id)]
-        elif self._marked:
-            mark = [_MARKS.delete(str(self._lease.id))]
+        if self._lease.id and oldest <= self.time.now - _MARK_AFTER:
+            mark = _MARKS.put(str(self._lease.id), int(oldest), self._lease.id)
+        else:  # every time, since a put may commit late
+            mark = _MARKS.delete(str(self._lease.id))
         try:
-            stored = _TIME.one((await self._etcd.txn((), [_TIME.read(""), *mark])).reads[0])
+            stored = _TIME.one((await self._etcd.txn((), [_TIME.read(""), mark])).reads[0])
         except etcd.LeaseEnded:  # and its mark with it
             stored = await _TIME.get(self._etcd, "")
         if stored is None:
             await self._etcd.txn([_TIME.absent("")], setting(Time(secrets.token_hex(3))))
             return await self.refresh()
-        self._marked = marked
         if stored.revision >= self._stored.revision:
             self._stored, self._read_at = stored, start
 

@@ -17,7 +17,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.tiers import to_merge
 from medoid.coordinator.steward.throttle import in_waves
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import Error
 from medoid.net.breathing import breathing
 from medoid.node.file_calls import COMPACT, Compact, Target
 
@@ -57,7 +57,7 @@ class Compaction:
                 quiet = now - self._epoch_since[uid, head.epoch] > _QUIET_AFTER
                 try:
                     progress |= await self._compact(collection, head, quiet, uid in importing)
-                except (NotFound, Unavailable) as error:
+                except Error as error:
                     log.warning("%s cannot be compacted now: %s", collection.name, error)
         return progress
 
@@ -82,7 +82,7 @@ class Compaction:
 
             try:
                 file, built = await builds.run(index, partition, COMPACT, order, size)
-            except Unavailable as error:
+            except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
                 return

@@ -20,7 +20,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import Error
 from medoid.net.breathing import breathing
 from medoid.node.copies import COPIES
 from medoid.node.fetching import deadline
@@ -147,7 +147,7 @@ class Repair:
                 await self._context.peers.call(
                     survey.nodes[name].url, COPY, order, (), 2 * deadline(file.size)
                 )
-            except Unavailable as error:
+            except Error as error:
                 log.warning("%s cannot copy %s: %s", name, file.name, error)
                 return False
             return True
@@ -174,7 +174,7 @@ class Repair:
     async def _update(self, collection: Collection, change: Callable[[Layout], Layout], stamp: int) -> bool:
         try:
             return await self._layouts.update(collection, lambda head, layout: (head, change(layout)), stamp)
-        except (NotFound, Unavailable) as error:
+        except Error as error:
             log.warning("the layout of %s stays as it is: %s", collection.name, error)
             return False
 
