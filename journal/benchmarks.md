@@ -66,7 +66,8 @@ bound has fallen far enough. Only a gain summed over all points can win. It save
 200 pairs for each candidate and pick, and counted 3,000 (15,000 candidates, 300,000 points, k = 100). The two step
 sizes hardly mattered: 304,000 to 352,000 pairs a candidate over four settings. The cost grows with k rather than with
 the points, so it pays only where the points are many thousand times k. That is why the multi-million jobs stop at a
-small k, and why a 9M-point set with k = 50,000 was dropped.
+small k, and why a 9M-point set with k = 50,000 was dropped. On 4M points, k = 100 took 4 to 10 minutes of 8 cores.
+Against exact greedy on 64 thinned jobs, its gap closed was within 0.0001 of 1 in 46, and from 0.998 to 1.006 in all.
 
 Stored values are tied to the data by a fingerprint compared to 1e-5, not by a hash: an embedding model's last bits may
 differ between CPUs, and a hash would then discard values that are still right.
@@ -80,6 +81,7 @@ default capacity unaided.
 
 The scaled runs are where the misses are. On the thinned sets at commit e32da55 no default job was under 0.93, and 18 of
 108 scaled ones were under 0.90. A suite with the defaults alone would have said nothing of the tree.
+Thinning hid a miss too: `coverage` on `uniform` closed 0.98 of the gap at 80,000 rows, and 0.66 to 0.74 at 400,000.
 
 ## Fair rivals
 
