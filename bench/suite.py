@@ -65,9 +65,7 @@ FULL = (
         0.56,
         held_out=True,
     ),
-    DataSet(
-        "sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500), 25, 0.984, held_out=True
-    ),
+    DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500), 25, 0.984, held_out=True),
 )
 
 # Thinned copies, (step, ks), for a quick run. Exact greedy on them takes only minutes on a CPU.
