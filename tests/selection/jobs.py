@@ -15,7 +15,9 @@ from medoid.selection.summary import Summary
 class Snapshot:
     """Row r has the ID `ids[r]`, the weight "w" and the attributes "row" and "label"."""
 
-    def __init__(self, points, partitions, seed=0, dim=8, id_type="int64", vector_type="float32", weights=None):
+    def __init__(
+        self, points, partitions, seed=0, dim=8, id_type="int64", vector_type="float32", weights=None
+    ):
         rng = np.random.default_rng(seed)
         centres = rng.normal(size=(12, dim))[rng.integers(12, size=points)]
         self.vectors = (centres + 0.5 * rng.normal(size=(points, dim))).astype(vector_type)

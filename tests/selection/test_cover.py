@@ -15,7 +15,9 @@ OBJECTIVES = [COSINE, Request(objective="rbf", gamma=0.05), Request(objective="c
 
 
 def clusters(rng, rows, dim, count, spread):
-    return rng.normal(size=(count, dim))[rng.integers(count, size=rows)] + spread * rng.normal(size=(rows, dim))
+    return rng.normal(size=(count, dim))[rng.integers(count, size=rows)] + spread * rng.normal(
+        size=(rows, dim)
+    )
 
 
 def with_outliers(rng, rows, dim):
@@ -105,7 +107,9 @@ def test_same_bytes_on_every_kernel_thread_count_and_order(shape, dtype, monkeyp
             monkeypatch.setenv("MEDOID_KERNEL", kernel)
             order = rng.permutation(len(points))
             result, back = cover(request, points[order], picks, weights[order], threads), np.argsort(order)
-            seen.add((result.gains.tobytes(), result.nearest[back].tobytes(), result.similarity[back].tobytes()))
+            seen.add(
+                (result.gains.tobytes(), result.nearest[back].tobytes(), result.similarity[back].tobytes())
+            )
         assert len(seen) == 1
 
 
@@ -144,7 +148,9 @@ def test_the_first_of_equal_picks_gets_the_point():
 
 def test_every_pick_can_be_a_record():
     picks = np.linspace(-30, 0, 3000, dtype=np.float32)[:, None]
-    assert_exact(Request(objective="rbf", gamma=0.01), np.linspace(0, 1, 500, dtype=np.float32)[:, None], picks)
+    assert_exact(
+        Request(objective="rbf", gamma=0.01), np.linspace(0, 1, 500, dtype=np.float32)[:, None], picks
+    )
 
 
 def test_nothing_to_score():

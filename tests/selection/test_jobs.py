@@ -29,7 +29,9 @@ def assert_scored_exactly(data, request, output, eligible, given_rows):
     assert summary.given_value == pytest.approx(gains[: len(given_rows)].sum(), rel=1e-11, abs=0)
     np.testing.assert_allclose(output.table["$gain"], gains[len(given_rows) :], 1e-9, 1e-14 * gains.sum())
     if len(centres):
-        counts = np.bincount(plain.similarities(request, points, centres).argmax(axis=1), minlength=len(centres))
+        counts = np.bincount(
+            plain.similarities(request, points, centres).argmax(axis=1), minlength=len(centres)
+        )
         assert output.table["$represents"].to_pylist() == counts[len(given_rows) :].tolist()
     assert 0 <= summary.certified_share <= 1
 
@@ -89,7 +91,9 @@ def test_score_and_assign(case, more):
     similarities = plain.similarities(job.request, data.vectors[points], data.vectors[centres])
     assert data.rows_of(table["$representative"]) == [centres[i] for i in similarities.argmax(axis=1)]
     best = similarities.max(axis=1)
-    np.testing.assert_allclose(table["$similarity"], np.exp(0.2 * best) if "gamma" in options else best, 1e-11)
+    np.testing.assert_allclose(
+        table["$similarity"], np.exp(0.2 * best) if "gamma" in options else best, 1e-11
+    )
 
 
 @pytest.mark.parametrize("routing", ["hash", "region"])

@@ -45,8 +45,13 @@ def test_a_bad_request_is_refused_with_its_cause(fields, message):
 def test_a_resolved_request_is_complete_and_stays_as_it_is(objective):
     request = resolve(Request(k=5, objective=objective), "select", SCHEMA)
     assert request.routing and request.merge_capacity
-    assert (request.gamma is not None, request.threshold is not None) == (objective == "rbf", objective == "coverage")
-    assert resolve(msgspec.json.decode(msgspec.json.encode(request), type=Request), "select", SCHEMA) == request
+    assert (request.gamma is not None, request.threshold is not None) == (
+        objective == "rbf",
+        objective == "coverage",
+    )
+    assert (
+        resolve(msgspec.json.decode(msgspec.json.encode(request), type=Request), "select", SCHEMA) == request
+    )
 
 
 def test_equal_requests_resolve_to_equal_bytes():

@@ -5,15 +5,18 @@
 // plain greedy whatever the rounds and threads.
 #include "simd.h"
 
-MEDOID_BEGIN
-
-constexpr int64_t kEdgesPerThread = 1 << 15;
-
+// Outside the instruction sets, or the library's heap could not inline the comparison.
+namespace {
 struct Entry {
   double gain;
   int32_t rank, candidate;
   bool operator<(const Entry& other) const { return gain < other.gain || (gain == other.gain && rank > other.rank); }
 };
+}  // namespace
+
+MEDOID_BEGIN
+
+constexpr int64_t kEdgesPerThread = 1 << 15;
 
 // Candidates by the leading bits of their bounds: sixteen shelves for each power of two.
 class Shelves {
@@ -53,9 +56,10 @@ struct Row {
 // Picks until `picks` is full or nothing gains, and returns the count. Ties go to the lowest rank.
 // A pick lowers each row's loss toward its offer, by `step` times the way there from the opening loss.
 // A candidate's edge to its `own_row` is ignored, and its `bonus` is added to its gain.
-int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<float> edge_loss, In<float> weight,
-                    In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, Out<float> loss,
-                    Out<int32_t> owner, Out<int32_t> picks, Out<double> gains, int threads) {
+// With `consume`, edges that can no longer gain are dropped from the graph as they are met.
+int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, Out<float> edge_loss, In<float> weight,
+                    In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, bool consume,
+                    Out<float> loss, Out<int32_t> owner, Out<int32_t> picks, Out<double> gains, int threads) {
   const size_t candidates = begin.size();
   require(end.size() == candidates && own_row.size() == candidates && bonus.size() == candidates &&
               rank.size() == candidates, "wrong candidates");
@@ -63,18 +67,32 @@ int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In
   require(edge_loss.size() == edge_row.size() && gains.size() == picks.size(), "wrong shape");
   std::vector<Row> state(loss.size());
   for (size_t i = 0; i < state.size(); i++) state[i] = {loss(i), weight(i)};
-  const int32_t* const to = edge_row.data();
-  const float* const offer = edge_loss.data();
+  int32_t* const to = edge_row.data();
+  float* const offer = edge_loss.data();
   const float* const opening = loss.data();
   Row* const rows = state.data();
 
   auto gain_of = [&, to, offer, rows](int32_t candidate) {
     double gain = 0;
     const int32_t own = own_row(candidate);
-    for (int64_t edge = begin(candidate), stop = end(candidate); edge < stop; edge++) {
-      const Row& row = rows[to[edge]];
-      const float now = row.loss, offered = offer[edge];
-      if (to[edge] != own) gain += double((now > offered ? now : offered) - offered) * row.weight;
+    int64_t edge = begin(candidate), kept = edge;
+    const int64_t stop = end(candidate);
+    if (consume) {
+      for (; edge < stop; edge++) {
+        const int32_t row = to[edge];
+        const float offered = offer[edge];
+        to[kept] = row, offer[kept] = offered;
+        kept += (offered < rows[row].loss) & (row != own);
+      }
+      end(candidate) = kept;
+      for (edge = begin(candidate); edge < kept; edge++)
+        gain += double(rows[to[edge]].loss - offer[edge]) * rows[to[edge]].weight;
+    } else {
+      for (; edge < stop; edge++) {
+        const Row& row = rows[to[edge]];
+        const float now = row.loss, offered = offer[edge];
+        if (to[edge] != own) gain += double((now > offered ? now : offered) - offered) * row.weight;
+      }
     }
     return gain + bonus(candidate);
   };

@@ -107,53 +107,41 @@ struct Top {
   }
 };
 
-// Marks the cells that each point visits: the nearest, and those after it until their sizes fill a budget.
+// Marks the cells that each point visits: those that are within its margin of being the nearest.
 struct Visits {
-  static constexpr int kHalvings = 12;
   const int64_t cells, row_bytes;
-  const int32_t* size;
-  const int32_t budget;
-  uint8_t* bits;              // [cell][point / 8]
-  std::vector<float> stored;  // [vector of lanes][cell][lane]
+  const float* margins;
+  uint8_t* bits;               // [cell][point / 8]
+  std::vector<float> stored;   // [vector of lanes][cell][lane]
   std::vector<uint8_t> marks;  // the panel's part of `bits`, whose rows lie too far apart to write bit by bit
+  float nearest[kPanel], margin[kPanel] = {};
 
-  Visits(int64_t cells, int64_t row_bytes, const int32_t* size, int32_t budget, uint8_t* bits)
-      : cells(cells), row_bytes(row_bytes), size(size), budget(budget), bits(bits), stored(kPanel * (cells + kStrip)),
+  Visits(int64_t cells, int64_t row_bytes, const float* margins, uint8_t* bits)
+      : cells(cells), row_bytes(row_bytes), margins(margins), bits(bits), stored(kPanel * (cells + kStrip)),
         marks(cells * kPanel / 8) {}
-  void start(int64_t, int) {}
+  void start(int64_t point, int count) {
+    std::fill_n(nearest, kPanel, kInfinity);
+    std::copy_n(margins + point, count, margin);
+  }
   float* lanes(int first) { return stored.data() + first * (cells + kStrip); }
   MEDOID_INLINE void see(int first, int32_t cell, const Floats (&distance)[kStrip][2]) {
-    MEDOID_UNROLL for (int half = 0; half < 2; half++)
-      MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
-        store(lanes(first + half * kLanes) + (cell + i) * kLanes, greater(distance[i][half], Floats{}));
-  }
-  // Bisects on the bits of a float, which order as it does and halve a ratio at each step.
-  Floats radius(const float* distance) const {
-    Floats least = load(distance), most = least;
-    for (int64_t cell = 1; cell < cells; cell++) {
-      least = lesser(least, load(distance + cell * kLanes));
-      most = greater(most, load(distance + cell * kLanes));
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+      const int lane = first + half * kLanes;
+      float* to = lanes(lane) + cell * kLanes;
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) store(to + i * kLanes, distance[i][half]);
+      store(nearest + lane, lesser(load(nearest + lane), least(distance, half)));
     }
-    Ints low = (Ints)least, high = (Ints)most + 1;
-    for (int halving = 0; halving < kHalvings; halving++) {
-      const Ints middle = low + ((high - low) >> 1);
-      Ints met{};
-      MEDOID_PRAGMA(GCC unroll 4) for (int64_t cell = 0; cell < cells; cell++)
-        met = (Ints)load(distance + cell * kLanes) <= middle ? met + size[cell] : met;
-      low = met <= budget ? middle : low;
-      high = met <= budget ? high : middle;
-    }
-    return (Floats)(low + 1);
   }
+  Floats radius(int lane) const { return greater(load(nearest + lane), Floats{}) + load(margin + lane); }
   void finish(int64_t point, int count) {
     for (int first = 0; first < count; first += kBlock) {
       const float *low = lanes(first), *high = lanes(first + kLanes);
-      const Floats low_radius = radius(low), high_radius = radius(high);
+      const Floats low_radius = radius(first), high_radius = radius(first + kLanes);
       const uint32_t real = count - first >= 32 ? ~0u : (1u << (count - first)) - 1;
       uint8_t* to = marks.data() + first / 8;
       for (int64_t cell = 0, stop = cells; cell < stop; cell++) {
-        const uint32_t near = real & (below(load(low + cell * kLanes), low_radius) |
-                                      below(load(high + cell * kLanes), high_radius) << kLanes);
+        const uint32_t near = real & ~(below(low_radius, load(low + cell * kLanes)) |
+                                       below(high_radius, load(high + cell * kLanes)) << kLanes);
         std::memcpy(to + cell * (kPanel / 8), &near, kBlock / 8);
       }
     }
@@ -202,11 +190,11 @@ void distances(In<Code, 2> row_values, In<float> row_scale, In<float> row_norm, 
 
 template <class Code>
 void visits(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> centre_values,
-            In<float> centre_scale, In<float> centre_norm, In<int32_t> size, int32_t budget, Out<uint8_t, 2> bits, int threads) {
+            In<float> centre_scale, In<float> centre_norm, In<float> margin, Out<uint8_t, 2> bits, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), centres(centre_values, centre_scale, centre_norm);
-  require(centres.rows > 0 && int64_t(size.size()) == centres.rows, "one size for each cell");
-  require(bits.shape(0) == size.size() && int64_t(bits.shape(1)) == divide_up(points.rows, 64) * 8, "wrong output shape");
-  scan<Visits>(points, centres, threads, int64_t(bits.shape(1)), size.data(), budget, bits.data());
+  require(centres.rows > 0 && int64_t(margin.size()) == points.rows, "one margin for each point");
+  require(int64_t(bits.shape(0)) == centres.rows && int64_t(bits.shape(1)) == divide_up(points.rows, 64) * 8, "wrong output shape");
+  scan<Visits>(points, centres, threads, int64_t(bits.shape(1)), margin.data(), bits.data());
 }
 
 // The distance from each row to the same row of the others, as distance_tile would give it.

@@ -9,78 +9,124 @@ struct Run {
   int count;
 };
 
-void list_set_bits(const uint8_t* bits, int64_t count, std::vector<int32_t>& list) {
-  list.clear();
+// Most words have few bits, so the first four are taken without asking how many there are.
+int64_t list_set_bits(const uint8_t* bits, int64_t count, std::vector<int32_t>& list) {
+  int64_t size = 0;
   for (int64_t first = 0; first < count; first += 64) {
+    if (size + 64 > int64_t(list.size())) list.resize(2 * size + 64);
     uint64_t word;
     std::memcpy(&word, bits + first / 8, 8);
-    for (; word; word &= word - 1) list.push_back(first + __builtin_ctzll(word));
+    int32_t* to = list.data() + size;
+    size += __builtin_popcountll(word);
+    do {
+      MEDOID_UNROLL for (int i = 0; i < 4; i++, word &= word - 1) *to++ = first + __builtin_ctzll(word | 1ull << 63);
+    } while (word);
   }
-  while (!list.empty() && list.back() >= count) list.pop_back();
+  while (size && list[size - 1] >= count) size--;
+  return size;
 }
 
 // What one panel has found, in order of point.
 struct Found {
-  std::vector<int32_t> lane, point;
-  std::vector<float> distance;
+  struct Pair {
+    int32_t point;
+    float distance;
+  };
+  std::vector<Pair> pairs;
+  std::vector<uint8_t> lanes;
   int64_t count = 0;
 
   void make_room(int64_t more) {
-    if (count + more <= int64_t(lane.size())) return;
+    if (count + more <= int64_t(lanes.size())) return;
     const int64_t size = (count + more) * 3 / 2;
-    lane.resize(size), point.resize(size), distance.resize(size);
+    pairs.resize(size), lanes.resize(size);
+  }
+};
+
+// A strip's distances to a whole panel. Which pairs pass is unpredictable, so nothing here branches on that.
+struct Sheet {
+  static constexpr int kWords = kStrip * kPanel / 64;
+  alignas(64) float distance[kStrip * kPanel];  // [tile][strip row][lane of the block]
+  uint64_t passed[kWords] = {};                 // a bit for each distance
+
+  MEDOID_INLINE void write(int first, const Floats (&tile)[kStrip][2], const float* limits) {
+    float* to = distance + first * kStrip;
+    uint8_t* bits = reinterpret_cast<uint8_t*>(passed) + first * kStrip / 8;
+    MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
+      store(to + i * kBlock, tile[i][0]);
+      store(to + i * kBlock + kLanes, tile[i][1]);
+      const unsigned low = below(tile[i][0], splat(limits[i])), high = below(tile[i][1], splat(limits[i]));
+      if constexpr (kLanes == 4) {
+        bits[i] = low | high << 4;
+      } else {
+        using Bits = volatile std::conditional_t<kLanes == 16, uint16_t, uint8_t>;  // or they are joined, at more cost
+        reinterpret_cast<Bits*>(bits)[2 * i] = low;
+        reinterpret_cast<Bits*>(bits)[2 * i + 1] = high;
+      }
+    }
+  }
+
+  MEDOID_INLINE void collect(int tiles, const int32_t* point, const float* offsets, Found& found) const {
+    uint64_t words[kWords + 1];
+    int32_t starts[kWords + 1], used = 0, total = 0;
+    for (int i = 0; i < divide_up(tiles * kStrip * kBlock, 64); i++) {
+      words[used] = passed[i], starts[used] = 64 * i;
+      used += passed[i] != 0;
+      total += __builtin_popcountll(passed[i]);
+    }
+    words[used] = 0;
+    found.make_room(total);
+    Found::Pair* pairs = found.pairs.data() + found.count;
+    uint8_t* lanes = found.lanes.data() + found.count;
+    found.count += total;
+    uint64_t word = words[0];
+    for (int hit = 0, at = 0; hit < total; hit++) {
+      const unsigned place = starts[at] + __builtin_ctzll(word);
+      const unsigned row = place / kBlock % kStrip;
+      pairs[hit] = {point[row], (distance[place] > 0 ? distance[place] : 0) + offsets[row]};
+      lanes[hit] = place / (kBlock * kStrip) * kBlock + place % kBlock;
+      word &= word - 1;
+      const uint64_t spent = word == 0;
+      word |= words[at + 1] & -spent;
+      at += spent;
+    }
   }
 };
 
 // Stops early once there are more than `room` pairs.
 template <class Code>
 void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count, const float* limit,
-            int64_t room, Found& found) {
+            const float* offset, int64_t room, Found& found) {
   const Codes<Code>& points = strip.codes;
-  const Ints lanes = lane_numbers();
+  Sheet sheet;
   found.count = 0;
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
     int32_t point[kStrip];
-    float limits[kStrip];
+    float limits[kStrip], offsets[kStrip];
     for (int i = 0; i < kStrip; i++) {
       point[i] = visitors[std::min(at + i, count - 1)];
       limits[i] = at + i < count && limit[point[i]] > 0 ? limit[point[i]] : -kInfinity;
+      offsets[i] = offset[point[i]];
       strip.set(i, point[i]);
-      const int32_t later = visitors[std::min(at + i + 2 * kStrip, count - 1)];
-      __builtin_prefetch(points.row(later));
-      __builtin_prefetch(points.row(later) + points.width - 1);
-      __builtin_prefetch(points.scale + later);
-      __builtin_prefetch(points.norm + later);
-      __builtin_prefetch(limit + later);
     }
-    found.make_room(kStrip * kPanel + kLanes);
-    int32_t *lane_out = found.lane.data(), *point_out = found.point.data();
-    float* distance_out = found.distance.data();
-    int64_t next = found.count;
-    for (int first = 0; first < panel.rows; first += kBlock) {
+    // A burst of prefetches would stall, so they are spread over the tiles.
+    const int tiles = divide_up(panel.rows, kBlock), each = divide_up(kStrip, tiles);
+    for (int tile = 0; tile < tiles; tile++) {
+      for (int i = tile * each; i < std::min(kStrip, (tile + 1) * each); i++) {
+        const int32_t later = visitors[std::min(at + i + 2 * kStrip, count - 1)];
+        const char* row = reinterpret_cast<const char*>(points.row(later));
+        for (int64_t byte = 0; byte < points.width * int64_t{sizeof(Code)}; byte += 64) __builtin_prefetch(row + byte);
+        __builtin_prefetch(points.row(later) + points.width - 1);
+        __builtin_prefetch(points.scale + later);
+        __builtin_prefetch(points.norm + later);
+        __builtin_prefetch(limit + later);
+        __builtin_prefetch(offset + later);
+      }
       Floats distance[kStrip][2];
-      distance_tile(panel, first, strip, distance);
-      // Most rows find nothing, and which do is unpredictable: so loop over those, and branch once.
-      float values[kStrip][kBlock];
-      unsigned hits = 0;
-      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-        store(values[i], distance[i][0]);
-        store(values[i] + kLanes, distance[i][1]);
-        hits |= unsigned(below(lesser(distance[i][0], distance[i][1]), splat(limits[i])) != 0) << i;
-      }
-      for (; hits; hits &= hits - 1) {
-        const int i = __builtin_ctz(hits);
-        MEDOID_UNROLL for (int half = 0; half < 2; half++) {
-          const Floats value = load(values[i] + half * kLanes);
-          const unsigned bits = below(value, splat(limits[i]));
-          compress(lane_out + next, lanes + (first + half * kLanes), bits);
-          compress(distance_out + next, (Ints)value, bits);
-          store(point_out + next, splat(point[i]));
-          next += __builtin_popcount(bits);
-        }
-      }
+      distance_tile(panel, tile * kBlock, strip, distance);
+      sheet.write(tile * kBlock, distance, limits);
     }
-    found.count = next;
+    sheet.collect(tiles, point, offsets, found);
   }
 }
 
@@ -118,20 +164,20 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
     Strip<Code> strip(points);
     Found found;
     std::vector<int32_t> visitors;
-    int64_t listed = -1;
+    int64_t listed = -1, visiting = 0;
     for (int64_t task; tasks.next(task);) {
       const Run run = runs[task];
       panel.fill(run.first, run.count);
-      if (listed != run.cell) list_set_bits(visits.data() + run.cell * visits.shape(1), points.rows, visitors);
+      if (listed != run.cell) visiting = list_set_bits(visits.data() + run.cell * visits.shape(1), points.rows, visitors);
       listed = run.cell;
       // Lanes that only pad the last block must find nothing.
       for (int lane = run.count; lane < kPanel; lane++) panel.hide(lane);
-      search(panel, strip, visitors.data(), visitors.size(), limit.data(), room - used, found);
+      search(panel, strip, visitors.data(), visiting, limit.data(), offset.data(), room - used, found);
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 
-      const int32_t *lane = found.lane.data(), *point = found.point.data();
-      const float* distance = found.distance.data();
+      const uint8_t* lane = found.lanes.data();
+      const Found::Pair* pair = found.pairs.data();
       int32_t* point_to = point_out.data();
       float* distance_to = distance_out.data();
       const int64_t total = found.count;
@@ -144,8 +190,8 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
       }
       for (int64_t i = 0; i < total; i++) {
         const int64_t to = next[lane[i]]++;
-        point_to[to] = point[i];
-        distance_to[to] = (distance[i] > 0 ? distance[i] : 0) + offset(point[i]);
+        point_to[to] = pair[i].point;
+        distance_to[to] = pair[i].distance;
       }
     }
   });

@@ -49,7 +49,7 @@ struct Strips {
         continue;
       }
       const Gridded::Row& row = picks.rows[place];
-      *to = -(row.square / 2) - kPanelShift * row.sum;
+      *to = -(row.square / 2) - kShift * row.sum;
       for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(picks.code(place), step);
       index.push_back(row.index);
       error = std::max<double>(error, row.error);
@@ -140,7 +140,7 @@ class Screen {
     for (int64_t lane = 0; lane < count; lane++) {
       int32_t* to = words + lane / kTilePoints * steps * kTilePoints + lane % kTilePoints;
       for (int64_t step = 0; step < steps; step++)
-        to[step * kTilePoints] = word_at(points_.code(places[lane]), step) ^ int32_t(kPanelShift * 0x01010101u);
+        to[step * kTilePoints] = word_at(points_.code(places[lane]), step) ^ int32_t(kShift * 0x01010101u);
       bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
     }
     std::fill(bars_.begin() + count, bars_.end(), INT32_MAX);

@@ -74,41 +74,37 @@ MEDOID_INLINE void store(int32_t* to, Ints value) { *reinterpret_cast<Ints*>(to)
 MEDOID_INLINE Floats splat(float value) { return value - Floats{}; }
 MEDOID_INLINE Ints splat(int32_t value) { return value - Ints{}; }
 
-// multiply_add: each lane adds the dot product of the codes in its two words. Those of `panel` are stored
-//   with kPanelShift added, because VNNI wants one side unsigned.
+// multiply_add: each lane adds the dot product of the codes in its two words. Those of the first are stored
+//   with kShift added, because VNNI wants one side unsigned.
 // below: a bit for each lane in which a < b.
-// compress: writes the lanes whose bits are set, and may write kLanes values in all.
 #if defined(MEDOID_VNNI)
 
-constexpr int kPanelShift = 128;
-MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
+constexpr int kShift = 128;
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints shifted, Ints plain) {
   // With the intrinsic, GCC 12 copies every sum to another register at each step.
-  __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(panel), "v"(strip));
+  __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(shifted), "v"(plain));
   return sum;
 }
 MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm512_min_ps(a, b); }
 MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm512_max_ps(a, b); }
 MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm512_cmp_ps_mask(a, b, _CMP_LT_OQ); }
-MEDOID_INLINE void compress(void* to, Ints value, unsigned bits) {
-  _mm512_storeu_si512(to, _mm512_maskz_compress_epi32(bits, (__m512i)value));
-}
 
 #else
 
-constexpr int kPanelShift = 0;
+constexpr int kShift = 0;
 #if defined(MEDOID_AVX2)
-MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
-  return sum + (Ints)_mm256_madd_epi16((__m256i)panel, (__m256i)strip);
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints shifted, Ints plain) {
+  return sum + (Ints)_mm256_madd_epi16((__m256i)shifted, (__m256i)plain);
 }
 MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm256_min_ps(a, b); }
 MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm256_max_ps(a, b); }
 MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LT_OQ)); }
 #else
-MEDOID_INLINE Ints multiply_add(Ints sum, Ints panel, Ints strip) {
+MEDOID_INLINE Ints multiply_add(Ints sum, Ints shifted, Ints plain) {
 #if defined(__SSE2__)
-  return sum + (Ints)_mm_madd_epi16((__m128i)panel, (__m128i)strip);
+  return sum + (Ints)_mm_madd_epi16((__m128i)shifted, (__m128i)plain);
 #else
-  return sum + panel * strip;
+  return sum + shifted * plain;
 #endif
 }
 MEDOID_INLINE Floats lesser(Floats a, Floats b) { return a < b ? a : b; }
@@ -118,16 +114,7 @@ MEDOID_INLINE unsigned below(Floats a, Floats b) {
   return bits[0] | bits[1] | bits[2] | bits[3];
 }
 #endif
-MEDOID_INLINE void compress(void* to, Ints value, unsigned bits) {
-  for (auto* next = static_cast<int32_t*>(to); bits; bits &= bits - 1) *next++ = value[__builtin_ctz(bits)];
-}
 
 #endif
-
-MEDOID_INLINE Ints lane_numbers() {
-  Ints numbers{};
-  for (int lane = 0; lane < kLanes; lane++) numbers[lane] = lane;
-  return numbers;
-}
 
 MEDOID_END

@@ -47,7 +47,6 @@ struct Strip {
   const int64_t steps;  // words in a row
   std::vector<PartOf<Code>> parts;
   float twice_scale[kStrip], norm[kStrip];
-  int32_t bias[kStrip];
 
   explicit Strip(const Codes<Code>& codes)
       : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), parts(kStrip * codes.width) {}
@@ -57,23 +56,12 @@ struct Strip {
     PartOf<Code>* __restrict to = parts.data() + slot * codes.width;
     const int64_t width = codes.width;
     int64_t i = 0;
-    int32_t sum = 0;
 #if defined(MEDOID_VNNI)
-    if constexpr (kQuantised<Code>) {
-      Ints sums{};
-      for (; i + 64 <= width; i += 64) {
-        const Ints words = load(reinterpret_cast<const int32_t*>(from + i));
-        store(reinterpret_cast<int32_t*>(to + i), words);
-        sums = multiply_add(sums, splat(0x01010101), words);
-      }
-      sum = _mm512_reduce_add_epi32((__m512i)sums);
-    }
+    if constexpr (kQuantised<Code>)
+      for (; i + 64 <= width; i += 64)
+        store(reinterpret_cast<int32_t*>(to + i), load(reinterpret_cast<const int32_t*>(from + i)) ^ int32_t(0x80808080));
 #endif
-    for (; i < width; i++) {
-      to[i] = from[i];
-      if constexpr (kQuantised<Code>) sum += from[i];
-    }
-    bias[slot] = -kPanelShift * sum;
+    for (; i < width; i++) to[i] = kQuantised<Code> && kShift ? PartOf<Code>(int(from[i]) ^ kShift) : from[i];
     twice_scale[slot] = 2 * codes.scale[row];
     norm[slot] = codes.norm[row];
   }
@@ -91,7 +79,8 @@ struct Panel {
   const int64_t steps;
   std::vector<int32_t> storage;
   int32_t* words;  // [block][step][kBlock], on a cache line
-  float scale[kPanel], norm[kPanel];
+  alignas(64) float scale[kPanel], norm[kPanel];
+  alignas(64) int32_t bias[kPanel];  // takes the strip's shift out again
   int rows = 0;
 
   explicit Panel(const Codes<Code>& codes)
@@ -110,13 +99,19 @@ struct Panel {
       for (int64_t step = 0; step < length; step++) {
         PartOf<Code> parts[kParts];
         for (int i = 0; i < kParts; i++) parts[i] = from[step * kParts + i];
-        int32_t word;
-        std::memcpy(&word, parts, 4);
-        to[step * kBlock] = kQuantised<Code> ? word ^ int32_t(kPanelShift * 0x01010101u) : word;
+        std::memcpy(to + step * kBlock, parts, 4);
       }
       scale[lane] = codes.scale[row];
       norm[lane] = codes.norm[row];
     }
+    if constexpr (kQuantised<Code>)
+      for (int lane = 0; lane < divide_up(count, kBlock) * kBlock; lane += kLanes) {
+        const int32_t* from = words + lane / kBlock * steps * kBlock + lane % kBlock;
+        Ints sum{};
+        for (int64_t step = 0; kShift && step < steps; step++)
+          sum = multiply_add(sum, splat(int32_t(kShift * 0x01010101u)), load(from + step * kBlock));
+        store(bias + lane, -sum);
+      }
   }
 
   // Puts a lane infinitely far from everything.
@@ -130,14 +125,15 @@ struct Panel {
 MEDOID_INLINE void dot_tile(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip, Ints (&dot)[kStrip][2]) {
   const int64_t steps = panel.steps;
   const int32_t *block = panel.words + first * steps, *rows = strip.words(0);
-  MEDOID_UNROLL for (int i = 0; i < kStrip; i++) dot[i][0] = dot[i][1] = splat(strip.bias[i]);
+  MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) dot[i][half] = load(panel.bias + first + half * kLanes);
   int64_t step = 0;
   do {
     const Ints low = load(block + step * kBlock), high = load(block + step * kBlock + kLanes);
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
       const Ints word = splat(rows[i * steps + step]);
-      dot[i][0] = multiply_add(dot[i][0], low, word);
-      dot[i][1] = multiply_add(dot[i][1], high, word);
+      dot[i][0] = multiply_add(dot[i][0], word, low);
+      dot[i][1] = multiply_add(dot[i][1], word, high);
     }
   } while (++step < steps);
 }

@@ -1,16 +1,19 @@
 """Cells of a set of sites, so that a search for near pairs can leave most pairs out."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
 
 from medoid.selection import kernels
 from medoid.selection.codes import Codes, scramble, spread
+from medoid.selection.demand import Need
 
-_SITES_PER_CELL = 256
 _MOST_CELLS = 1024
-_TRAINING_PER_CELL = 24
-_TRAINING_ROUNDS = 3
+_TRAINING_SHARE = 0.04  # of the search that the cells serve
+_PAIRS_PER_MEAN = 300  # what adding a row to a mean costs
+_TRIAL_ROWS = 257
+_FAR = 1e38
 _CROWDED = 16  # times the mean size
 _ALWAYS_CROWDED = 1 << 15
 
@@ -22,12 +25,14 @@ class Cells:
     """The cell of each site. Copies of an earlier site in a crowded cell are put past the last cell."""
 
     @staticmethod
-    def of(sites: Codes, threads: int = 1, most: int = _MOST_CELLS) -> "Cells":
-        """A few rounds of k-means on a sample."""
-        count = min(len(sites) // _SITES_PER_CELL + 1, _MOST_CELLS, most)
-        rows = spread(np.arange(len(sites)), count * _TRAINING_PER_CELL)
+    def of(sites: Codes, count: int, threads: int, pairs: float = 0) -> "Cells":
+        """At most `count` cells, by k-means on a sample: the more `pairs` they serve, the more care."""
+        count = min(count, _MOST_CELLS)
+        work = min(max(int(_TRAINING_SHARE * pairs / (count * (count + _PAIRS_PER_MEAN))), 72), 512)
+        rounds = math.isqrt(work // 8)
+        rows = spread(np.arange(len(sites)), count * (work // rounds))
         sample = sites[rows[np.argsort(scramble(rows))]]
-        centres = k_means(sample, sample[:count], _TRAINING_ROUNDS, None, threads)
+        centres = k_means(sample, sample[:count], rounds, None, threads)
         cell, _ = kernels.nearest(sites, centres, threads)
         crowd = np.flatnonzero(np.bincount(cell)[cell] > min(_CROWDED * len(sites) // count, _ALWAYS_CROWDED))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
@@ -38,9 +43,25 @@ class Cells:
         cells = len(self.centres)
         return kernels.sort_by_cell(self.cell, cells)[: np.count_nonzero(self.cell < cells)]
 
-    def probes(self, points: Codes, share: float, threads: int = 1) -> kernels.Probes:
-        """Sends each point to its nearest cells: as many as hold `share` of the sites."""
-        return kernels.probes(points, self.centres, self.cell, int(min(share, 1) * len(self.cell)), threads)
+    def probes(self, need: Need, share: float, threads: int = 1) -> kernels.Probes:
+        """Sends the rows to their nearest cells, so that on average each meets `share` of the sites.
+
+        A row looks past its nearest cell in proportion to the distance of its present pick, and a little
+        further if it is heavy. One deep in a cluster visits few cells, and leaves more for one between many.
+        """
+        is_open = need.limit > 0
+        reach = need.objective.distance_at(need.loss) * np.sqrt(np.sqrt(np.sqrt(need.weight)))
+        rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)
+        distance = kernels.distances(need.codes[rows], self.centres)
+        excess = ((distance - distance.min(axis=1, keepdims=True)) / reach[rows, None].astype(float)).ravel()
+        budget = int(min(share, 1) * len(self.cell))
+        # One huge cell must not shut the points out of all the cells behind it.
+        size = np.minimum(np.bincount(self.cell, minlength=len(self.centres)), budget // 2)
+        order = np.argsort(excess)
+        within = size[order % len(self.centres)].cumsum().searchsorted(budget * len(rows), "right")
+        factor = excess[order[min(within, len(order) - 1)]] if len(rows) else np.float64(0)
+        margin = np.where(is_open, np.minimum(factor * reach, _FAR), -np.inf)
+        return kernels.probes(need.codes, self.centres, self.cell, margin, threads)
 
 
 def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | None, threads: int) -> Codes:

@@ -46,12 +46,10 @@ class Probes:
     """For each cell, a bit for each point that visits it."""
 
 
-def probes(points: Codes, centres: Codes, cell: np.ndarray, budget: int, threads: int = 1) -> Probes:
-    """Each point visits its nearest cell, and the next nearest while it meets at most `budget` sites."""
-    # One huge cell must not shut a point out of all the cells behind it.
-    size = np.minimum(np.bincount(cell, minlength=len(centres))[: len(centres)], budget // 2).astype(np.int32)
+def probes(points: Codes, centres: Codes, cell: np.ndarray, margin: np.ndarray, threads: int = 1) -> Probes:
+    """Each point visits the cells that are within its margin of being the nearest, in squared distance."""
     visits = np.zeros((len(centres), _bytes_for_bits(len(points))), np.uint8)
-    loops(reference).visits(*_arrays(points, centres), size, budget, visits, threads)
+    loops(reference).visits(*_arrays(points, centres), margin.astype(np.float32), visits, threads)
     return Probes(cell, visits)
 
 

@@ -20,6 +20,7 @@ _NEARLY_ALL = 0.9
 _RIVALRY = 1.5
 _OPENING = 128  # the first k / 128 picks matter little to the rest
 _DENSE_SHARE = 0.6
+_SITES_PER_CELL = 128
 
 
 class Phases:
@@ -56,8 +57,9 @@ class Phases:
             )
         goal = min(goal, stop)
         rows, sample, graph = self._graph(goal, count)
-        picks = lazy_greedy(graph, sample, goal - done, self.rank, threads=self.threads)
-        if goal == budget.k < len(self.sites) and len(picks.index):
+        reused = goal == budget.k < len(self.sites) and bool(budget.polish_rows or budget.swap_passes)
+        picks = lazy_greedy(graph, sample, goal - done, self.rank, consume=not reused, threads=self.threads)
+        if reused and len(picks.index):
             if budget.polish_rows:
                 step = min(1, _RIVALRY * len(picks.index) / budget.rivals)
                 rivals = lazy_greedy(graph, sample, budget.rivals, self.rank, step=step, threads=self.threads)
@@ -104,13 +106,14 @@ class Phases:
             else:
                 sample = need.take(rows, times)
             share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
-            probes = self._cells.probes(sample.codes, share, self.threads) if share < _DENSE_SHARE else None
+            probes = self._cells.probes(sample, share, self.threads) if share < _DENSE_SHARE else None
             if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):
                 return rows, sample, graph
 
     @cached_property
     def _cells(self) -> Cells:
-        return Cells.of(self.sites, self.threads)
+        count = len(self.sites) // _SITES_PER_CELL + 1
+        return Cells.of(self.sites, count, self.threads, self.budget.pairs(self.budget.k))
 
     def _widened(self, picks: Picks, rows: np.ndarray) -> Picks:
         """Picks made on all the rows that had anything to gain, with the other rows put back."""

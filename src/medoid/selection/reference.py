@@ -127,17 +127,11 @@ def top(*arguments: ndarray) -> None:
 
 
 def visits(*arguments: ndarray) -> None:
-    """(point codes, centre codes, size, budget, bits, threads)"""
-    *codes, size, budget, bits, _ = arguments
-    near = np.zeros((8 * bits.shape[1], len(size)), bool)
+    """(point codes, centre codes, margin, bits, threads)"""
+    *codes, margin, bits, _ = arguments
+    near = np.zeros((8 * bits.shape[1], len(bits)), bool)
     for rows, block in _blocks(*codes):
-        order = block.view(np.int32)
-        low, high = order.min(axis=1), order.max(axis=1) + 1
-        for _halving in range(12):
-            middle = low + (high - low) // 2
-            within = np.where(order <= middle[:, None], size, 0).sum(axis=1) <= budget
-            low, high = np.where(within, middle, low), np.where(within, high, middle)
-        near[: len(codes[0])][rows] = order <= low[:, None]
+        near[: len(margin)][rows] = block <= (block.min(axis=1) + margin[rows])[:, None]
     bits[:] = np.packbits(near.T, axis=1, bitorder="little")
 
 

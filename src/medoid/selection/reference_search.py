@@ -18,6 +18,7 @@ def lazy_greedy(
     bonus: ndarray,
     rank: ndarray,
     step: float,
+    consume: bool,
     loss: ndarray,
     owner: ndarray,
     picks: ndarray,

@@ -74,19 +74,21 @@ def lazy_greedy(
     *,
     step: float = 1.0,
     own: tuple[np.ndarray, np.ndarray] | None = None,
+    consume: bool = False,
     threads: int = 1,
 ) -> Picks:
     """Exact greedy on the graph: k picks, or fewer if nothing gains. The lowest rank wins ties.
 
     With `step` below 1 a pick gives only that share of its gain, so each place draws several rival picks.
     `own` is a row and a gain for each candidate: the gain is counted in place of its edge to that row.
+    `consume` is faster, but leaves the graph unfit for further use.
     """
     own_row, bonus = own or (np.full(len(rank), -1), np.zeros(len(rank)))
     loss, owner = need.loss.copy(), np.full(len(need), -1, np.int32)
     index, gain = np.empty(k, np.int32), np.empty(k)
     count = loops(reference_search).lazy_greedy(
         *(graph.begin, graph.end, graph.row, graph.loss),
-        *(need.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step),
+        *(need.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step, consume),
         *(loss, owner, index, gain, threads),
     )
     return Picks(index[:count], gain[:count], owner, loss)

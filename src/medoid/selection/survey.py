@@ -15,6 +15,7 @@ from medoid.selection.codes import Codes
 from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, lazy_greedy
 
+_SITES_PER_CELL = 256
 _BATCH = 4096
 _BATCH_ROOM = 1 << 22
 _DAMPING = 0.34  # so about three picks for each place
@@ -63,13 +64,10 @@ def _best(
 ) -> np.ndarray:
     count = budget.shortlist
     # Each row visits a whole cell at least, so many rows need small cells.
-    cells = Cells.of(
-        candidates,
-        threads,
-        max(budget.survey_cells, 4 * len(sample) * len(candidates) // budget.survey_pairs),
-    )
+    most = max(budget.survey_cells, 4 * len(sample) * len(candidates) // budget.survey_pairs)
+    cells = Cells.of(candidates, min(most, len(candidates) // _SITES_PER_CELL + 1), threads)
     order = cells.order()
-    probes = cells.probes(sample.codes, budget.survey_pairs / (len(candidates) * len(sample)), threads)
+    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), threads)
 
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
         # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
@@ -81,7 +79,7 @@ def _best(
             return [part for half in np.array_split(batch, 2) for part in marginal_gains(half)]
         quota = min(len(batch), _SLACK * count * len(batch) // len(order) + 32)
         picks = lazy_greedy(
-            graph, sample, quota, rank[batch], step=_DAMPING, own=(own[0][batch], own[1][batch])
+            graph, sample, quota, rank[batch], step=_DAMPING, own=(own[0][batch], own[1][batch]), consume=True
         )
         return [(batch[picks.index], picks.gain)]
 
