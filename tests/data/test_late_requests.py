@@ -6,6 +6,7 @@ import base64
 import pytest
 
 from medoid.api.collections import Write
+from medoid.catalog import etcd, records
 from medoid.errors import Conflict
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
@@ -122,3 +123,13 @@ def test_a_retry_after_the_window_is_refused(start_cluster):
     with pytest.raises(Conflict, match="no longer known"):
         points.send([1], vectors, **once)
     points.check()
+
+
+async def test_a_mark_that_lands_late_does_not_hold_the_floor_for_ever(cluster):
+    async with coordinator(cluster) as data:
+        store, lease = data.context.etcd, data.context.lease
+        lease.id = int((await store.call("lease/grant", {"TTL": 60}))["ID"])
+        mark = f"marks/{lease.id}"
+        await store.txn((), [etcd.put(mark, records.encode(0), lease.id)])
+        await data.clock.refresh()
+        assert await store.get(mark) is None
