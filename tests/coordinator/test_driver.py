@@ -87,3 +87,11 @@ def test_a_partition_that_comes_back_only_delays_the_job():
     simulation.at(0, simulation.silence, simulation.holders(17), 100, True)
     assert simulation.run() == expected
     assert simulation.now > 100
+
+
+def test_a_job_whose_retries_never_pause_is_still_refused():
+    nodes = make_nodes(100, per_box=4)
+    simulation = Simulation(nodes, planned(40)[0], 0)
+    simulation.cut = {(reader, holder) for reader in nodes for holder in nodes if reader != holder}
+    with pytest.raises(Unavailable, match=r"gave up after 120 s: merge task \d+ .* could not pull"):
+        simulation.run()

@@ -17,7 +17,7 @@ import aiohttp
 import msgspec
 import xxhash
 
-from medoid.errors import Error, Unavailable
+from medoid.errors import Error, TooLarge, Unavailable
 
 Compare = dict[str, Any]
 Op = dict[str, Any]
@@ -25,6 +25,7 @@ Op = dict[str, Any]
 MAX_OPS = 127  # etcd allows 128 in each list of a transaction, and one is ours
 _ROOT = "/medoid/"
 _PAGE = 5000
+_MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
 # The gRPC codes that asking again will not change: invalid argument, not found, already exists,
@@ -169,18 +170,21 @@ class Etcd:
         entries = page = outcome.reads[0]
         while len(page) == _PAGE:
             rest = {**_span(prefix, True), "key": _key(page[-1].key + "\0")}
-            page = _entries(
-                await self.call("kv/range", {**rest, "limit": _PAGE, "revision": outcome.revision})
-            )
+            page = _entries(await self._range({**rest, "limit": _PAGE}, outcome.revision))
             entries += page
         return entries
 
     async def changes(self, prefix: str, after: int) -> tuple[list[Entry], int, int]:
         """The keys under `prefix` written after a revision, how many keys it has, and the revision now."""
         revision = (await self.txn((), ())).revision
-        query = {**_span(prefix, True), "min_mod_revision": after + 1, "revision": revision}
-        reply = await self.call("kv/range", query)
+        reply = await self._range({**_span(prefix, True), "min_mod_revision": after + 1}, revision)
         return _entries(reply), int(reply.get("count", 0)), revision
+
+    async def _range(self, query: dict[str, Any], revision: int) -> dict[str, Any]:
+        try:
+            return await self.call("kv/range", {**query, "revision": revision})
+        except Refused as error:  # the revision was compacted during a pause, or a stale member lacks it
+            raise Unavailable(f"a read of the catalog must start again: {error}") from None
 
     async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
         """Send a request to one member after another, until one answers or `patience` seconds pass."""
@@ -202,10 +206,12 @@ class Etcd:
                 await asyncio.sleep(0.05)
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
+        if len(data := msgspec.json.encode(body)) > _MAX_REQUEST:
+            raise TooLarge("a name or a record is too long for the catalog")
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(body)) as response,
+                self._session.post(f"{url}/v3/{path}", data=data) as response,
             ):
                 reply = msgspec.json.decode(await response.read())
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
@@ -214,7 +220,9 @@ class Etcd:
             message = f"{url}: {reply.get('message') or reply['error']}"
             if "lease not found" in message:
                 raise LeaseEnded(message)
-            raise (Refused if reply.get("code") in _FINAL_CODES else Unavailable)(message)
+            # From 3.5 on a learner says "failed precondition", though any other member would answer.
+            final = reply.get("code") in _FINAL_CODES and "not supported for learner" not in message
+            raise (Refused if final else Unavailable)(message)
         for found in reply, *(part.get("response_range", {}) for part in reply.get("responses", ())):
             if "kvs" in found:
                 found["kvs"] = [_entry(pair, url) for pair in found["kvs"]]

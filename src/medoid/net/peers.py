@@ -106,7 +106,7 @@ class Peers:
                     return await self._exchange(url, rpc, Body(message, bulk))
                 finally:
                     peer.calls.discard(deadline)
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             peer.up = False
             raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
 

@@ -19,6 +19,7 @@ from medoid.selection.graph import Pull, Reports, Stage, Task
 STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
 _INTERNAL_ERRORS = 3
+_LAST_TRIES = 3
 _IN_FLIGHT_PER_CORE = 2
 _RELAY_FROM = 5  # tasks that pull one whole output
 
@@ -77,6 +78,8 @@ class _Slot:
     trouble: tuple[float, str] | None = None
     """Since when it has not been able to run, and why."""
     internal_errors: int = 0
+    overdue: int = 0
+    """Failures after it had been in trouble for STUCK_SECONDS."""
 
 
 @dataclass(eq=False)
@@ -149,7 +152,11 @@ class Driver:
         # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
         if not isinstance(outcome, Lost) or slot.trouble:
             slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
-        self._note_trouble(slot, reason, now)
+        since, reason = self._note_trouble(slot, reason, now)
+        # With many tasks or nodes some retry is always running, so `_review` alone would never give up.
+        slot.overdue += now - since > STUCK_SECONDS
+        if slot.overdue >= _LAST_TRIES and not slot.attempts:
+            raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
         if not slot.attempts:
             self._unplaced[slot] = None
 
@@ -348,7 +355,7 @@ class Driver:
                 self._drop(needless)
 
     def _drop(self, slot: _Slot) -> None:
-        slot.wanted, slot.trouble, slot.node = False, None, None
+        slot.wanted, slot.trouble, slot.node, slot.overdue = False, None, None, 0
         slot.stage.wanted -= 1
         self._wanted.remove(slot)
         self._unplaced.pop(slot, None)
@@ -360,12 +367,13 @@ class Driver:
         slot.attempts.remove(attempt)
         self._in_flight[attempt.node.box] -= 1
 
-    def _note_trouble(self, slot: _Slot, reason: str, now: float) -> None:
+    def _note_trouble(self, slot: _Slot, reason: str, now: float) -> tuple[float, str]:
         task = slot.task
         subject = f"{slot.stage.trace.name} task {task.index}"
         if task.partition is not None:
             subject = f"partition {task.partition} (on {', '.join(self._world.holders(task.partition))})"
         slot.trouble = slot.trouble[0] if slot.trouble else now, f"{subject} is out of reach: {reason}"
+        return slot.trouble
 
 
 def _usual_duration(stage: _Stage) -> float | None:

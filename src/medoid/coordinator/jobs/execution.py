@@ -135,6 +135,9 @@ class Execution:
         except Error as error:
             log.info("%s task %d failed: %s", attempt.stage, task.index, error, extra={"job": work.id})
             outcome = error
+        except Exception as fault:  # or the driver would wait for this attempt for ever
+            log.exception("a call to %s failed", attempt.node.name, extra={"job": work.id})
+            outcome = Error(f"internal error: {fault!r}")
         self._calls.pop(attempt, None)
         self._ended.append((attempt, outcome))
         self._wake.set()

@@ -1,0 +1,56 @@
+"""The etcd client, against stand-in members that give the real ones' error replies."""
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from medoid.catalog.etcd import Etcd
+from medoid.errors import TooLarge, Unavailable
+
+SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}]}
+
+
+@pytest.fixture
+async def members():
+    servers, seen = [], []
+
+    async def start(*answers):
+        """One member for each function, which maps a request's path to the reply."""
+        for answer in answers:
+
+            async def handle(request, answer=answer):
+                seen.append(request.path)
+                return web.json_response(answer(request.path))
+
+            app = web.Application()
+            app.router.add_post("/{path:.*}", handle)
+            servers.append(server := TestServer(app))
+            await server.start_server()
+        return Etcd([str(server.make_url("")) for server in servers], session), seen
+
+    async with aiohttp.ClientSession() as session:
+        yield start
+    for server in servers:
+        await server.close()
+
+
+@pytest.mark.parametrize("code", [14, 9], ids=["3.4", "3.5"])
+async def test_a_learner_is_passed_over(members, code):
+    learner = {"code": code, "message": "etcdserver: rpc not supported for learner"}
+    store, _ = await members(lambda _: learner, lambda _: SOUND)
+    assert await store.get("key") is None
+
+
+async def test_a_read_whose_revision_is_compacted_can_be_tried_again(members):
+    compacted = {"code": 11, "message": "etcdserver: mvcc: required revision has been compacted"}
+    store, _ = await members(lambda path: compacted if path.endswith("range") else SOUND)
+    with pytest.raises(Unavailable, match="compacted"):
+        await store.changes("blobs/", 1)
+
+
+async def test_a_request_past_the_limit_is_not_sent(members):
+    store, seen = await members(lambda _: SOUND)
+    with pytest.raises(TooLarge):
+        await store.get("x" * 2_000_000)
+    assert not seen
