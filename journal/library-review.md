@@ -44,7 +44,7 @@ three etcd 3.4.23 members on one 32-core box with a load average of 40 to 110, s
   37,393 attempts after 1,000 s. The same happened to a merge that fitted no box. A task's third failure after 120 s of
   trouble now refuses the job: at 125 s in both cases. The seeded faults had missed it because they all heal.
 - **Outputs were named by the epoch's number.** After a restore that number goes to other rows, while nodes may still hold
-  an interrupted job's outputs. They are now named by the snapshot's digest. Found by reading, not reproduced.
+  an interrupted job's outputs. Their names now include the snapshot's digest. Found by reading, not reproduced.
 - **One internal error stopped all compaction** of the collections after it, in every round. That partition now rests.
 - **The HTTP fuzzer passed any 503** if the request named `timeout`. It now passes only the refusal that a limit under 1 s asks for.
 

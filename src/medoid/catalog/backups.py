@@ -4,6 +4,8 @@ It holds records and not etcd's own snapshot, so it does not depend on etcd's ve
 would be wrong later: leases, running jobs, nodes, and writes that are not sealed.
 """
 
+import asyncio
+
 import msgspec
 
 from medoid.api.operations import TokenInfo
@@ -84,9 +86,10 @@ def decode(file: bytes) -> Backup:
 async def read_collections(store: Etcd) -> list[Saved]:
     """All of them as they are at one moment."""
     tables: list[Table] = [COLLECTIONS, HEADS, SNAPSHOTS, RETIRED, IMPORTS]
-    reads = (
-        await store.txn((), [*(table.read_under("") for table in tables), BLOBS.read_under(_EPOCHS)])
-    ).reads
+    # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
+    revision = (await store.txn((), ())).revision
+    prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
+    reads = await asyncio.gather(*(store.scan(prefix, revision) for prefix in prefixes))
     collections, heads, *parts = (
         sorted(map(table.decode, entries), key=lambda stored: stored.created)
         for table, entries in zip([*tables, BLOBS], reads, strict=True)

@@ -164,13 +164,16 @@ class Etcd:
         """The key as it is now."""
         return next(iter((await self.txn((), [read(key)])).reads[0]), None)
 
-    async def scan(self, prefix: str) -> list[Entry]:
-        """Every key under `prefix`, in order, as they all were at one moment during the call."""
-        outcome = await self.txn((), [read(prefix, prefix=True, limit=_PAGE)])
-        entries = page = outcome.reads[0]
+    async def scan(self, prefix: str, revision: int = 0) -> list[Entry]:
+        """Every key under `prefix`, in order, as they all were at `revision`, or else during the call."""
+        if revision:
+            page = _entries(await self._range({**_span(prefix, True), "limit": _PAGE}, revision))
+        else:
+            _, revision, (page,) = await self.txn((), [read(prefix, prefix=True, limit=_PAGE)])
+        entries = page
         while len(page) == _PAGE:
             rest = {**_span(prefix, True), "key": _key(page[-1].key + "\0")}
-            page = _entries(await self._range({**rest, "limit": _PAGE}, outcome.revision))
+            page = _entries(await self._range({**rest, "limit": _PAGE}, revision))
             entries += page
         return entries
 

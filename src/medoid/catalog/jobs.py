@@ -4,6 +4,7 @@ jobs/ID                 the job: written when it is accepted, and once more when
 running/ID              its team, while it runs
 drivers/ID              the URL of the coordinator that drives it, under that coordinator's lease
 history/AGE-ID          its team; these keys sort newest first
+teams/TEAM/AGE-ID       the same, for listing one team's jobs
 results/DIGEST          the ID of the last job that answered this very request
 
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
@@ -62,8 +63,12 @@ def _history_key(info: JobInfo) -> str:
     return f"history/{_folder(info)}"
 
 
+def _team_key(info: JobInfo) -> str:
+    return f"teams/{info.team}/{_folder(info)}"
+
+
 def _job_of(history: Entry) -> str:
-    return history.key.partition("-")[2]
+    return history.key.rpartition("/")[2].partition("-")[2]
 
 
 class JobCatalog:
@@ -77,6 +82,7 @@ class JobCatalog:
             etcd.put(f"jobs/{info.job}", records.encode(record)),
             etcd.put(f"running/{info.job}", team),
             etcd.put(_history_key(info), team),
+            etcd.put(_team_key(info), team),
         ]
         return (
             await self._etcd.txn([etcd.at_revision(f"jobs/{info.job}", 0), *when], [*writes, *also])
@@ -134,32 +140,26 @@ class JobCatalog:
         return record if record and record.digest == digest and record.info.state == "done" else None
 
     async def newest(self, limit: int, team: str | None) -> list[JobRecord]:
-        jobs: list[str] = []
-        start = ""
-        while len(jobs) < limit and (page := await self._history(start, 2_000)):
-            jobs += [_job_of(entry) for entry in page if team in (None, records.decode(entry.value, str))]
-            start = page[-1].key.removeprefix("history/") + "\0"
-        return await self._get_many(jobs[:limit])
+        return await self._listed("history/" if team is None else f"teams/{team}/", limit)
 
     async def folders(self) -> set[str]:
         return {entry.key.removeprefix("history/") for entry in await self._etcd.scan("history/")}
 
     async def older_than(self, seconds: float) -> list[JobRecord]:
         """Some of the jobs that were submitted that long ago."""
-        return await self._get_many(
-            [_job_of(entry) for entry in await self._history(_age(time.time() - seconds), 500)]
-        )
+        return await self._listed("history/", 500, _age(time.time() - seconds))
 
     async def forget(self, record: JobRecord) -> None:
         job, result = record.info.job, f"results/{record.digest}"
         await self._etcd.txn([etcd.holds(result, records.encode(job))], [etcd.delete(result)])
         await self._etcd.txn(
             [etcd.exists(_history_key(record.info)), etcd.at_revision(f"running/{job}", 0)],
-            [etcd.delete(f"jobs/{job}"), etcd.delete(_history_key(record.info))],
+            [etcd.delete(key) for key in (f"jobs/{job}", _history_key(record.info), _team_key(record.info))],
         )
 
-    async def _history(self, start: str, limit: int) -> list[Entry]:
-        return (await self._etcd.txn((), [etcd.read("history/", True, limit, start)])).reads[0]
+    async def _listed(self, prefix: str, limit: int, start: str = "") -> list[JobRecord]:
+        (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit, start)])).reads
+        return await self._get_many([_job_of(entry) for entry in entries])
 
     async def _get_many(self, jobs: Sequence[str]) -> list[JobRecord]:
         found = []

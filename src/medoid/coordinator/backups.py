@@ -24,7 +24,7 @@ from medoid.errors import Conflict, Error, NotFound, Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import INVENTORY
 
-_HOLD_WITHIN = GRACE / 3
+_HOLD_WITHIN = GRACE * 2 / 3
 _ATTEMPTS = 3
 
 

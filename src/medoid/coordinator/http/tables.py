@@ -1,14 +1,18 @@
 """Replies too large to hold at once."""
 
+import asyncio
 from collections.abc import AsyncIterator
 
 import pyarrow as pa
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from medoid.api.jobs import ARROW
 from medoid.api.results import json_lines
+from medoid.errors import BadRequest
+from medoid.net.wire import SLICE
 
 _ROWS_AT_ONCE = 8_192
+_STALLED = 120.0  # seconds for a reader to take one slice
 
 
 async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -> web.StreamResponse:
@@ -17,14 +21,29 @@ async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -
     Nothing is sent before the first table is there, so an early error is an ordinary reply.
     A later one breaks the connection.
     """
+    if request.version < HttpVersion11:
+        raise BadRequest("this needs HTTP/1.1, since under 1.0 a reply that broke off would look whole")
     table = await anext(tables)
     as_arrow = ARROW in request.headers.get("Accept", "")
     response = web.StreamResponse(headers={"Content-Type": ARROW if as_arrow else "application/jsonl"})
     await response.prepare(request)
     if as_arrow:
-        await response.write(memoryview(table.schema.serialize()))
+        await _send(request, response, table.schema.serialize())
     while table is not None:
         for batch in table.to_batches(_ROWS_AT_ONCE):
-            await response.write(memoryview(batch.serialize()) if as_arrow else json_lines(batch))
+            await _send(request, response, batch.serialize() if as_arrow else json_lines(batch))
         table = await anext(tables, None)
     return response
+
+
+async def _send(request: web.Request, response: web.StreamResponse, data: pa.Buffer | bytes) -> None:
+    """aiohttp would wait for ever for a reader, who meanwhile holds memory and a place among the jobs."""
+    view = memoryview(data)
+    try:
+        for start in range(0, len(view), SLICE):
+            async with asyncio.timeout(_STALLED):
+                await response.write(view[start : start + SLICE])
+    except TimeoutError:
+        if request.transport:
+            request.transport.abort()  # closing would wait for the unsent bytes
+        raise

@@ -198,8 +198,9 @@ class Jobs:
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
             timeout=asked.timeout,
+            # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
             digest=digest_of(
-                ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.schema, kind, request, contents
+                ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.digest, kind, request, contents
             ),
         )
         return record if await self.catalog.create(record, *self._data.snapshots.pin(snapshot, job)) else None
