@@ -20,7 +20,7 @@ _SEARCHED, _LEAST_SEARCHED = 16_384, 1 << 23  # by all leaves together: for each
 _MANY_LEAVES = 64
 _MERGERS, _MERGER_ROWS = 256, 1 << 16  # more or smaller mergers cost more in requests than they save
 _PICKS_PER_REGION = 32
-_OFFERED = 12
+_OFFERED = 20
 _SHARP_MERGERS, _SHARP_ROWS = 1024, 1 << 17
 
 

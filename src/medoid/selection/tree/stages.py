@@ -16,7 +16,7 @@ from medoid.selection.tree.sizes import Sizes
 
 _SAMPLE = 4096  # rows on which the root compares the finalists
 _MIN_OFFERED = 512
-_EFFORT, _SHARP_EFFORT = 0.25, 0.99  # below the root, greedy only draws up a shortlist
+_LEAF_EFFORT, _EFFORT, _SHARP_EFFORT = 0.25, 0.5, 0.99  # below the root, greedy only draws up a shortlist
 
 
 def picking_stage(
@@ -56,13 +56,13 @@ class _Planner:
         buckets = cell_count(self.job) if sizes.by_region else sizes.hash_buckets
         if sizes.sent(quota.most) <= sizes.capacity:
             buckets = 1
-        order = LeafOrder(quota, _EFFORT, buckets, 0 if sizes.by_region else _SAMPLE)
+        order = LeafOrder(quota, _LEAF_EFFORT, buckets, 0 if sizes.by_region else _SAMPLE)
         attachments = (*(["frame"] if sizes.by_region and buckets > 1 else []), *eligible.id_lists(self.job))
         tasks = []
         for partition, rows in enumerate(self.job.rows):
             cost = self.costs.routing(rows)
             if rows > quota.whole:
-                cost = self.costs.picking(rows, quota.picks, _EFFORT, quota.searched)
+                cost = self.costs.picking(rows, quota.picks, _LEAF_EFFORT, quota.searched)
             task = self._task(partition, [], order, cost)
             tasks.append(msgspec.structs.replace(task, partition=partition, attachments=attachments))
         return Stage(name="leaf", round=1, tasks=tuple(tasks))
