@@ -9,6 +9,7 @@ import psutil
 import pyarrow as pa
 
 _LOOK_EVERY = 10.0
+_SHRINKS = 5  # connections and cached tables outlast the work by half a minute
 _BUSY = 0.1  # CPU seconds in that time
 
 
@@ -28,11 +29,12 @@ def _shrink() -> None:
 
 async def shrink_when_idle() -> None:
     """Allocators keep what a burst of work freed, and a box may have a thousand nodes."""
-    worked = False
+    shrinks_left = 0
     while True:
         before = time.process_time()
         await asyncio.sleep(_LOOK_EVERY)
-        busy = time.process_time() - before > _BUSY
-        if worked and not busy:
+        if time.process_time() - before > _BUSY:
+            shrinks_left = _SHRINKS
+        elif shrinks_left:
+            shrinks_left -= 1
             _shrink()
-        worked = busy
