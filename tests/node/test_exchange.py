@@ -1,5 +1,7 @@
 """Relaying a table between nodes."""
 
+import itertools
+import os
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -23,7 +25,7 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_pa
     assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
     assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
     assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}
-    assert cache.get("k", "j") is None
+    assert cache.report("k", "j") is None
 
 
 async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_last_job(tmp_path):
@@ -31,11 +33,11 @@ async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_l
     cache = Cache(board, tmp_path)
     await cache.put("k", "first", Output(TABLE))
     assert board.may_hold(500)
-    assert cache.get("k", "second").table == TABLE
+    assert cache.rows("k", "second") == TABLE
     cache.release("first")
-    assert cache.get("k", "second").table == TABLE
+    assert cache.rows("k", "second") == TABLE
     cache.release("second")
-    assert cache.get("k", "second") is None
+    assert cache.report("k", "second") is None
 
 
 async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
@@ -57,3 +59,16 @@ async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
     found = await nodes["a:0"].pull(Slices("j", holders | {"lost": "b:3"}, (1, 2)))
     assert found == {key: TABLE.slice(i) for i, key in enumerate(holders)}
     assert sorted(target[0] for caller, target in calls if caller == "a:0") == ["a", "b", "c"]
+
+
+async def test_a_spilled_output_gives_the_same_slices_or_none(tmp_path):
+    table = pa.table({"x": range(200_000), "y": ["a", None] * 100_000}, metadata={"kept": "yes"})
+    output = Output(table, offsets=[0, 0, 7, 70_000, 200_000, 200_000])
+    cache = Cache(Board(tmp_path, cores=1, memory=1_000), tmp_path)
+    await cache.put("k", "j", output)
+    for buckets in [None, *itertools.combinations(range(6), 2)]:
+        assert cache.rows("k", "j", buckets).equals(output.slice(buckets), check_metadata=True)
+
+    os.pwrite(cache._entries["k"].output._file.fileno(), b"rot", 5_000)
+    assert cache.rows("k", "j", (1, 2)) is None
+    assert cache.report("k", "j") is None

@@ -46,7 +46,7 @@ class Exchange:
         self._peers = peers
         self._files = files
         self._cache = cache
-        self._flights = SingleFlight[Output]()
+        self._flights = SingleFlight[pa.Table]()
 
     async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[dict[str, int]]:
         """This node's own slices, and those that it is asked to fetch from its neighbours."""
@@ -58,7 +58,7 @@ class Exchange:
         return WithBulk({key: len(part) for key, part in parts.items()}, list(parts.values()))
 
     async def serve_relay(self, wanted: Relayed, _: memoryview) -> WithBulk[None]:
-        return WithBulk(None, [encode_table((await self._keep(wanted)).table)])
+        return WithBulk(None, [encode_table(await self._keep(wanted))])
 
     async def pull(self, slices: Slices) -> dict[str, pa.Table]:
         """The slices that could be had, by key."""
@@ -85,8 +85,8 @@ class Exchange:
 
     async def obtain(self, wanted: Relayed) -> tuple[pa.Table, str | None]:
         """A relayed table, and a node that now holds it. Raises NotFound if its origin has lost it."""
-        if wanted.file or wanted.via[:1] == [self._url] or self._cached(wanted):
-            return (await self._keep(wanted)).table, self._url
+        if wanted.file or wanted.via[:1] == [self._url] or self._cached(wanted) is not None:
+            return await self._keep(wanted), self._url
         return await self._ask(wanted)
 
     @staticmethod
@@ -99,25 +99,28 @@ class Exchange:
     def _own(self, slices: Slices) -> dict[str, pa.Table]:
         found = {}
         for key in slices.holders:
-            output = self._cache.get(key, slices.job)
-            if not output and slices.buckets is None:
-                output = self._cache.get(_COPY + key, slices.job)
-            if output:
-                found[key] = output.slice(slices.buckets)
+            table = self._cache.rows(key, slices.job, slices.buckets)
+            if table is None and slices.buckets is None:
+                table = self._cache.rows(_COPY + key, slices.job)
+            if table is not None:
+                found[key] = table
         return found
 
-    def _cached(self, wanted: Relayed) -> Output | None:
-        return self._cache.get(_COPY + wanted.key, *_lifetime(wanted))
+    def _cached(self, wanted: Relayed) -> pa.Table | None:
+        owner, seconds = _lifetime(wanted)
+        return self._cache.rows(_COPY + wanted.key, owner, keep=seconds)
 
-    async def _keep(self, wanted: Relayed) -> Output:
-        async def fetch() -> Output:
-            output = Output((await self._ask(wanted))[0])
+    async def _keep(self, wanted: Relayed) -> pa.Table:
+        async def fetch() -> pa.Table:
+            table, _ = await self._ask(wanted)
             owner, seconds = _lifetime(wanted)
-            await self._cache.put(_COPY + wanted.key, owner, output, seconds)
-            return output
+            await self._cache.put(_COPY + wanted.key, owner, Output(table), seconds)
+            return table
 
+        if (table := self._cached(wanted)) is not None:
+            return table
         # The way shortens at each hop, so with it in the key no two nodes can wait for each other.
-        return self._cached(wanted) or await self._flights.run((wanted.key, *wanted.via), fetch)
+        return await self._flights.run((wanted.key, *wanted.via), fetch)
 
     async def _ask(self, wanted: Relayed) -> tuple[pa.Table, str | None]:
         for hop, url in enumerate(wanted.via):

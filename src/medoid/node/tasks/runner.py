@@ -81,10 +81,10 @@ class Runner:
         key = output_key(call.digest, call.stage, call.task.index)
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
-        if output := self._cache.get(key, call.job):
-            return Done(report=output.report, cached=True)
+        if (report := self._cache.report(key, call.job)) is not None:
+            return Done(report=report, cached=True)
         outcome = await self._flights.run(key, lambda: self._take_turn(key, call))
-        self._cache.get(key, call.job)
+        self._cache.report(key, call.job)  # makes the output last
         return outcome
 
     async def _take_turn(self, key: str, call: RunTask) -> Done | Lost:
