@@ -15,6 +15,9 @@ _PAIRS_PER_ROW = 4_500
 _MOST_PAIRS_PER_CANDIDATE = 22_500
 _LEAST_PAIRS = 1 << 30
 _SURVEY_PAIRS_PER_CANDIDATE = 2_500
+_CENSUS_PAIRS_PER_CANDIDATE, _MOST_CENSUS_PAIRS = 20_000, 1 << 33
+_CENSUS_EDGES_PER_CANDIDATE, _MOST_CENSUS_EDGES = 512, 1 << 27
+_CENSUS_EXTRA = 8000
 _EDGES_PER_ROW = 40
 _LEAST_EDGES = 1 << 22
 _SWAP_PASSES = 3
@@ -34,6 +37,8 @@ class Budget:
     effort: float
     pair_cost: float
     """The time of one distance, against one between int8 codes of 64 numbers."""
+    census: bool = False
+    """Whether the survey counts all the demand, with no scaffold."""
 
     @property
     def exact(self) -> bool:
@@ -56,7 +61,8 @@ class Budget:
 
     @property
     def shortlist(self) -> int:
-        return int(math.sqrt(self.effort) * _SHORTLIST_PER_PICK * self.k + self.effort * _SHORTLIST_EXTRA) + 1
+        extra = _CENSUS_EXTRA if self.census else _SHORTLIST_EXTRA
+        return int(math.sqrt(self.effort) * _SHORTLIST_PER_PICK * self.k + self.effort * extra) + 1
 
     @property
     def scaffold(self) -> int:
@@ -68,6 +74,9 @@ class Budget:
 
     @property
     def survey_pairs(self) -> int:
+        if self.census:
+            pairs = min(_CENSUS_PAIRS_PER_CANDIDATE * self.candidates, _MOST_CENSUS_PAIRS)
+            return int(pairs / max(self.pair_cost, 0.5))
         return self._scaled(_SURVEY_PAIRS_PER_CANDIDATE * self.candidates, self._cheap(_LEAST_PAIRS) // 2)
 
     @property
@@ -78,6 +87,11 @@ class Budget:
     @property
     def survey_edges(self) -> int:
         return self._scaled(_EDGES_PER_ROW * self.candidates, _LEAST_EDGES)
+
+    @property
+    def census_edges(self) -> int:
+        """The most edges with which a census is worth its time."""
+        return min(_CENSUS_EDGES_PER_CANDIDATE * self.candidates, _MOST_CENSUS_EDGES) * (self.effort >= 1)
 
     def sample(self, goal: int) -> int:
         """Demand rows for the phase that ends with `goal` picks."""
@@ -92,7 +106,7 @@ class Budget:
         if self.exact:
             return math.inf
         per_candidate = min(2 * self.k, _MOST_PAIRS_PER_CANDIDATE)
-        rows = min(self.rows, _ROWS_PER_PICK * self.k)
+        rows = self.rows if self.census else min(self.rows, _ROWS_PER_PICK * self.k)
         return (
             self._scaled(_PAIRS_PER_ROW * rows, per_candidate * self.candidates, self._cheap(_LEAST_PAIRS))
             * goal

@@ -58,7 +58,7 @@ class Cells:
         # One huge cell must not shut the points out of all the cells behind it.
         size = np.minimum(np.bincount(self.cell, minlength=len(self.centres)), budget // 2)
         order = np.argsort(excess)
-        within = size[order % len(self.centres)].cumsum().searchsorted(budget * len(rows), "right")
+        within = int(size[order % len(self.centres)].cumsum().searchsorted(budget * len(rows), "right"))
         factor = excess[order[min(within, len(order) - 1)]] if len(rows) else np.float64(0)
         margin = np.where(is_open, np.minimum(factor * reach, _FAR), -np.inf)
         return kernels.probes(need.codes, self.centres, self.cell, margin, threads)

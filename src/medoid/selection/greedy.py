@@ -16,7 +16,7 @@ from medoid.selection.objectives import Objective
 from medoid.selection.phases import Phases
 from medoid.selection.polish import polish
 from medoid.selection.sparse import Picks
-from medoid.selection.survey import shortlist
+from medoid.selection.survey import needs_census, shortlist
 
 __all__ = ["Demand", "Picks", "greedy"]
 
@@ -58,6 +58,7 @@ def greedy(
         budget = Budget(k - len(picks.index), len(candidates), len(demand), effort, candidates.pair_cost)
         sites = np.arange(len(candidates))
         if _needs_shortlist(candidates, need, budget):
+            budget = replace(budget, census=needs_census(candidates, need, budget, threads))
             sites = shortlist(candidates, rank, need, budget, threads)
         sites = sites[~np.isin(sites, picks.index, kind="table")]
         more = _best_of(sites, candidates, rank, need, budget, threads)

@@ -11,7 +11,7 @@ import numpy as np
 from medoid.selection import kernels
 from medoid.selection.budget import Budget
 from medoid.selection.cells import Cells
-from medoid.selection.codes import Codes
+from medoid.selection.codes import Codes, spread
 from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, lazy_greedy
 
@@ -21,10 +21,29 @@ _BATCH_ROOM = 1 << 22
 _DAMPING = 0.34  # so about three picks for each place
 _SLACK = 3
 _SCARCE = 4  # edges for each candidate
+_CENSUS_TRIAL = 256
+_LEAST_SIGNAL = 4  # the candidates' variance, against that of sampling
+
+
+def needs_census(candidates: Codes, need: Need, budget: Budget, threads: int) -> bool:
+    """Whether, under a threshold, candidates differ by so little that a sample's noise would hide it."""
+    if need.objective.smooth or not budget.census_edges:
+        return False
+    some = candidates[spread(np.arange(len(candidates)), _CENSUS_TRIAL)]
+    room = budget.census_edges * len(some) // len(candidates)
+    if (pairs := kernels.pairs(need.codes, some, need.limit, room, None, threads)) is None:
+        return False
+    counts = pairs.end - pairs.begin
+    total = int(counts.sum())
+    scatter = int((counts * counts).sum()) - total * total / len(some)
+    return scatter * min(1, budget.survey_rows / need.urn.count) < _LEAST_SIGNAL * total
 
 
 def shortlist(candidates: Codes, rank: np.ndarray, need: Need, budget: Budget, threads: int) -> np.ndarray:
     """The numbers of the scaffold's picks and of the candidates that gain most over it, in order."""
+    if budget.census:
+        own = np.full(len(candidates), -1), np.zeros(len(candidates))
+        return np.sort(_best(candidates, rank, own, need, budget, threads))
     paired = len(candidates) == len(need)
     scaffold: list[np.ndarray] = []
 
@@ -65,7 +84,8 @@ def _best(
     count = budget.shortlist
     # Each row visits a whole cell at least, so many rows need small cells.
     most = max(budget.survey_cells, 4 * len(sample) * len(candidates) // budget.survey_pairs)
-    cells = Cells.of(candidates, min(most, len(candidates) // _SITES_PER_CELL + 1), threads)
+    most = min(most, len(candidates) // _SITES_PER_CELL + 1)
+    cells = Cells.of(candidates, most, threads, budget.survey_pairs * budget.census)
     order = cells.order()
     probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), threads)
 
