@@ -25,9 +25,8 @@ def everything(points, sites, unit, quantised, seed, threads):
     matrix = kernels.distances(a, b, threads)
     limit = np.sort(np.c_[matrix, np.zeros(len(a))], axis=1)[:, len(b) // 3]
     centres = space.encode(rng.standard_normal((11, points.shape[1])))
-    probes = kernels.probes(
-        a, centres, rng.integers(12, size=len(b)), np.where(limit > 0, limit / 4, -np.inf), threads
-    )
+    margin = np.where(limit > 0, limit / 4, -np.inf)
+    probes = kernels.probes(a, centres, rng.integers(12, size=len(b)), margin, len(b) // 3, threads)
     return [
         *a.arrays,
         matrix,

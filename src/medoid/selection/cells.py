@@ -43,25 +43,29 @@ class Cells:
         cells = len(self.centres)
         return kernels.sort_by_cell(self.cell, cells)[: np.count_nonzero(self.cell < cells)]
 
-    def probes(self, need: Need, share: float, threads: int = 1) -> kernels.Probes:
+    def probes(self, need: Need, share: float, leeway: float, threads: int = 1) -> kernels.Probes:
         """Sends the rows to their nearest cells, so that on average each meets `share` of the sites.
 
         A row looks past its nearest cell in proportion to the distance of its present pick, and a little
         further if it is heavy. One deep in a cluster visits few cells, and leaves more for one between many.
+        None meets more than `leeway` times the share.
         """
         is_open = need.limit > 0
         reach = need.objective.distance_at(need.loss) * np.sqrt(np.sqrt(np.sqrt(need.weight)))
         rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)
         distance = kernels.distances(need.codes[rows], self.centres)
-        excess = ((distance - distance.min(axis=1, keepdims=True)) / reach[rows, None].astype(float)).ravel()
+        excess = (distance - distance.min(axis=1, keepdims=True)) / reach[rows, None].astype(float)
         budget = int(min(share, 1) * len(self.cell))
-        # One huge cell must not shut the points out of all the cells behind it.
-        size = np.minimum(np.bincount(self.cell, minlength=len(self.centres)), budget // 2)
+        most = int(leeway * budget)
+        by_row = np.argsort(excess, axis=1, kind="stable")
+        size = kernels.cell_sizes(self.cell, len(self.centres), most)[by_row]
+        allowed = size.cumsum(axis=1) <= most
+        size, excess = size[allowed], np.take_along_axis(excess, by_row, axis=1)[allowed]
         order = np.argsort(excess)
-        within = int(size[order % len(self.centres)].cumsum().searchsorted(budget * len(rows), "right"))
-        factor = excess[order[min(within, len(order) - 1)]] if len(rows) else np.float64(0)
+        within = int(size[order].cumsum().searchsorted(budget * len(rows), "right"))
+        factor = excess[order[min(within, len(order) - 1)]] if len(order) else np.float64(0)
         margin = np.where(is_open, np.minimum(factor * reach, _FAR), -np.inf)
-        return kernels.probes(need.codes, self.centres, self.cell, margin, threads)
+        return kernels.probes(need.codes, self.centres, self.cell, margin, most, threads)
 
 
 def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | None, threads: int) -> Codes:

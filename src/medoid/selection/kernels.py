@@ -46,10 +46,21 @@ class Probes:
     """For each cell, a bit for each point that visits it."""
 
 
-def probes(points: Codes, centres: Codes, cell: np.ndarray, margin: np.ndarray, threads: int = 1) -> Probes:
-    """Each point visits the cells that are within its margin of being the nearest, in squared distance."""
+def cell_sizes(cell: np.ndarray, cells: int, most: int) -> np.ndarray:
+    """One huge cell must not shut a point out of all the cells behind it, so none counts for over half."""
+    return np.minimum(np.bincount(cell, minlength=cells)[:cells], most // 2).astype(np.int32)
+
+
+def probes(
+    points: Codes, centres: Codes, cell: np.ndarray, margin: np.ndarray, most: int, threads: int = 1
+) -> Probes:
+    """Each point visits the cells that are within its margin of being the nearest, in squared distance.
+
+    Past the nearest cell, it stops before it has met more than `most` sites.
+    """
     visits = np.zeros((len(centres), _bytes_for_bits(len(points))), np.uint8)
-    loops(reference).visits(*_arrays(points, centres), margin.astype(np.float32), visits, threads)
+    size, margin = cell_sizes(cell, len(centres), most), margin.astype(np.float32)
+    loops(reference).visits(*_arrays(points, centres), margin, size, most, visits, threads)
     return Probes(cell, visits)
 
 

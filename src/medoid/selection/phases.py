@@ -21,6 +21,7 @@ _RIVALRY = 1.5
 _OPENING = 128  # the first k / 128 picks matter little to the rest
 _DENSE_SHARE = 0.6
 _SITES_PER_CELL = 128
+_LEEWAY = 3
 
 
 class Phases:
@@ -106,7 +107,9 @@ class Phases:
             else:
                 sample = need.take(rows, times)
             share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
-            probes = self._cells.probes(sample, share, self.threads) if share < _DENSE_SHARE else None
+            probes = None
+            if share < _DENSE_SHARE:
+                probes = self._cells.probes(sample, share, _LEEWAY, self.threads)
             if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):
                 return rows, sample, graph
 

@@ -127,11 +127,23 @@ def top(*arguments: ndarray) -> None:
 
 
 def visits(*arguments: ndarray) -> None:
-    """(point codes, centre codes, margin, bits, threads)"""
-    *codes, margin, bits, _ = arguments
-    near = np.zeros((8 * bits.shape[1], len(bits)), bool)
+    """(point codes, centre codes, margin, size, most, bits, threads)"""
+    *codes, margin, size, most, bits, _ = arguments
+    near = np.zeros((8 * bits.shape[1], len(size)), bool)
+
+    def fits(block: ndarray, radius: ndarray) -> ndarray:
+        return np.where(block <= radius[:, None], size, 0).sum(axis=1) <= most
+
     for rows, block in _blocks(*codes):
-        near[: len(margin)][rows] = block <= (block.min(axis=1) + margin[rows])[:, None]
+        least = block.min(axis=1)
+        wanted = least + margin[rows]
+        low, high = least.view(np.int32), wanted.clip(least, block.max(axis=1)).view(np.int32)
+        for _halving in range(10):
+            middle = low + (high - low) // 2
+            within = fits(block, middle.view(np.float32))
+            low, high = np.where(within, middle, low), np.where(within, high, middle)
+        radius = np.where(fits(block, wanted), wanted, low.view(np.float32))
+        near[: len(margin)][rows] = block <= radius[:, None]
     bits[:] = np.packbits(near.T, axis=1, bitorder="little")
 
 

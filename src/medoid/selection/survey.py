@@ -16,6 +16,7 @@ from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, lazy_greedy
 
 _SITES_PER_CELL = 256
+_LEEWAY = 1.5
 _BATCH = 4096
 _BATCH_ROOM = 1 << 22
 _DAMPING = 0.34  # so about three picks for each place
@@ -87,7 +88,7 @@ def _best(
     most = min(most, len(candidates) // _SITES_PER_CELL + 1)
     cells = Cells.of(candidates, most, threads, budget.survey_pairs * budget.census)
     order = cells.order()
-    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), threads)
+    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), _LEEWAY, threads)
 
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
         # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
