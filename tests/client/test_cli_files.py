@@ -47,9 +47,8 @@ def test_results_go_to_stdout_and_progress_to_stderr(rows):
     }
     assert [result[key] for key in ("seed", "k", "points", "rounds")] == [3, 7, 2000, 2]
     assert (result["ids"], result["gains"], result["value"]) == (expected.ids, expected.gains, expected.value)
-    assert [
-        int(row["id"]) for row in csv.DictReader(cli(*command, "--columns", "day").out.splitlines())
-    ] == expected.ids
+    printed = csv.DictReader(cli(*command, "--columns", "day").out.splitlines())
+    assert [int(row["id"]) for row in printed] == expected.ids
 
 
 def test_several_paths_are_one_input(tmp_path):
@@ -65,6 +64,10 @@ def test_exclusions_that_match_nothing_are_pointed_out(tmp_path):
     ran = cli("select", "--from", rows, "-k", 3, "--exclude", listed, "--json")
     assert "--exclude matched 1 of its 2 IDs" in ran.err
     assert sorted(json.loads(ran.out)["ids"]) == ["020", "022"]
+
+    command = ("select", "--from", rows, "-k", 3, "--exclude", write_ids(tmp_path / "other.txt", ["20"]))
+    assert "no ID to exclude is in the snapshot" in refusal(*command)
+    assert len(cli_json(*command, "--allow-unmatched-exclude")["ids"]) == 3
 
 
 def test_bare_vectors_are_numbered(tmp_path):

@@ -115,7 +115,8 @@ class User:
 
 def as_options(shape, request):
     lists = {name: shape.ids(request[name]) for name in ("ids", "given", "exclude") if name in request}
-    return request | lists
+    # The lists to exclude are drawn blindly, and may name no row.
+    return request | lists | ({"allow_unmatched_exclude": True} if "exclude" in lists else {})
 
 
 def _outcome(job, progress):

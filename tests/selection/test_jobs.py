@@ -175,8 +175,16 @@ def test_the_order_of_the_given_points_changes_nothing():
 
 def test_excluding_an_unknown_id_changes_nothing():
     data = Snapshot(50, partitions=3)
-    job = data.job("select", k=5)
+    job = data.job("select", k=5, allow_unmatched_exclude=True)
     assert local.run(job, data.share, {"exclude": data.id_list([10**9])}) == data.run(job)
+
+
+@pytest.mark.parametrize(("kind", "lists"), [("select", {}), ("score", {"ids": ["é/1"]})])
+def test_a_list_to_exclude_that_matches_nothing_is_refused(kind, lists):
+    data = Snapshot(50, partitions=3, id_type="string")
+    lists = {name: data.id_list(ids) for name, ids in (lists | {"exclude": ["1.jpg", "2.jpg"]}).items()}
+    with pytest.raises(BadRequest, match="no ID to exclude is in the snapshot, whose IDs look like 'é/"):
+        local.run(data.job(kind, k=5), data.share, lists)
 
 
 @pytest.mark.parametrize("bad", [None, -1.0, float("nan"), float("inf")])
@@ -199,11 +207,10 @@ def test_weights_of_any_size(scale):
 
 
 @pytest.mark.parametrize("copies", [1, 100])
-def test_lookup_keeps_the_ids_that_exist_in_the_order_asked(copies):
+def test_score_keeps_each_id_once_in_the_order_asked(copies):
     data = Snapshot(200, partitions=40)
-    ids = data.id_list([data.ids[9], 10**9, data.ids[0], data.ids[9], data.ids[4]] * copies)
-    table = local.run(data.job("lookup", columns=("row",)), data.share, {"ids": ids}).table
-    assert table.to_pydict() == {ID: [data.ids[row] for row in (9, 0, 4)], "row": [9, 0, 4]}
+    table = data.run(data.job("score", columns=("row",)), ids=[9, 0, 9, 4] * copies).table
+    assert table.select([ID, "row"]).to_pydict() == {ID: [data.ids[r] for r in (9, 0, 4)], "row": [9, 0, 4]}
 
 
 def test_describe_adds_up_every_partition():

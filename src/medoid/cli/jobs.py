@@ -70,8 +70,8 @@ def show(job_id: str, as_json: bool) -> None:
         "columns": ", ".join(info.request.columns) or None,
     }
     for name, value in facts.items():
-        if value is not None:
-            click.echo(f"{name:<16}{harmless(value)}")
+        if value is not None and value is not False:
+            click.echo(f"{name:<15} {harmless(value)}")
     click.echo()
     print_table(
         ("round", "stage", "tasks", "done", "cached", "retries", "seconds", "bytes moved"),

@@ -8,7 +8,7 @@ import click
 F = TypeVar("F", bound=Callable[..., Any])
 
 
-def _together(*options: Callable[[Any], Any]) -> Callable[[F], F]:
+def together(*options: Callable[[Any], Any]) -> Callable[[F], F]:
     def decorate(command: F) -> F:
         for option in reversed(options):
             command = option(command)
@@ -23,7 +23,7 @@ def _names(context: click.Context, option: click.Parameter, text: str | None) ->
 
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
-reading = _together(
+reading = together(
     click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
     click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
     click.option("--attributes", metavar="A,B", callback=_names, help="Keep only these other columns."),
@@ -38,7 +38,7 @@ reading = _together(
     ),
 )
 
-placing = _together(
+placing = together(
     click.option("--partitions", type=int, metavar="P", help="Default: one for each 200,000 expected rows."),
     click.option("--expected-rows", type=click.IntRange(1), metavar="N", help="Default: the input's size."),
     click.option(
@@ -46,7 +46,7 @@ placing = _together(
     ),
 )
 
-request = _together(
+request = together(
     click.option("--objective", type=click.Choice(["cosine", "rbf", "coverage"]), help="Default: cosine."),
     click.option("--gamma", type=float, metavar="G", help="For rbf: exp(-G * squared distance)."),
     click.option("--threshold", type=float, metavar="T", help="For coverage: the least cosine that covers."),
@@ -55,6 +55,7 @@ request = _together(
     click.option("--weight", metavar="COLUMN", help="Count each point this many times."),
     click.option("--given", metavar="FILE", help="Points already chosen: they cover, and are not returned."),
     click.option("--exclude", metavar="FILE", help="Points that are neither picked nor counted."),
+    click.option("--allow-unmatched-exclude", is_flag=True, help="Go ahead if --exclude names no point."),
     click.option("--columns", metavar="A,B", callback=_names, help="Attributes to return with the picks."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
     click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),
@@ -69,7 +70,7 @@ request = _together(
     click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
 )
 
-results = _together(
+results = together(
     click.option("--out", metavar="FILE", help="Write the picks: .parquet, .csv, .jsonl; .txt, .npy (IDs)."),
     click.option("--assignments", metavar="FILE", help="Write each point's representative and similarity."),
     click.option("--report", metavar="FILE", help="Write the result as one HTML page."),

@@ -31,6 +31,7 @@ class Options(TypedDict, total=False):
     merge_capacity: int | None
     given: IdList | None
     exclude: IdList | None
+    allow_unmatched_exclude: bool
 
 
 class JobOptions(Options, total=False):

@@ -31,6 +31,16 @@ def excluded(inputs: Inputs) -> np.ndarray:
     return _listed(inputs, "exclude")
 
 
+def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> None:
+    """A list that names no row is most likely spelled differently, and what it meant would be picked."""
+    if job.attachments.get("exclude") and not matched and not job.request.allow_unmatched_exclude:
+        like = f", whose IDs look like {examples[0].as_py()!r}" if len(examples) else ""
+        raise BadRequest(
+            f"no ID to exclude is in the snapshot{like}. If that is expected, add "
+            "--allow-unmatched-exclude (allow_unmatched_exclude in Python and over HTTP)"
+        )
+
+
 def given(inputs: Inputs) -> np.ndarray:
     """Marks the rows that are already chosen."""
     return _listed(inputs, "given")

@@ -1,8 +1,7 @@
 """Finding the rows that the lists "given" and "ids" name.
 
-A "lookup" job ends here, with the attributes of the IDs that exist. Any other job needs every listed ID to
-exist, and gets its stored vector: the last task's output has a part for each list. "ids" keeps its order.
-"given" is a set, and comes in the snapshot's order.
+Every listed ID must exist. The last task's output has a part for each list, with the stored vectors: "ids"
+keeps its order; "given" is a set, and comes in the snapshot's order.
 """
 
 import msgspec
@@ -46,8 +45,7 @@ def next_stage(job: Job, reports: Reports, round: int) -> Stage | None:
             seconds=(rows + listed) * 5e-8,
         )
 
-    found_bytes = 256 * listed if job.kind == "lookup" else share_bytes(job, listed)
-    last_task = Task(index=0, attachments=lists, memory=3 * found_bytes, seconds=listed * 2e-7)
+    last_task = Task(index=0, attachments=lists, memory=3 * share_bytes(job, listed), seconds=listed * 2e-7)
     return SWEEP.next_stage(job, reports, round, scan_task, last_task)
 
 
@@ -74,7 +72,7 @@ def _lists(job: Job) -> tuple[str, ...]:
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
-    table = inputs.share.select([ID, *job.request.columns] if job.kind == "lookup" else [ID, VECTOR])
+    table = inputs.share.select([ID, VECTOR])
     parts = {name: rows_with_ids(table, inputs.attachments[name].column(0)) for name in _lists(job)}
     points = eligible.counted(job, inputs)
     candidates = points & ~eligible.given(inputs)
@@ -89,8 +87,6 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         parts[name] = replies[name] if name == "given" else replies[name].take(rows.drop_null())
         if rows.null_count:
             problem = _unknown(name, asked.filter(rows.is_null()))
-    if job.kind == "lookup":
-        return Output(parts["ids"])
     points, candidates = (sum(column.to_pylist()) for column in replies["counts"].columns)
     report = Found(points, candidates, len(parts.get("ids", ())), problem)
     return Output(pack(parts), msgspec.msgpack.encode(report))

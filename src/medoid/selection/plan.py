@@ -4,7 +4,6 @@ frame      draw, frame
 select     [find ... find.end,] leaf, [merge,] root, score ... score.end
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
-lookup     find ... find.end
 describe   describe ... describe.end
 """
 
@@ -54,7 +53,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
         return _select(job, reports)
     if "ids" not in job.attachments:
         raise BadRequest(f"a {job.kind} job needs a list of IDs")
-    if (stage := lookup.next_stage(job, reports, round=1)) or job.kind == "lookup":
+    if stage := lookup.next_stage(job, reports, round=1):
         return stage
     found = lookup.found(reports)
     _check_filter_matched(job, found.points)

@@ -9,7 +9,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
 
-Kind = Literal["frame", "select", "score", "assign", "lookup", "describe"]
+Kind = Literal["frame", "select", "score", "assign", "describe"]
 Routing = Literal["hash", "region"]
 
 MAX_K = 200_000
@@ -32,6 +32,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     columns: tuple[str, ...] = ()
     routing: Routing | None = None
     merge_capacity: int | None = None
+    allow_unmatched_exclude: bool = False
+    """Go ahead although no ID of the list "exclude" is in the snapshot."""
 
 
 def resolve(request: Request, kind: Kind, schema: Schema) -> Request:

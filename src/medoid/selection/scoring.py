@@ -164,11 +164,13 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         for column in request.columns:
             table = table.append_column(column, attributes[column])
 
+    excluded = sum(replies["excluded"]["rows"].to_pylist())
+    eligible.check_exclude_matched(job, excluded, picks[ID])
     survey = estimates.Survey.of(replies)
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
     summary = Summary(
         points=survey.points,
-        excluded=sum(replies["excluded"]["rows"].to_pylist()),
+        excluded=excluded,
         value=values[winner],
         given_value=sums["gain"][0].as_py(),
         rounds=round.number,
