@@ -1,5 +1,6 @@
 """docs/limits.md and docs/http.md, held against a running cluster."""
 
+import contextlib
 import json
 import re
 import shlex
@@ -7,12 +8,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 import urllib3
 
+from medoid.api.jobs import ARROW
 from medoid.coordinator.jobs.service import MAX_JOBS_OF_TEAM
 from tests.operations.load import DIM, fill, under_load
-from tests.support.cluster import MEDOID
+from tests.support.cluster import MEDOID, eventually
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -59,6 +62,28 @@ def test_a_team_with_a_full_queue_waits_and_others_do_not(start_cluster):
     assert {submit(busy, seed).status for seed in range(MAX_JOBS_OF_TEAM)} == {200}
     assert [submit(token, 1000).status for token in (busy, calm)] == [429, 200]
     assert f"busy {MAX_JOBS_OF_TEAM}, calm 1" in cluster.run("status", code=3).stdout
+
+
+def test_a_team_whose_exports_stall_is_refused_more_and_others_are_not(cluster):
+    wide = cluster.client().create_collection("wide", 4096, partitions=1)
+    wide.insert(range(2048), np.ones((2048, 4096), "float32"))  # more than the sockets' buffers take
+    wide.snapshot("v1")
+    busy, calm = (
+        post(cluster, "tokens", {"team": team, "role": "read"}).json()["token"] for team in ("busy", "calm")
+    )
+    with contextlib.ExitStack() as unread:
+
+        def export(token):
+            url = f"{cluster.urls[0]}/v1/collections/wide/snapshots/v1/rows"
+            headers = {"Authorization": f"Bearer {token}", "Accept": ARROW}
+            reply = urllib3.request("GET", url, headers=headers, preload_content=False, retries=False)
+            unread.callback(reply.close)
+            return reply.status
+
+        assert 429 in (export(busy) for _ in range(65))
+        assert export(calm) == 200
+        unread.close()
+        eventually(lambda: export(busy) == 200)
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")

@@ -12,7 +12,7 @@ from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
-from medoid.client.importer import Import, Imported, Part, Progress
+from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
 from medoid.client.streams import PIECE_BYTES, download, regroup
@@ -140,7 +140,8 @@ class Client:
         rows = PIECE_BYTES // (4 * info.schema.dim + _ATTRIBUTE_BYTES * (1 + len(info.schema.attributes)))
 
         def feed(partition: int) -> Iterator[Part]:
-            tables = download(self._transport, path, {"partition": partition})
+            patience = self._transport.patience * PATIENCE_FACTOR
+            tables = download(self._transport, path, {"partition": partition}, patience)
             return ((table, ()) for table in regroup(tables, rows))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]

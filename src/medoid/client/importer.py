@@ -24,7 +24,7 @@ _READERS = 6
 _IN_FLIGHT = 4  # parts for each coordinator
 _MOST_IN_FLIGHT = 48
 _PARTS_PER_FEED = 1 << 20
-_PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
+PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
 
 
 @dataclass
@@ -115,7 +115,7 @@ class Import:
     def _send(self, part: int, rows: pa.Table) -> None:
         try:
             query = {"import_id": self._info.import_id, "part": part}
-            self._collection.send_rows(rows, query, self._transport.patience * _PATIENCE_FACTOR)
+            self._collection.send_rows(rows, query, self._transport.patience * PATIENCE_FACTOR)
             self._count(len(rows), sent=rows.nbytes)
         except Exception as error:
             self._failures.append(error)

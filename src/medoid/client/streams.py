@@ -14,7 +14,9 @@ PIECE_BYTES = 16 << 20
 _TRIES = 5
 
 
-def download(transport: Transport, path: str, query: Mapping[str, Any] | None = None) -> Iterator[pa.Table]:
+def download(
+    transport: Transport, path: str, query: Mapping[str, Any] | None = None, patience: float | None = None
+) -> Iterator[pa.Table]:
     """An Arrow stream as tables. The first is empty, so that there is always one.
 
     The rows always come in the same order, so a stream that breaks is fetched again and its start dropped.
@@ -24,7 +26,9 @@ def download(transport: Transport, path: str, query: Mapping[str, Any] | None = 
     while failures < _TRIES:
         position = 0
         try:
-            with transport.request("GET", path, query=query, headers={"Accept": ARROW}, stream=True) as reply:
+            with transport.request(
+                "GET", path, query=query, headers={"Accept": ARROW}, stream=True, patience=patience
+            ) as reply:
                 reply.auto_close = False  # type: ignore[attr-defined]
                 reader = pa.ipc.open_stream(reply)
                 if delivered is None:

@@ -19,8 +19,6 @@ class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
     """All that a node needs to load one partition at one snapshot."""
 
     index: int
-    key: str
-    """Equal keys mean equal shares, whichever files hold them."""
     rows: int
     size: int
     """Bytes in its files."""

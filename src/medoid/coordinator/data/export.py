@@ -8,10 +8,19 @@ import pyarrow as pa
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.net.peers import Peers
 from medoid.node.fetching import all_of, fetch
-from medoid.rows.schema import HASH
+from medoid.rows.schema import ARROW_TYPES, HASH
 from medoid.storage.segment import read_segment, share_of
 
 _TABLE_BYTES = 16 << 20
+_CELL_BYTES = 64  # a guess, for an ID or an attribute
+_LEAST_MEMORY = 16 << 20
+
+
+def export_memory(snapshot: Snapshot) -> int:
+    """About what an export holds at a time: one partition's segments, and its rows."""
+    schema = snapshot.schema
+    row = schema.dim * ARROW_TYPES[schema.vector_type].byte_width + _CELL_BYTES * (1 + len(schema.attributes))
+    return max(2 * row * max(snapshot.rows), _LEAST_MEMORY)
 
 
 async def export_rows(
@@ -21,9 +30,8 @@ async def export_rows(
     for index in partitions:
         partition = (await snapshots.partitions(snapshot))[index]  # a slow reader outlasts replaced files
         segments = [read_segment(read) for read in await all_of(fetch(peers, f) for f in partition.segments)]
-        share = (await asyncio.to_thread(share_of, segments, snapshot.epoch, snapshot.schema)).drop_columns(
-            HASH
-        )
+        share = await asyncio.to_thread(share_of, segments, snapshot.epoch, snapshot.schema)
+        share = share.drop_columns(HASH)
         step = max(1, share.num_rows * _TABLE_BYTES // max(share.nbytes, 1))
         for start in range(0, max(share.num_rows, 1), step):
             yield share[start : start + step]

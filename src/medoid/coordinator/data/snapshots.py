@@ -20,7 +20,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Op
-from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
+from medoid.catalog.layout import Layout, Manifest, Partition, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
@@ -115,9 +115,8 @@ class Snapshots:
                 IMPORTS.read_under(under, limit=1),
             ]
 
-        *reads, waiting = (
-            await self._etcd.txn((), [*look(name or ""), BATCHES.read_under(uid + "/", limit=1)])
-        ).reads
+        found = await self._etcd.txn((), [*look(name or ""), BATCHES.read_under(uid + "/", limit=1)])
+        *reads, waiting = found.reads
         while True:
             head, known = HEADS.one(reads[0]), SNAPSHOTS.one(reads[1])
             if head is None:
@@ -205,18 +204,17 @@ class Snapshots:
         return await self._manifests.get((uid, epoch), read)
 
     async def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
-        prefix, refs = f"{snapshot.uid}-{digest_of(snapshot.schema)[:16]}", []
+        refs = []
         anywhere = tuple(target.name for target in self._replicas.targets(key=snapshot.uid, count=3))
         async for index, partition in breathing(enumerate(layout.partitions)):
             files = [s.file for s in partition.segments if s.first_epoch <= snapshot.epoch]
+            holders = tuple(name for name in _readers(partition) if name in self._members.nodes)
             refs.append(
                 PartitionRef(
                     index=index,
-                    key=f"{prefix}-{index}-{manifest.changed[index]}",
                     rows=manifest.rows[index],
                     size=sum(file.size for file in files),
-                    holders=tuple(name for name in _readers(partition) if name in self._members.nodes)
-                    or anywhere,
+                    holders=holders or anywhere,
                     epoch=snapshot.epoch,
                     schema=snapshot.schema,
                     segments=tuple(map(self._replicas.ref, files)),

@@ -13,8 +13,9 @@ from medoid.api import collections as api
 from medoid.api.jobs import ARROW
 from medoid.catalog.data import Collection, SnapshotRecord
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.export import export_rows
+from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
@@ -76,6 +77,7 @@ def collection_routes(data: Data) -> list[Route]:
 class _Handlers:
     def __init__(self, data: Data) -> None:
         self._data = data
+        self._exports = Allowance("exports", for_team=4 << 30, in_all=8 << 30)
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
@@ -131,9 +133,8 @@ class _Handlers:
             return api.Written(rows=rows, ticket=await self._data.clock.now())
 
         # A small insert saves a trip to etcd. The collection that it remembers may have been replaced.
-        if len(body) <= _SMALL_INSERT and (
-            recent := self._data.collections.recent.get(call.path["collection"])
-        ):
+        recent = self._data.collections.recent.get(call.path["collection"])
+        if recent and len(body) <= _SMALL_INSERT:
             with contextlib.suppress(BadRequest):
                 return await insert(recent)
         return await insert(await self._data.collections.get(call.path["collection"]))
@@ -184,9 +185,9 @@ class _Handlers:
         if only is not None and only not in partitions:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
         wanted = partitions if only is None else [only]
-        return await stream_tables(
-            call.request, export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
-        )
+        with self._exports.hold(call.caller.team, export_memory(snapshot)):
+            tables = export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
+            return await stream_tables(call.request, tables)
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""

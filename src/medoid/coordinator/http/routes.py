@@ -83,9 +83,8 @@ class Router:
         caller = await self._authorize(request, route.role)
         if not request.raw_path.isascii():
             raise BadRequest("the URL must be ASCII: percent-encode the rest")
-        async with (
-            self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext() as body
-        ):
+        receiving = self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext()
+        async with receiving as body:
             try:
                 query = route.query and msgspec.convert(dict(request.query), route.query, strict=False)
                 if body is not None and not route.bulk:
