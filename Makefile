@@ -25,5 +25,5 @@ lint: setup
 	.venv/bin/lint-imports
 
 # Most tests start real processes, so each worker gets four cores.
-test: lint
+test: setup
 	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile

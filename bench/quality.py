@@ -66,9 +66,8 @@ def part_of(cases: list[Case], part: str) -> list[Case]:
     index, count = map(int, part.split("/"))
     if not 0 <= index < count:
         sys.exit(f"--part takes I/N with I from 0 to N - 1, not {part}")
-    return sorted(cases, key=lambda case: (case.data.large, case.data.size, case.k), reverse=True)[
-        index::count
-    ]
+    largest_first = sorted(cases, key=lambda case: (case.data.large, case.data.size, case.k), reverse=True)
+    return largest_first[index::count]
 
 
 def read_parts(paths: list[Path], cases: list[Case]) -> Iterator[dict]:

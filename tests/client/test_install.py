@@ -24,9 +24,8 @@ def call(*command, **options):
 
 
 def wheel(folder):
-    call(
-        *UV, "build", "--python", sys.executable, "--out-dir", folder, ROOT
-    )  # from the sdist, to test that too
+    # This builds from the sdist, and so tests that too.
+    call(*UV, "build", "--python", sys.executable, "--out-dir", folder, ROOT)
     return next(folder.glob("*.whl"))
 
 

@@ -101,7 +101,6 @@ async def test_a_job_takes_two_or_three_rounds(start_cluster, routing):
             ran = {call.stage for call in traffic if isinstance(call, calls.RunTask)}
             assert ran == {stage.name for stage in result.trace if stage.round}
 
-    async with running(
-        *(part for slot in cluster.slots("node") for part in watched_node(cluster, slot, traffic))
-    ):
+    parts = (part for slot in cluster.slots("node") for part in watched_node(cluster, slot, traffic))
+    async with running(*parts):
         await asyncio.to_thread(use_cluster)

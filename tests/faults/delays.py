@@ -56,9 +56,8 @@ class Trials:
         with ThreadPoolExecutor(WRITERS) as pool:
             writers = [pool.submit(self._insert, stop) for _ in range(WRITERS)]
             try:
-                collection = medoid.Client(self.cluster.url(driver.name), self.cluster.token).collection(
-                    "jobs"
-                )
+                at_driver = medoid.Client(self.cluster.url(driver.name), self.cluster.token)
+                collection = at_driver.collection("jobs")
                 began = time.monotonic()
                 result = self.client.job(collection.submit(**self.request).id).wait(progress=strike)
                 seconds = time.monotonic() - began

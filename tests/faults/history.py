@@ -57,9 +57,8 @@ class Recorder:
             changed = np.setxor1d(last, pairs)
             self._last_rows[collection] = pairs
             difference = {}
-            for number, version in zip(
-                (changed >> 32).tolist(), (changed & 0xFFFFFFFF).tolist(), strict=True
-            ):
+            numbers, versions = (changed >> 32).tolist(), (changed & 0xFFFFFFFF).tolist()
+            for number, version in zip(numbers, versions, strict=True):
                 difference.setdefault(version, []).append(number)
             self._write({"op": op, "difference": difference})
 

@@ -63,9 +63,8 @@ class Shape:
         """The inverse of `ids`. An ID that the workload could not have written is -1."""
         if self.id_type == "string":
             found = [int(text[2:]) if text[2:].isdecimal() else -1 for text in ids]
-            return np.where([a == b for a, b in zip(self.ids(found), ids, strict=True)], found, -1).astype(
-                int
-            )
+            same = [a == b for a, b in zip(self.ids(found), ids, strict=True)]
+            return np.where(same, found, -1).astype(int)
         ids = np.asarray(ids, np.int64)
         return np.where(ids % 2**40 == 0, ids // 2**40 + 1000, -1)
 

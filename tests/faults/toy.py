@@ -131,9 +131,8 @@ class _Collection:
 
     def _with_stale_partition(self, rows):
         current, oldest = self._first_partition(rows), next(iter(self.snapshots.values()), rows)
-        return {each: row for each, row in rows.items() if each not in current} | self._first_partition(
-            oldest
-        )
+        others = {each: row for each, row in rows.items() if each not in current}
+        return others | self._first_partition(oldest)
 
     def _stale(self, rows):
         return self._with_stale_partition(rows).keys()

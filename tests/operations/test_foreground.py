@@ -105,9 +105,13 @@ def test_a_whole_machine_is_replaced_under_load(machines):
         machines.start("node", 3, "--tls", "--count", 2)
         assert "m2-0, m2-1, coordinator-" in run_medoid("nodes", "remove", "m2", env=env).stdout
         wait_healthy(machines.env(coordinators=[3]), 12)
-        for role, i, more in [("etcd", i, []) for i in (0, 1)] + [
-            ("coordinator", i, ["--tls"]) for i in (0, 1)
-        ]:
+        older = [
+            ("etcd", 0, []),
+            ("etcd", 1, []),
+            ("coordinator", 0, ["--tls"]),
+            ("coordinator", 1, ["--tls"]),
+        ]
+        for role, i, more in older:
             machines.processes[role, i].send_signal(signal.SIGTERM)
             assert machines.processes[role, i].wait(60) == 0
             machines.start(role, i, *more)
@@ -135,7 +139,6 @@ def test_adding_a_host_keeps_the_secret_and_the_authority(tmp_path):
     for host in ("first", "second"):
         run_medoid("certs", tmp_path, host, env=clean_env())
     for name, shared in (("secret", True), ("ca.pem", True), ("key.pem", False)):
-        assert (
-            (tmp_path / "first" / name).read_bytes() == (tmp_path / "second" / name).read_bytes()
-        ) == shared
+        first, second = ((tmp_path / host / name).read_bytes() for host in ("first", "second"))
+        assert (first == second) == shared
     assert not (tmp_path / "first/ca-key.pem").exists()

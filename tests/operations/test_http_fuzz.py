@@ -125,9 +125,8 @@ class Fuzzer:
             else:
                 message[name] = self.value(field)
         encoded = json.dumps(message).encode()
-        return self.draw.choices([encoded, self.mangled(encoded), b"[" * 50_000], [20, 3, 1])[
-            0
-        ], "application/json"
+        (body,) = self.draw.choices([encoded, self.mangled(encoded), b"[" * 50_000], [20, 3, 1])
+        return body, "application/json"
 
     def resolved(self, schema):
         return self.schemas[schema["$ref"].rpartition("/")[2]] if "$ref" in schema else schema
@@ -157,9 +156,8 @@ def target(start_shared_cluster):
     cluster = start_shared_cluster(nodes=3, coordinators=1)
     untouched = fill(cluster.client(), "untouched")
     expected, coordinator = answer(untouched), psutil.Process(cluster.pid("coordinator-0"))
-    coordinator.rlimit(
-        resource.RLIMIT_DATA, (16 * MEMORY_CAP,) * 2
-    )  # a runaway must not take the box with it
+    # A runaway must not take the box with it.
+    coordinator.rlimit(resource.RLIMIT_DATA, (16 * MEMORY_CAP,) * 2)
     yield cluster
     with open(f"/proc/{coordinator.pid}/status") as status:
         assert int(re.search(r"VmHWM:\s*(\d+)", status.read())[1]) << 10 < MEMORY_CAP

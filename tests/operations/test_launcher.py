@@ -46,6 +46,15 @@ def test_no_other_user_can_read_anything(cluster):
     )
 
 
+def test_git_leaves_the_secrets_out(tmp_path):
+    subprocess.run(["git", "init", "-q", tmp_path], check=True)
+    with Cluster(tmp_path / ".medoid") as cluster:
+        cluster.up(nodes=3)
+        cluster.run("certs", tmp_path / "certs", "host1")
+        seen = subprocess.run(["git", "status", "--porcelain"], cwd=tmp_path, check=True, capture_output=True)
+    assert seen.stdout == b""
+
+
 def test_up_restarts_only_what_is_dead_and_adds_what_is_asked(start_cluster):
     cluster = start_cluster(nodes=6, machines=3)
     before = by_name(cluster)

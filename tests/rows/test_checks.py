@@ -159,9 +159,8 @@ def test_ipc_that_claims_more_than_it_holds_is_refused(compression):
     sink = pa.BufferOutputStream()
     if compression is None:
         table = pa.table({ID: pa.nulls(10**7), VECTOR: pa.nulls(10**7)})
-    with pa.ipc.new_stream(
-        sink, table.schema, options=pa.ipc.IpcWriteOptions(compression=compression)
-    ) as out:
+    options = pa.ipc.IpcWriteOptions(compression=compression)
+    with pa.ipc.new_stream(sink, table.schema, options=options) as out:
         out.write_table(table)
     with pytest.raises(BadRequest, match=r"compressed|claim"):
         from_ipc(sink.getvalue())

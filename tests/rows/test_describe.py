@@ -41,8 +41,7 @@ def test_approximate_counts_are_labelled_and_bounded():
 
 
 def test_unique_or_long_text_stays_small():
-    summaries = described(
-        {"url": [f"u{n}" for n in range(4000)], "exif": ["x" * 5000] * 4000}, 2000
-    ).attributes
+    columns = {"url": [f"u{n}" for n in range(4000)], "exif": ["x" * 5000] * 4000}
+    summaries = described(columns, 2000).attributes
     assert all(summary.approximate and not summary.common for summary in summaries.values())
     assert len(summaries["exif"].max) == 200

@@ -3,7 +3,6 @@
 import os
 import secrets
 import time
-from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -12,6 +11,8 @@ import msgspec
 
 from medoid.api.operations import NewToken, NodeState, Restored, Role, Status, TokenInfo
 from medoid.catalog.tokens import PREFIX, id_of
+from medoid.cli import options
+from medoid.cli.display import clock, note, print_json, print_table
 from medoid.cli.launcher import lifecycle
 from medoid.cli.launcher.files import write_private
 from medoid.client.discovery import connect
@@ -19,8 +20,7 @@ from medoid.client.layout import Home
 from medoid.client.transport import path_of
 from medoid.errors import BadRequest, NotFound, Unavailable
 
-_json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-_names_argument = click.argument("names", metavar="NODE_OR_MACHINE...", nargs=-1, required=True)
+_NAMES = click.argument("names", metavar="NODE_OR_MACHINE...", nargs=-1, required=True)
 
 
 @click.group()
@@ -29,7 +29,7 @@ def token() -> None:
 
 
 @token.command("create")
-@click.option("--team", required=True)
+@click.option("--team", required=True, help="Letters, digits, '_', '.' and '-'.")
 @click.option("--role", type=click.Choice(get_args(Role)), required=True)
 def create_token(team: str, role: str) -> None:
     """Print a new token. It cannot be shown again.
@@ -40,20 +40,19 @@ def create_token(team: str, role: str) -> None:
     asked = {"team": team, "role": role, "request_id": secrets.token_hex(16)}
     made = connect().call("POST", "/v1/tokens", NewToken, asked)
     click.echo(made.token)
-    click.echo(f"To revoke it: medoid token revoke {made.id}", err=True)
+    note(f"To revoke it: medoid token revoke {made.id}")
 
 
 @token.command("list")
-@_json_option
+@options.as_json
 def list_tokens(as_json: bool) -> None:
     """List the tokens, without their secrets."""
     tokens = connect().call("GET", "/v1/tokens", list[TokenInfo])
-    rows = (
-        [each.id, each.team, each.role, _when(each.created), "revoked" if each.revoked else ""]
-        for each in tokens
-    )
-    click.echo(
-        msgspec.json.encode(tokens) if as_json else _table(["ID", "TEAM", "ROLE", "CREATED", ""], rows)
+    if as_json:
+        return print_json(tokens)
+    print_table(
+        ("ID", "team", "role", "created", "state"),
+        ((t.id, t.team, t.role, clock(t.created), "revoked" if t.revoked else "valid") for t in tokens),
     )
 
 
@@ -72,16 +71,17 @@ def nodes() -> None:
 
 
 @nodes.command("list")
-@_json_option
+@options.as_json
 def list_nodes(as_json: bool) -> None:
     """List the nodes."""
     found = connect().call("GET", "/v1/nodes", list[NodeState])
-    rows = ([node.name, node.machine, node.url, _state(node)] for node in found)
-    click.echo(msgspec.json.encode(found) if as_json else _table(["NAME", "MACHINE", "URL", "STATE"], rows))
+    if as_json:
+        return print_json(found)
+    print_table(("node", "machine", "URL", "state"), ((n.name, n.machine, n.url, _state(n)) for n in found))
 
 
 @nodes.command()
-@_names_argument
+@_NAMES
 @click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help="Stop waiting; the drain goes on."
 )
@@ -99,11 +99,12 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
         if timeout is not None and time.monotonic() - began > timeout:
             raise Unavailable(f"{left:,} copies are yet to move; the drain goes on")
         if left != shown:
-            click.echo(f"{(shown := left):,} copies to move", err=True)
+            note(f"{left:,} copies to move")
+            shown = left
 
 
 @nodes.command()
-@_names_argument
+@_NAMES
 def undrain(names: tuple[str, ...]) -> None:
     """Let these nodes take copies again."""
     back = connect().call("POST", "/v1/nodes/undrain", list[str], {"names": names})
@@ -111,7 +112,7 @@ def undrain(names: tuple[str, ...]) -> None:
 
 
 @nodes.command()
-@_names_argument
+@_NAMES
 def remove(names: tuple[str, ...]) -> None:
     """Forget nodes that are drained or dead, and dead coordinators.
 
@@ -153,15 +154,15 @@ def backup(file: Path, keep: int) -> None:
 @click.option(
     "--skip-lost", is_flag=True, help="Leave out, and delete, collections whose files are not all there."
 )
-def restore(file: Path, **options: bool) -> None:
+def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     """Fill a new, empty catalog from FILE. Whatever was written after the backup is deleted."""
-    cluster, query = connect(), {**options, "request_id": secrets.token_hex(8)}
-    reply = cluster.request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
+    query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
+    reply = connect().request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
     done = msgspec.json.decode(reply.data, type=Restored)
-    click.echo(f"Restored {len(done.collections)} collections as they were at {_when(done.created)}")
+    click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
     if done.lost:
         click.echo(f"Left out: {', '.join(done.lost)}")
-    if not options["with_tokens"]:
+    if not with_tokens:
         click.echo("Teams need new tokens: medoid token create")
 
 
@@ -175,13 +176,3 @@ def release() -> None:
 def _state(node: NodeState) -> str:
     draining = f", draining: {node.copies_to_move:,} copies to move" if node.copies_to_move else ", drained"
     return ("up" if node.up else "down") + (draining if node.draining else "")
-
-
-def _when(moment: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(moment))
-
-
-def _table(titles: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
-    lines = [titles, *rows]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)

@@ -150,7 +150,9 @@ def delete(name: str, ids: str, as_json: bool) -> None:
     deleted = Client().collection(name).delete(ids)
     if as_json:
         return print_json(deleted)
-    click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}")
+    click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}, counting any that were not there")
+    if deleted.rows and not (deleted.snapshots or deleted.unchecked):
+        click.echo("no snapshot holds any of them")
     for holder, count in deleted.snapshots.items():
         click.echo(f"snapshot {holder} still holds {count:,} of them")
     if deleted.more_automatic:

@@ -14,19 +14,13 @@ from typing import Any
 import click
 import uvloop
 
-from medoid.catalog.member.config import (
-    MEMBERS,
-    QUOTA,
-    MemberConfig,
-    client_url,
-    find_etcd,
-    name_of,
-)
+from medoid.catalog.member.config import MEMBERS, QUOTA, MemberConfig, client_url, find_etcd, name_of
 from medoid.cli.launcher import box
 from medoid.cli.launcher.files import make_private_folder
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
-from medoid.cli.settings import F, Size, box_options, retention_options, take_retention
+from medoid.cli.options import F, together
+from medoid.cli.settings import Size, box_options, retention_options, take_retention
 from medoid.errors import BadRequest
 from medoid.net.addresses import LOOPBACK, Address
 from medoid.net.security import AUTHORITY, load_security
@@ -54,7 +48,7 @@ def _take_place(options: dict[str, Any]) -> _Place:
 
 
 def _place_options(port: int) -> Callable[[F], F]:
-    options = [
+    return together(
         click.option(
             "--credentials", type=_FOLDER, required=True, help="This machine's folder from `medoid certs`."
         ),
@@ -70,8 +64,7 @@ def _place_options(port: int) -> Callable[[F], F]:
         click.option(
             "--advertise-port", type=_PORT, help="The port that the others call, if it is not --port."
         ),
-    ]
-    return lambda command: functools.reduce(lambda made, option: option(made), reversed(options), command)
+    )
 
 
 _tls_option = click.option(

@@ -71,9 +71,7 @@ def medoid() -> None:
 
 def main() -> None:
     keep_pandas_out()
-    os.environ.setdefault(
-        "OPENBLAS_NUM_THREADS", "1"
-    )  # its pool would spin on every core, with nothing to do
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle pool would spin on every core
     code = run(sys.argv[1:])
     if code == _INTERRUPTED:
         os._exit(code)  # an ordinary exit would wait for threads that are still sending

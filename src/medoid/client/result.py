@@ -42,7 +42,7 @@ class Result(jobs.Result, dict=True):
 
     def __repr__(self) -> str:
         return (
-            f"<Result {self.job}: {len(self.ids):,} picks from {self.points:,} points of "
+            f"<Result {self.job}: {len(self.ids):,} of {self.points:,} points of "
             f"{self.collection}@{self.snapshot}, value {self.value:,.2f}>"
         )
 

@@ -225,7 +225,7 @@ def _checked(url: str) -> str:
     except LocationValueError:
         parts = urllib3.util.Url()
     if parts.scheme not in ("http", "https") or not parts.host:
-        raise BadRequest(f"{url!r} is not a coordinator's URL, such as https://host:7700")
+        raise BadRequest(f"{url!r} is not a coordinator's URL, such as https://host:7400")
     return parts.url.rstrip("/")
 
 

@@ -22,10 +22,8 @@ def laion(tmp_path):
         np.save(tmp_path / f"img_emb/img_emb_{shard}.npy", np.array(VECTORS[part], np.float16))
         np.save(tmp_path / f"text_emb/text_emb_{shard}.npy", -np.array(VECTORS[part], np.float16))
         # A column may be missing, empty and so typed by guess, or of another number type.
-        varying = [{}, {"nsfw": [np.nan] * 30}, {"nsfw": ["no"] * 30, "w": [1] * 30}, {"w": [0.5] * 30}][
-            index
-        ]
-        columns = {name: pa.array(values, from_pandas=True) for name, values in varying.items()}
+        variants = [{}, {"nsfw": [np.nan] * 30}, {"nsfw": ["no"] * 30, "w": [1] * 30}, {"w": [0.5] * 30}]
+        columns = {name: pa.array(values, from_pandas=True) for name, values in variants[index].items()}
         table = pa.table({"key": KEYS[part], **columns})
         pq.write_table(table, tmp_path / f"metadata/metadata_{shard:04}.parquet", row_group_size=7)
     return tmp_path

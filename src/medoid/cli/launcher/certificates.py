@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from medoid.cli.launcher.files import make_private_folder, write_private
+from medoid.cli.launcher.files import make_folder_for_secrets, make_private_folder, write_private
 from medoid.errors import BadRequest
 from medoid.net.addresses import LOOPBACK
 from medoid.net.security import AUTHORITY, CERTIFICATE, KEY, SECRET
@@ -27,7 +27,7 @@ _PEM = serialization.Encoding.PEM
 def issue(folder: Path, hosts: Sequence[str], aliases: Sequence[str] = ()) -> None:
     """Make `folder/HOST` for each host, and the authority if `folder` has none. `aliases` name them all."""
     names = {host: _name(host) for host in (*hosts, *aliases, "localhost", LOOPBACK)}
-    make_private_folder(folder)
+    make_folder_for_secrets(folder)
     if not (folder / AUTHORITY).exists():
         _found_authority(folder)
     authority = x509.load_pem_x509_certificate((folder / AUTHORITY).read_bytes())
@@ -69,9 +69,9 @@ def _found_authority(folder: Path) -> None:
 
 def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
-    return x509.CertificateBuilder(
-        issuer, subject, key.public_key(), x509.random_serial_number(), now - _SKEW, now + _LIFETIME
-    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    public, serial = key.public_key(), x509.random_serial_number()
+    draft = x509.CertificateBuilder(issuer, subject, public, serial, now - _SKEW, now + _LIFETIME)
+    return draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
 
 
 def _subject(name: str) -> x509.Name:

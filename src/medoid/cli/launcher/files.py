@@ -11,6 +11,13 @@ def make_private_folder(folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
 
 
+def make_folder_for_secrets(folder: Path) -> None:
+    """Such a folder is often made inside a checkout, where `git add` would otherwise publish it."""
+    with contextlib.suppress(FileExistsError):  # one that the user made may hold their own files too
+        folder.mkdir(mode=0o700, parents=True)
+        write_private(folder / ".gitignore", b"*\n")
+
+
 def write_private(path: Path, content: bytes) -> None:
     partial = path.with_name(f".{path.name}.partial")
     partial.unlink(missing_ok=True)

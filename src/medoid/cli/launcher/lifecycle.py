@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from medoid.api.operations import Status
 from medoid.catalog.member.config import find_etcd
 from medoid.cli.launcher import pids
-from medoid.cli.launcher.files import locked, make_private_folder
+from medoid.cli.launcher.files import locked, make_folder_for_secrets, make_private_folder
 from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home, Layout, Slot
@@ -25,7 +25,7 @@ def up(home: Home, wishes: Wishes, timeout: float) -> tuple[Layout, int]:
     """Start whatever is not running, and wait until it serves. Returns how many processes it started."""
     wishes.check()
     find_etcd()
-    make_private_folder(home.folder)
+    make_folder_for_secrets(home.folder)
     with locked(home.folder):
         for name in ("run", "logs", "data", "box"):
             make_private_folder(home.folder / name)

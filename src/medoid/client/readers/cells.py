@@ -89,7 +89,6 @@ def _parse(values: pa.Array, kind: AttributeType) -> pa.Array:
         # Arrow wants a zone on all values or on none, and no digits past the unit. No zone means UTC.
         values = pc.replace_substring_regex(pc.ascii_upper(values), f"^({_DATE})$", r"\1T00:00")
         values = pc.replace_substring_regex(values, r"(\.[0-9]{6})[0-9]+", r"\1")
-        values = pc.replace_substring_regex(values, r"([ T][0-9:.]+)$", r"\1Z").cast(
-            pa.timestamp("us", "UTC")
-        )
+        values = pc.replace_substring_regex(values, r"([ T][0-9:.]+)$", r"\1Z")
+        values = values.cast(pa.timestamp("us", "UTC"))
     return values.cast(ARROW_TYPES[kind])

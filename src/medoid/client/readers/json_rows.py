@@ -108,9 +108,8 @@ def _decode(data: bytes) -> Any:
     try:
         try:
             return msgspec.json.decode(data)
-        except (
-            msgspec.DecodeError
-        ):  # Python writes NaN, which is not JSON; such a row still has an ID to name
+        except msgspec.DecodeError:
+            # Python writes NaN, which is not JSON; such a row still has an ID to name.
             return json.loads(data.decode())
     except RecursionError:
         raise BadRequest("its JSON is nested too deeply") from None

@@ -100,15 +100,12 @@ def _siblings(arrays: list[File]) -> list[File]:
         parent, name = posixpath.split(file.folder)
         own = posixpath.join(file.folder, file.stem + ".parquet")
         filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
-    return [
-        file
+    urls = [
+        path if "local" in filesystem.protocol else filesystem.unstrip_protocol(path)
         for path, filesystem in filesystems.items()
         if filesystem.exists(path)
-        for file in find_files(path if "local" in filesystem.protocol else filesystem.unstrip_protocol(path))[
-            0
-        ]
-        if file.suffix == ".parquet"
     ]
+    return [file for url in urls for file in find_files(url)[0] if file.suffix == ".parquet"]
 
 
 def _shard(file: File) -> int | None:
