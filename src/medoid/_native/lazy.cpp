@@ -21,21 +21,19 @@ constexpr int64_t kEdgesPerThread = 1 << 15;
 // Candidates by the leading bits of their bounds: sixteen shelves for each power of two.
 class Shelves {
  public:
-  explicit Shelves(size_t candidates) : first_(kTop + 1, -1), next_(candidates) {}
-
   void put(int32_t candidate, double bound) {
     if (!(bound > 0)) return;
     int64_t bits;
     std::memcpy(&bits, &bound, 8);
-    next_[candidate] = first_[bits >> kDropped];
-    first_[bits >> kDropped] = candidate;
+    uint16_t& list = list_of_[bits >> kDropped];
+    if (!list) list = lists_.size(), lists_.emplace_back();
+    lists_[list].push_back(candidate);
   }
 
   // Empties the highest shelf that holds any, and returns the least bound that belongs on it.
   double take_highest(std::vector<int32_t>& candidates) {
-    candidates.clear();
-    while (shelf_ && first_[shelf_] < 0) shelf_--;
-    for (int32_t& at = first_[shelf_]; at >= 0; at = next_[at]) candidates.push_back(at);
+    while (shelf_ && lists_[list_of_[shelf_]].empty()) shelf_--;
+    candidates = std::move(lists_[list_of_[shelf_]]);
     const int64_t bits = shelf_ << kDropped;
     double least;
     std::memcpy(&least, &bits, 8);
@@ -45,7 +43,8 @@ class Shelves {
  private:
   static constexpr int kDropped = 48;
   static constexpr int64_t kTop = (int64_t{1} << (63 - kDropped)) - 1;
-  std::vector<int32_t> first_, next_;
+  std::vector<uint16_t> list_of_ = std::vector<uint16_t>(kTop + 1);  // few shelves are ever used
+  std::vector<std::vector<int32_t>> lists_{1};
   int64_t shelf_ = kTop;
 };
 
@@ -72,7 +71,11 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
   const float* const opening = loss.data();
   Row* const rows = state.data();
 
-  auto gain_of = [&, to, offer, rows](int32_t candidate) {
+  auto gain_of = [&](int32_t candidate) {
+    // Copies, which the stores below cannot be thought to change.
+    int32_t* const to = edge_row.data();
+    float* const offer = edge_loss.data();
+    const Row* const rows = state.data();
     double gain = 0;
     const int32_t own = own_row(candidate);
     int64_t edge = begin(candidate), kept = edge;
@@ -112,8 +115,8 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
     }
   };
 
-  Shelves shelves(candidates);
-  for (size_t i = candidates; i--;) shelves.put(i, kInfinity);
+  Shelves shelves;
+  for (size_t i = 0; i < candidates; i++) shelves.put(i, kInfinity);
   std::vector<int32_t> near;
   std::vector<double> fresh;
   std::vector<Entry> heap;
@@ -130,7 +133,10 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
     parallel(divide_up(count, kChunk), std::min<int64_t>(threads, edges / kEdgesPerThread), [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
         for (int64_t i = task * kChunk; i < std::min(count, (task + 1) * kChunk); i++) {
-          prefetch(near[std::min(i + 2, count - 1)]);
+          const int32_t later = near[std::min(i + 8, count - 1)];
+          __builtin_prefetch(&begin(later)), __builtin_prefetch(&end(later));
+          __builtin_prefetch(&own_row(later)), __builtin_prefetch(&bonus(later));
+          prefetch(near[std::min(i + 3, count - 1)]);
           fresh[i] = gain_of(near[i]);
         }
     });
@@ -146,7 +152,7 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
       std::pop_heap(heap.begin(), heap.end());
       Entry entry = heap.back();
       heap.pop_back();
-      if (!heap.empty()) prefetch(heap.front().candidate);
+      for (size_t next = 0; next < std::min<size_t>(heap.size(), 3); next++) prefetch(heap[next].candidate);
       entry.gain = gain_of(entry.candidate);
       if (entry.gain < bar) {
         shelves.put(entry.candidate, entry.gain);

@@ -54,13 +54,15 @@ class Cells:
         reach = need.objective.distance_at(need.loss) * np.sqrt(np.sqrt(np.sqrt(need.weight)))
         rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)
         distance = kernels.distances(need.codes[rows], self.centres)
-        excess = (distance - distance.min(axis=1, keepdims=True)) / reach[rows, None].astype(float)
         budget = int(min(share, 1) * len(self.cell))
         most = int(leeway * budget)
-        by_row = np.argsort(excess, axis=1, kind="stable")
-        size = kernels.cell_sizes(self.cell, len(self.centres), most)[by_row]
-        allowed = size.cumsum(axis=1) <= most
-        size, excess = size[allowed], np.take_along_axis(excess, by_row, axis=1)[allowed]
+        # The bits of a distance sort as it does, and plain sorts are several times faster than stable ones.
+        keys = np.sort(distance.view(np.int32).astype(np.int64) << 32 | np.arange(len(self.centres)), axis=1)
+        distance = (keys >> 32).astype(np.int32).view(np.float32)
+        size = kernels.cell_sizes(self.cell, len(self.centres), most)[keys & 0xFFFFFFFF]
+        row, place = np.nonzero(size.cumsum(axis=1) <= most)
+        size = size[row, place]
+        excess = (distance[row, place] - distance[row, 0]) / reach[rows[row]].astype(np.float64)
         order = np.argsort(excess)
         within = int(size[order].cumsum().searchsorted(budget * len(rows), "right"))
         factor = excess[order[min(within, len(order) - 1)]] if len(order) else np.float64(0)

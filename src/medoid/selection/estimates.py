@@ -105,4 +105,4 @@ def certified_share(
 
 
 def _total(values: np.ndarray) -> float:
-    return math.fsum(values.tolist())
+    return float(len(values)) if (values == 1).all() else math.fsum(values.tolist())

@@ -1,6 +1,5 @@
 """A graph of the pairs that can still gain, and lazy greedy on it."""
 
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -9,6 +8,7 @@ from medoid._native import loops
 from medoid.selection import kernels, reference_search
 from medoid.selection.codes import Codes
 from medoid.selection.demand import Need
+from medoid.selection.threads import map_in_threads
 
 _CHUNK = 1 << 16  # so that an objective's passes over the edges stay in cache
 
@@ -61,8 +61,7 @@ def gain_graph(
         for start in range(0, len(distances), _CHUNK):
             distances[start : start + _CHUNK] = need.objective.loss(distances[start : start + _CHUNK])
 
-    with ThreadPoolExecutor(threads) as pool:
-        list((pool.map if threads > 1 else map)(to_loss, np.array_split(pairs.distance, threads)))
+    map_in_threads(to_loss, np.array_split(pairs.distance, threads), threads)
     return Graph(pairs.begin, pairs.end, pairs.point, pairs.distance)
 
 

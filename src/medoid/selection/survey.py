@@ -4,8 +4,6 @@ A scaffold of rough picks covers the demand about as closely as the real ones wi
 and the candidates that gain most over it are those that would serve well in the end.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 
 from medoid.selection import kernels
@@ -14,6 +12,7 @@ from medoid.selection.cells import Cells
 from medoid.selection.codes import Codes, spread
 from medoid.selection.demand import Need
 from medoid.selection.sparse import gain_graph, lazy_greedy
+from medoid.selection.threads import map_in_threads
 
 _SITES_PER_CELL = 256
 _LEEWAY = 1.5
@@ -104,7 +103,6 @@ def _best(
         )
         return [(batch[picks.index], picks.gain)]
 
-    with ThreadPoolExecutor(threads) as pool:
-        batches = pool.map(marginal_gains, np.array_split(order, len(order) // _BATCH + 1))
-        index, gain = map(np.concatenate, zip(*(part for parts in batches for part in parts), strict=True))
+    batches = map_in_threads(marginal_gains, np.array_split(order, len(order) // _BATCH + 1), threads)
+    index, gain = map(np.concatenate, zip(*(part for parts in batches for part in parts), strict=True))
     return index[np.lexsort((rank[index], -gain))[:count]]

@@ -62,10 +62,13 @@ def scattered(batch: Batch, unit: bool, k: int) -> Groups:
     wide, narrow = groups[np.flatnonzero(is_wide)], groups[np.flatnonzero(~is_wide)]
     radius, means = _RADIUS_OF_COPIES[copies], wide.mean.read()
     steps = _directions(batch.vectors, unit)[scramble(np.arange(copies // 2 * len(wide))) % _DIRECTIONS]
-    steps = steps.reshape(-1, len(wide), dim) * (radius * np.sqrt(wide.variance))[:, None]
+    steps = steps.reshape(-1, len(wide), dim)
+    steps *= (radius * np.sqrt(wide.variance))[:, None]
+    behind = means - steps
+    ahead = np.add(means, steps, out=steps)
     return Groups(
         np.append(np.tile(wide.weight / copies, copies), narrow.weight),
-        Vectors([*(means + steps), *(means - steps), narrow.mean.read()]),
+        Vectors([*ahead, *behind, narrow.mean.read()]),
         np.append(np.tile(wide.variance * (1 - radius * radius), copies), narrow.variance),
     )
 

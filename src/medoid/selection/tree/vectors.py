@@ -1,12 +1,12 @@
 """A matrix that stays in the pieces in which it arrived. Memory touched for the first time is slow."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
 
 from medoid.selection.codes import Codes, group_sums
+from medoid.selection.threads import map_in_threads
 
 _BLOCK = 1 << 19  # numbers
 
@@ -78,8 +78,7 @@ class Vectors:
             for whole, part in zip(codes.arrays, encode(self.read(start, start + step)).arrays, strict=True):
                 whole[places[start : start + step]] = part
 
-        with ThreadPoolExecutor(threads) as pool:
-            list(pool.map(fill, range(0, len(self), step)))
+        map_in_threads(fill, range(0, len(self), step), threads)
         return codes
 
     def group_sums(
