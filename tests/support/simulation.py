@@ -10,7 +10,8 @@ import math
 import random
 from collections import defaultdict
 
-from medoid.coordinator.jobs.driver import Attempt, Driver, World
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.tasks.calls import Done, Lost

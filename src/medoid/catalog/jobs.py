@@ -84,9 +84,8 @@ class JobCatalog:
             etcd.put(_history_key(info), team),
             etcd.put(_team_key(info), team),
         ]
-        return (
-            await self._etcd.txn([etcd.at_revision(f"jobs/{info.job}", 0), *when], [*writes, *also])
-        ).succeeded
+        is_new = etcd.at_revision(f"jobs/{info.job}", 0)
+        return (await self._etcd.txn([is_new, *when], [*writes, *also])).succeeded
 
     async def get(self, job: str) -> JobRecord | None:
         entry = await self._etcd.get(f"jobs/{job}")
@@ -126,9 +125,8 @@ class JobCatalog:
         return records.decode(entry.value, str) if entry else None
 
     async def running(self) -> dict[str, Running]:
-        jobs, drivers = (
-            await self._etcd.txn((), [etcd.read("running/", True), etcd.read("drivers/", True)])
-        ).reads
+        reads = [etcd.read("running/", True), etcd.read("drivers/", True)]
+        jobs, drivers = (await self._etcd.txn((), reads)).reads
         urls = {entry.key.removeprefix("drivers/"): records.decode(entry.value, str) for entry in drivers}
         teams = {entry.key.removeprefix("running/"): records.decode(entry.value, str) for entry in jobs}
         return {job: Running(team, urls.get(job)) for job, team in teams.items()}

@@ -123,9 +123,8 @@ class Backups:
             layout = saved.head.layout and moved(saved.head.layout)
             saved.head = msgspec.structs.replace(saved.head, layout=layout)
             saved.blobs = {key: moved(file) for key, file in saved.blobs.items()}
-            if (not layout or layout.holders) and all(
-                holders[file.name] for file in await self._files(saved)
-            ):
+            has_layout = not layout or layout.holders
+            if has_layout and all(holders[file.name] for file in await self._files(saved)):
                 whole.append(saved)
             else:
                 lost.append(saved.collection.name)

@@ -76,6 +76,5 @@ class Members:
     async def _write(self, name: str, node: NodeInfo | None, revision: int) -> bool:
         key = _NODES + name
         change = etcd.put(key, records.encode(node)) if node else etcd.delete(key)
-        return (
-            await self._etcd.txn([etcd.at_revision(key, revision)], [change, etcd.put(_CHANGED, b"")])
-        ).succeeded
+        outcome = await self._etcd.txn([etcd.at_revision(key, revision)], [change, etcd.put(_CHANGED, b"")])
+        return outcome.succeeded

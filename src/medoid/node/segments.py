@@ -36,9 +36,10 @@ class Segments:
             keys = [decode_table(section) for (section,) in older] + newest
             applied = writes.apply(tables, keys, order.epoch, order.schema)
             built, file = _pack(segment.merge([*newest, applied.versions]) if applied.versions else None)
-            return msgspec.structs.replace(
+            built = msgspec.structs.replace(
                 built, gained=applied.gained, checksum=applied.checksum, replaced=applied.replaced
-            ), file
+            )
+            return built, file
 
         return await self._write(order, *await self._shelf.work(build))
 
@@ -47,10 +48,8 @@ class Segments:
 
         def build() -> tuple[Built, Packed | None]:
             tables = [segment.read_segment(of_file) for of_file in sections]
-            pruned = order.epochs is not None
-            made = _pack(
-                segment.merge_and_prune(tables, order.epochs or ()) if pruned else segment.merge(tables)
-            )
+            epochs = order.epochs
+            made = _pack(segment.merge(tables) if epochs is None else segment.merge_and_prune(tables, epochs))
             verify_all(mapped)
             return made
 

@@ -39,9 +39,8 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
         url=config.url,
         algorithm=ALGORITHM_VERSION,
     )
-    for attempt, url in enumerate(
-        itertools.cycle(random.sample(config.coordinators, len(config.coordinators)))
-    ):
+    shuffled = random.sample(config.coordinators, len(config.coordinators))
+    for attempt, url in enumerate(itertools.cycle(shuffled)):
         try:
             return await peers.call(url, JOIN, info)
         except Error as error:

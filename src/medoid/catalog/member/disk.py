@@ -79,9 +79,8 @@ def _read_log(log: bytes) -> Contents | None:
 
     def last(kind: int) -> dict[int, int] | None:
         for at in reversed(range(1, len(records))):
-            if log[records[at].start + 1] == kind and (
-                data := _checked(log[records[at - 1]], log[records[at]])
-            ):
+            before, record = records[at - 1], records[at]
+            if log[record.start + 1] == kind and (data := _checked(log[before], log[record])):
                 return _fields(data)[0]
         return None
 

@@ -164,9 +164,8 @@ class _Keeper:
     async def _tend(self, learner: str | None) -> int:
         """Returns only to give up on this etcd, as if it had failed."""
         if learner:
-            if fault := await _first(
-                self._seat.promote(learner), until_hung(self._config, self._others, True)
-            ):
+            hung = until_hung(self._config, self._others, True)
+            if fault := await _first(self._seat.promote(learner), hung):
                 log.error("%s", fault)
                 return 1
             self._disk.mark(untrusted=False)

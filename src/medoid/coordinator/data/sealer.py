@@ -114,9 +114,8 @@ class Sealer:
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         sealed = [batch for batch in batches if batch.created <= head.sealed_through]
         if waiting := next_epoch(collection, batches[len(sealed) :]):
-            reads = (
-                await self._etcd.txn((), [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")])
-            ).reads
+            asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
+            reads = (await self._etcd.txn((), asked)).reads
             latest = COLLECTIONS.one(reads[0])
             imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
             if latest and latest.record.uid == uid:

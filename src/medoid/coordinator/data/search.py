@@ -49,6 +49,5 @@ class Search:
 
         await all_of(map(search, np.flatnonzero(np.diff(offsets)).tolist()))
         when = sorted(changes)
-        return np.cumsum([0, *(changes[epoch] for epoch in when)])[
-            np.searchsorted(when, epochs, "right")
-        ].tolist()
+        live = np.cumsum([0, *(changes[epoch] for epoch in when)])
+        return live[np.searchsorted(when, epochs, "right")].tolist()

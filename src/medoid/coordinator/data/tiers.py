@@ -34,9 +34,8 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
         stop -= 1
     if not stop:
         return range(0)
-    if not importing and (
-        _may_shrink(partition, epochs) or (quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0])
-    ):
+    worthwhile = quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]
+    if not importing and (worthwhile or _may_shrink(partition, epochs)):
         return range(stop)
     start = stop - 1
     while start and sizes[start - 1] <= 2 * sum(sizes[start:stop]):

@@ -79,10 +79,9 @@ class NodeRoutes:
         """Forget nodes that are drained or dead, and dead coordinators. Returns their names."""
         names = set(call.body.names)
         nodes = [node for node in await self._list() if names & {node.name, node.machine}]
-        if busy := next(
-            (node for node in nodes if node.up and (node.copies_to_move or not node.draining)), None
-        ):
-            raise Conflict(f"{busy.name} is up and not yet drained: run `medoid nodes drain` first")
+        for node in nodes:
+            if node.up and (node.copies_to_move or not node.draining):
+                raise Conflict(f"{node.name} is up and not yet drained: run `medoid nodes drain` first")
         dead = []
         for known in await coordinators.list_all(self._context.etcd):
             if names & {known.name, known.machine} and not await self._context.peers.probe(known.url):

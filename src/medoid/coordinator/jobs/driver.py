@@ -4,17 +4,17 @@ A task is *wanted* while its stage is the current one, or while a wanted task ne
 pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
-import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
+from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, Stop, World
+from medoid.coordinator.jobs.stragglers import late_slots
 from medoid.errors import BadRequest, Error, Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.tasks.calls import Done, Lost, Source
-from medoid.selection.graph import Pull, Reports, Stage, Task
+from medoid.selection.graph import Pull, Reports, Stage
 
 STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
@@ -28,81 +28,16 @@ class Stuck(Unavailable):
     """The driver has waited as long as it may."""
 
 
-@dataclass(frozen=True)
-class World:
-    """The cluster as the driver sees it."""
-
-    nodes: Callable[[], Mapping[str, NodeInfo]]
-    """Those that run the job's algorithm."""
-    is_up: Callable[[str], bool]
-    holders: Callable[[int], Sequence[str]]
-    """The nodes that have a partition, first choice first."""
-
-
-@dataclass(eq=False)
-class Attempt:
-    """One run of a task on a node. The driver starts it, and is told how it ended."""
-
-    stage: str
-    task: Task
-    node: NodeInfo
-    started: float
-    threads: int
-    box_seconds: float
-    sources: list[Source]
-    relays: list[str]
-
-
-@dataclass(frozen=True)
-class Stop:
-    attempt: Attempt
-
-
-@dataclass(eq=False)
-class _Slot:
-    """All that is known of one task."""
-
-    stage: "_Stage"
-    task: Task
-    report: bytes | None = None
-    holders: list[str] = field(default_factory=list)
-    attempts: list[Attempt] = field(default_factory=list)
-    wanted: bool = False
-    tries: int = 0
-    node: NodeInfo | None = None
-    """Where it is to run next."""
-    moved: bool = False
-    """It was started before, on another node."""
-    resting: dict[str, float] = field(default_factory=dict)
-    """Nodes that failed it, and until when each is avoided."""
-    trouble: tuple[float, str] | None = None
-    """Since when it has not been able to run, and why."""
-    internal_errors: int = 0
-    overdue: int = 0
-    """Failures after it had been in trouble for STUCK_SECONDS."""
-
-
-@dataclass(eq=False)
-class _Stage:
-    trace: StageTrace
-    placement: Placement
-    started: float
-    shared: set[Pull]
-    slots: list[_Slot] = field(default_factory=list)
-    durations: list[float] = field(default_factory=list)
-    wanted: int = 0
-
-
 class Driver:
     def __init__(self, plan: Callable[[Reports], Stage | None], world: World, seed: str) -> None:
         self._plan = plan
         self._world = world
         self._seed = seed
-        self._stages: dict[str, _Stage] = {}
+        self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
-        self._wanted: set[_Slot] = set()
-        self._unplaced: dict[_Slot, None] = {}
-        self._queues = defaultdict[str, deque[tuple[_Slot, NodeInfo]]](deque)
+        self._wanted: set[Slot] = set()
+        self._unplaced: dict[Slot, None] = {}
+        self._queues = defaultdict[str, deque[tuple[Slot, NodeInfo]]](deque)
         self._in_flight = Counter[str]()
         self._stops: list[Stop] = []
         self._next_review = self._last_success = 0.0
@@ -176,7 +111,7 @@ class Driver:
             self._advance(now)
         commands: list[Attempt | Stop] = []
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
-        seen: set[_Slot] = set()
+        seen: set[Slot] = set()
         while True:
             inputs: dict[Pull, list[str] | None] = {}
             for slot in [slot for slot in self._unplaced if slot not in seen]:
@@ -192,7 +127,7 @@ class Driver:
         return [*stops, *commands]
 
     @property
-    def _current(self) -> _Stage:
+    def _current(self) -> StageRun:
         return next(reversed(self._stages.values()))
 
     def _worst_trouble(self) -> tuple[float, str] | None:
@@ -213,17 +148,17 @@ class Driver:
             self._plan_ended = True
             return
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
-        stage = self._stages[planned.name] = _Stage(
+        stage = self._stages[planned.name] = StageRun(
             trace=StageTrace(name=planned.name, round=planned.round, tasks=len(planned.tasks)),
             placement=Placement(self._world.nodes().values(), self._world.is_up, self._seed + planned.name),
             started=now,
             shared={pull for pull, count in pulls.items() if count >= _RELAY_FROM},
         )
-        stage.slots = [_Slot(stage, task) for task in planned.tasks]
+        stage.slots = [Slot(stage, task) for task in planned.tasks]
         for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
             self._want(slot)
 
-    def _want(self, slot: _Slot) -> None:
+    def _want(self, slot: Slot) -> None:
         if not slot.wanted:
             slot.wanted = True
             slot.stage.wanted += 1
@@ -240,21 +175,21 @@ class Driver:
                 self._want(slot)
         return urls if len(urls) == pull.tasks[1] - pull.tasks[0] else None
 
-    def _sources(self, slot: _Slot, inputs: dict[Pull, list[str] | None]) -> list[list[str]] | None:
+    def _sources(self, slot: Slot, inputs: dict[Pull, list[str] | None]) -> list[list[str]] | None:
         """The holders for each of a task's pulls, or None if it must wait. `inputs` is one step's memo."""
         spans = [Pull(pull.stage, pull.tasks) for pull in slot.task.pulls]
         inputs.update({span: self._holders(span) for span in spans if span not in inputs})
         found = [urls for span in spans if (urls := inputs[span]) is not None]
         return found if len(found) == len(spans) else None
 
-    def _choose(self, slot: _Slot, now: float) -> NodeInfo | None:
+    def _choose(self, slot: Slot, now: float) -> NodeInfo | None:
         partition = slot.task.partition
         holders = () if partition is None else self._world.holders(partition)
         avoid = {name for name, until in slot.resting.items() if until > now}
         avoid.update(attempt.node.name for attempt in slot.attempts)
         return slot.stage.placement.choose(slot.task, holders, avoid, again=slot.tries > 0)
 
-    def _place(self, slot: _Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
+    def _place(self, slot: Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
         if self._sources(slot, inputs) is None:
             return
         node = slot.node
@@ -271,10 +206,11 @@ class Driver:
     def _start_queued(self, inputs: dict[Pull, list[str] | None], now: float) -> Iterator[Attempt]:
         """A box gets only a little more than it can run, so that the rest can still go elsewhere."""
         for box, queue in list(self._queues.items()):
-            while queue and (
-                queue[0][0].moved or self._in_flight[box] < _IN_FLIGHT_PER_CORE * queue[0][1].cores
-            ):
-                slot, node = queue.popleft()
+            while queue:
+                slot, node = queue[0]
+                if not slot.moved and self._in_flight[box] >= _IN_FLIGHT_PER_CORE * node.cores:
+                    break
+                queue.popleft()
                 if not slot.wanted or slot.attempts:
                     continue
                 sources = self._sources(slot, inputs)
@@ -285,7 +221,7 @@ class Driver:
             if not queue:
                 del self._queues[box]
 
-    def _start(self, slot: _Slot, node: NodeInfo, sources: list[list[str]], now: float) -> Attempt:
+    def _start(self, slot: Slot, node: NodeInfo, sources: list[list[str]], now: float) -> Attempt:
         stage, task = slot.stage, slot.task
         relays = stage.placement.relays(node) if len(stage.slots) >= _RELAY_FROM else []
         # A task that had to move, or is late, holds up the whole job.
@@ -315,23 +251,11 @@ class Driver:
         since, reason = self._worst_trouble() or (now, "")
         if now - since > STUCK_SECONDS and not running:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
-        backups = sum(len(slot.attempts) - 1 for slot in running)
-        usual = {stage: _usual_duration(stage) for stage in {slot.stage for slot in running}}
-        for slot in sorted(
-            running, key=lambda slot: (slot.attempts[-1].started, slot.stage.started, slot.task.index)
-        ):
-            if backups >= max(2, len(slot.stage.slots) // 10):
-                break
-            last = slot.attempts[-1]
-            if now - last.started < _late_after(last, len(slot.stage.slots), usual[slot.stage]) * len(
-                slot.attempts
-            ):
-                continue
+        for slot in late_slots(running, now):
             if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now)):
-                backups += 1
                 yield self._start(slot, node, sources, now)
 
-    def _succeed(self, slot: _Slot, attempt: Attempt, done: Done, now: float) -> None:
+    def _succeed(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
         if slot.report not in (None, done.report):
             raise Error(
                 f"{attempt.stage} task {attempt.task.index} gave another answer on {attempt.node.name}"
@@ -354,7 +278,7 @@ class Driver:
             for needless in list(self._wanted):
                 self._drop(needless)
 
-    def _drop(self, slot: _Slot) -> None:
+    def _drop(self, slot: Slot) -> None:
         slot.wanted, slot.trouble, slot.node, slot.overdue = False, None, None, 0
         slot.stage.wanted -= 1
         self._wanted.remove(slot)
@@ -363,27 +287,14 @@ class Driver:
             self._forget(slot, other)
             self._stops.append(Stop(other))
 
-    def _forget(self, slot: _Slot, attempt: Attempt) -> None:
+    def _forget(self, slot: Slot, attempt: Attempt) -> None:
         slot.attempts.remove(attempt)
         self._in_flight[attempt.node.box] -= 1
 
-    def _note_trouble(self, slot: _Slot, reason: str, now: float) -> tuple[float, str]:
+    def _note_trouble(self, slot: Slot, reason: str, now: float) -> tuple[float, str]:
         task = slot.task
         subject = f"{slot.stage.trace.name} task {task.index}"
         if task.partition is not None:
             subject = f"partition {task.partition} (on {', '.join(self._world.holders(task.partition))})"
         slot.trouble = slot.trouble[0] if slot.trouble else now, f"{subject} is out of reach: {reason}"
         return slot.trouble
-
-
-def _usual_duration(stage: _Stage) -> float | None:
-    """How long the stage's tasks take, once half of them have shown it."""
-    return statistics.median(stage.durations) if 2 * len(stage.durations) >= len(stage.slots) else None
-
-
-def _late_after(attempt: Attempt, tasks: int, usual: float | None) -> float:
-    if usual is not None:
-        return 1 + 2 * usual
-    # Only the plan's estimate to go by. If many tasks overrun it, it is wrong: backups would slow them all.
-    estimate = max(attempt.box_seconds, attempt.task.seconds / attempt.threads)
-    return (3 + 4 * estimate) * (1 if tasks <= 4 else 10)

@@ -15,7 +15,8 @@ import xxhash
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.jobs.driver import Attempt, Driver, World
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import every, running
 from medoid.node.config import NodeInfo

@@ -93,9 +93,7 @@ class Run:
             log.exception("the driver failed", extra={"job": record.info.job})
             error = Error(f"internal error: {fault!r}")
         log.info("job ended: %s", error or "done", extra={"job": record.info.job})
-        with contextlib.suppress(
-            Unavailable
-        ):  # the record then still says "running", and the job is run again
+        with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
             await end_job(self._catalog, self._data, record, error)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:

@@ -99,9 +99,8 @@ class Jobs:
         deadline = time.monotonic() + watch.seconds
         while (run := self._runs.get(watch.job)) and not run.task.done():
             await asyncio.wait([run.task], timeout=min(0.2, max(0, deadline - time.monotonic())))
-            if not run.task.done() and (
-                watch.after not in (None, run.info.step) or time.monotonic() >= deadline
-            ):
+            due = watch.after not in (None, run.info.step) or time.monotonic() >= deadline
+            if due and not run.task.done():
                 return run.info
         return None
 
@@ -130,9 +129,8 @@ class Jobs:
             driver = running[job].driver
             if time.monotonic() - self._handed_over.get(job, -_HAND_OVER_SECONDS) < _HAND_OVER_SECONDS:
                 continue
-            if (driver is None or (driver == url and job not in self._runs)) and (
-                record := await self.catalog.get(job)
-            ):
+            orphaned = driver is None or (driver == url and job not in self._runs)
+            if orphaned and (record := await self.catalog.get(job)):
                 if driver:  # an earlier process at this address
                     await self.catalog.resign(job, url)
                 await self._claim(record)

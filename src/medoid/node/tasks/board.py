@@ -77,9 +77,8 @@ class Board:
         self._memory = memory
         folder.mkdir(parents=True, exist_ok=True)
         self._file = os.open(folder / "board-1", os.O_RDWR | os.O_CREAT, 0o600)
-        os.posix_fallocate(
-            self._file, 0, _ROWS * ROW.itemsize
-        )  # a write to a hole would crash on a full disk
+        # A write to a hole would crash on a full disk.
+        os.posix_fallocate(self._file, 0, _ROWS * ROW.itemsize)
         self._rows = np.frombuffer(mmap.mmap(self._file, _ROWS * ROW.itemsize), ROW)
         self._mine: dict[int, asyncio.Event] = {}
         self._holding: int | None = None

@@ -167,12 +167,10 @@ class Runner:
             job = msgspec.msgpack.decode(call.plan, type=Job)
             # Heartbeats come first, then quick tasks.
             niceness = 4 if call.box_seconds <= QUICK_SECONDS else 14
-            async with (
-                self._files.share(call.partition) if call.partition else contextlib.nullcontext() as share
-            ):
-                output, peak = await _in_thread(
-                    partial(_run, job, call, replace(inputs, share=share)), niceness
-                )
+            loading = self._files.share(call.partition) if call.partition else contextlib.nullcontext()
+            async with loading as share:
+                work = partial(_run, job, call, replace(inputs, share=share))
+                output, peak = await _in_thread(work, niceness)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             await self._cache.put(key, call.job, output, keep=30)
         self._shrink_soon()
