@@ -26,4 +26,4 @@ lint: setup
 
 # Most tests start real processes, so each worker gets four cores.
 test: setup
-	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
+	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder

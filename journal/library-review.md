@@ -52,10 +52,8 @@ three etcd 3.4.23 members on one 32-core box with a load average of 40 to 110, s
 
 All by reading.
 
-- Exports have no admission. Each holds a partition in a coordinator's memory, and any token can start many.
 - A job's or a delete's JSON body, up to 256 MiB, is decoded on the event loop.
 - A job's record holds its filter, up to 64 KiB, and no team has a quota in etcd. A week of such jobs would pass the 8 GiB.
 - A restore writes one record for each transaction: 336,000 in a row for a week's snapshots.
 - Admission counts a job as at most 2,000 calls, though one on 10,000 partitions can open 10,000. Frames share one team's
   part of the budget, so two on such collections hold up the others.
-- A task's output that is spilled to disk has no digest.

@@ -1,4 +1,4 @@
-"""Fixtures that start real clusters, and always stop them."""
+"""The order of the tests, and fixtures that start real clusters and always stop them."""
 
 import contextlib
 import os
@@ -9,6 +9,30 @@ import pytest
 from tests.support.cluster import Cluster
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+
+# These take a minute or so, or more. Started last, they would run on alone while the other workers idle.
+_SLOW_FILES = (
+    "test_etcd_members",
+    "test_planted",
+    "test_promises",
+    "test_repair",
+    "test_crashes",
+    "test_disks",
+    "test_cuts",
+    "test_rebalancing",
+    "test_backups",
+    "test_checker",
+    "test_missing_data",
+    "test_install",
+    "test_growth",
+    "test_late_requests",
+    "test_overlaps",
+)
+
+
+def pytest_collection_modifyitems(items):
+    place = {name: index for index, name in enumerate(_SLOW_FILES)}
+    items.sort(key=lambda item: place.get(item.path.stem, len(place)))
 
 
 def pytest_configure():
