@@ -12,6 +12,15 @@
 
 MEDOID_BEGIN
 
+// AVX2 adds four products of bytes in 16 bits, which leaves 7 bits for a code. It takes two words at a time.
+#if defined(MEDOID_AVX2)
+using ScreenPart = int8_t;
+constexpr int kBox = 63, kPointShift = 64, kStepsAtOnce = 2;
+#else
+using ScreenPart = Part;
+constexpr int kBox = 127, kPointShift = kShift, kStepsAtOnce = 1;
+#endif
+
 using Rows = std::vector<int32_t>;
 
 // Some of a matrix's rows on a grid.
@@ -51,7 +60,7 @@ class Rounder {
 
     int32_t square = 0, sum = 0;
     for (int64_t i = 0; i < width; i++) {
-      const float clipped = row[i] > 127 ? 127 : row[i] < -127 ? -127 : row[i];
+      const float clipped = row[i] > kBox ? kBox : row[i] < -kBox ? -kBox : row[i];
       const float rounded = (clipped + 0x1.8p23f) - 0x1.8p23f;
       const int32_t whole = int32_t(rounded);
       code[i] = whole;
@@ -85,7 +94,8 @@ class Grid {
   // Fits the grid to `rows` of the points. It is wide enough to reach the nearest of the picks `nearby`.
   template <class Stored>
   Grid(const Vectors<Stored>& points, const Rows& rows, const Vectors<Stored>& picks, const Rows& nearby)
-      : dim_(points.dim), width_(divide_up(dim_, 4) * 4), rounder_(width_), centre_(dim_) {
+      : dim_(points.dim), width_(divide_up(dim_, 4 * kStepsAtOnce) * 4 * kStepsAtOnce), rounder_(width_),
+        centre_(dim_) {
     const int64_t count = std::min<int64_t>({int64_t(rows.size()), 15 + int64_t(rows.size()) / 64, 255});
     auto sampled = [&](int64_t i) { return rows[i * rows.size() / count]; };
     std::vector<double> values(count), factors(count);
@@ -102,7 +112,7 @@ class Grid {
     double to_pick = kInfinity;
     for (int32_t pick : nearby) to_pick = std::min(to_pick, from_centre(picks, pick));
     radius_ = std::max({quantile(0.9), to_pick, 1e-100});
-    step_ = kBoxInDeviations * radius_ / std::sqrt(double(width_)) / 127;
+    step_ = kBoxInDeviations * radius_ / std::sqrt(double(width_)) / kBox;
   }
 
   // About nine in ten of the points lie within this distance of the centre.

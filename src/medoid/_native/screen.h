@@ -11,11 +11,11 @@ MEDOID_BEGIN
 constexpr int kTilePicks = kLanes == 16 ? 8 : 4;
 constexpr int kTileVectors = kLanes == 16 ? 3 : 2;
 constexpr int kTilePoints = kTileVectors * kLanes;
-constexpr int kWordParts = 4 / sizeof(Part);
+constexpr int kWordParts = 4 / sizeof(ScreenPart);
 
-MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step) {
-  Part parts[kWordParts];
-  for (int i = 0; i < kWordParts; i++) parts[i] = code[step * kWordParts + i];
+MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step, int shift) {
+  ScreenPart parts[kWordParts];
+  for (int i = 0; i < kWordParts; i++) parts[i] = code[step * kWordParts + i] + shift;
   int32_t word;
   std::memcpy(&word, parts, 4);
   return word;
@@ -49,8 +49,8 @@ struct Strips {
         continue;
       }
       const Gridded::Row& row = picks.rows[place];
-      *to = -(row.square / 2) - kShift * row.sum;
-      for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(picks.code(place), step);
+      *to = -(row.square / 2) - kPointShift * row.sum;
+      for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(picks.code(place), step, 0);
       index.push_back(row.index);
       error = std::max<double>(error, row.error);
     }
@@ -69,6 +69,26 @@ MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
     __builtin_prefetch(static_cast<const char*>(start) + byte);
 }
 
+// Adds the products of kStepsAtOnce words of each point and pick.
+MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const int32_t* points, const int32_t* strip) {
+  Ints lanes[kStepsAtOnce][kTileVectors];
+  MEDOID_UNROLL for (int step = 0; step < kStepsAtOnce; step++)
+    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[step][v] = load(points + step * kTilePoints + v * kLanes);
+  MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++)
+    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) {
+#if defined(MEDOID_AVX2)
+      const __m256i first = _mm256_maddubs_epi16((__m256i)lanes[0][v], (__m256i)splat(strip[i]));
+      const __m256i second = _mm256_maddubs_epi16((__m256i)lanes[1][v], (__m256i)splat(strip[kTilePicks + i]));
+      static constexpr Ints kOnes = {0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001};
+      // No register is left for the ones.
+      Ints both = (Ints)_mm256_add_epi16(first, second);
+      __asm__("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0" : "+x"(sums[v][i]), "+x"(both) : "m"(kOnes));
+#else
+      sums[v][i] = multiply_add(sums[v][i], lanes[0][v], splat(strip[i]));
+#endif
+    }
+}
+
 struct Hit {
   int32_t lane, place;
 };
@@ -85,14 +105,9 @@ __attribute__((noinline)) Hit* screen_tile(const int32_t* points, const int32_t*
     strip += kTilePicks;
     const int32_t *from = points, *end = points + steps * kTilePoints;
     do {
-      Ints lanes[kTileVectors];
-      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[v] = load(from + v * kLanes);
-      MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) {
-        const Ints word = splat(strip[i]);
-        MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) sums[v][i] = multiply_add(sums[v][i], lanes[v], word);
-      }
-      strip += kTilePicks;
-    } while ((from += kTilePoints) < end);
+      add_products(sums, from, strip);
+      strip += kStepsAtOnce * kTilePicks;
+    } while ((from += kStepsAtOnce * kTilePoints) < end);
 
     MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) {
       const Ints bar = load(bars + v * kLanes);
@@ -140,7 +155,7 @@ class Screen {
     for (int64_t lane = 0; lane < count; lane++) {
       int32_t* to = words + lane / kTilePoints * steps * kTilePoints + lane % kTilePoints;
       for (int64_t step = 0; step < steps; step++)
-        to[step * kTilePoints] = word_at(points_.code(places[lane]), step) ^ int32_t(kShift * 0x01010101u);
+        to[step * kTilePoints] = word_at(points_.code(places[lane]), step, kPointShift);
       bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
     }
     std::fill(bars_.begin() + count, bars_.end(), INT32_MAX);
