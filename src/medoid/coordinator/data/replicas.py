@@ -20,6 +20,7 @@ from medoid.node.file_calls import SPREAD, FileRef, Put, Spread, Target
 from medoid.storage.container import Bytes, Packed, pack
 
 _INTAKE_NODES = 33
+_BULK_INTAKE_NODES = 120  # but only one on each box: past a few dozen, more nodes help only with more links
 _SPARES = 8
 _SHUNNED_FOR = 5.0
 _RELAYED = 1 << 20
@@ -79,7 +80,11 @@ class Replicas:
 
     async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
         put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
-        targets = self.targets(key=uid, count=_INTAKE_NODES)
+        count = _INTAKE_NODES
+        if len(file.data) > _RELAYED:
+            boxes = len({node.box for node in self._members.nodes.values()})
+            count = max(count, min(boxes, _BULK_INTAKE_NODES))
+        targets = self.targets(key=uid, count=count)
         # The intake nodes form fixed threes, so that at a seal each partition pulls from one of each three.
         start = COPIES * random.randrange(max(1, sum(map(self._works, targets)) // COPIES))
         rotated = sorted(targets[start:] + targets[:start], key=lambda target: not self._works(target))
