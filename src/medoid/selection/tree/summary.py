@@ -13,7 +13,6 @@ from medoid.selection.tree.vectors import Vectors
 
 # A step of k-means is too dear for more groups than this, and moves little with fewer rows in each.
 _MOST_REGROUPED, _LEAST_REGROUPED = 8192, 10
-_LEAST_HIDDEN = 0.1  # of what a pick gives its points
 
 
 def with_own_groups(contest: Contest, picks: Picks) -> Batch:
@@ -90,9 +89,10 @@ def _groups(contest: Contest, group: np.ndarray, count: int) -> Groups:
 
 
 def _hidden(contest: Contest, picks: Picks, group: np.ndarray, groups: Groups) -> np.ndarray:
-    """What each pick gives its points, beyond what it seems to give their groups.
+    """What each pick gives its points, beyond twice what it seems to give them through their groups.
 
     A small cluster vanishes in a wide group. Unless its worth is put back, at its pick, the root misses it.
+    Any smaller shortfall is noise at the groups' edges, and would only tie the root to the merger's choices.
     """
     rows = np.flatnonzero(picks.owner >= 0)
     owner, group = picks.owner[rows], group[rows]
@@ -100,9 +100,7 @@ def _hidden(contest: Contest, picks: Picks, group: np.ndarray, groups: Groups) -
     pick, group = np.divmod(pairs, len(groups))
     means = contest.space.encode_means(groups.mean.read(), contest.threads)
     distance = row_distances(contest.candidates[picks.index[pick]], means[group]) + groups.variance[group]
-    seen = blurred(contest.objective, groups).loss(distance)[pair]
+    seen = blurred(contest.objective, groups).score(distance)[pair]
     assert contest.demand.weight is not None
-    weight, loss = contest.demand.weight[rows], picks.loss[rows]
-    hidden = np.bincount(owner, weight * (seen - loss), len(picks.index))
-    worth = np.bincount(owner, weight * (1 - loss), len(picks.index))
-    return np.where(hidden > _LEAST_HIDDEN * worth, hidden, 0.0)
+    shortfall = contest.demand.weight[rows] * (1 - picks.loss[rows] - 2 * seen)
+    return np.maximum(np.bincount(owner, shortfall, len(picks.index)), 0.0)
