@@ -45,11 +45,12 @@ def _summary(job: Job, share: Batch, order: LeafOrder, given: np.ndarray | None,
     """The picks that stand for the share, or the share itself if there is no evidence to drop points on."""
     quota = order.quota
     contest = Contest.of(share, job.request, quota.picks, given, threads)
-    searched = contest.among_first(quota.searched) if len(share) > 2 * quota.searched else contest
+    sampled = len(share) > 2 * quota.searched and contest.given is None
+    searched = contest.among_first(quota.searched) if sampled else contest
     picks = searched.pick(quota.picks, order.effort)
     if len(share) <= quota.most and _are_guesses(picks, share.weight[searched.order]):
         return share
-    return with_own_groups(contest, picks) if searched is contest else with_moved_picks(contest, picks)
+    return with_moved_picks(contest, picks) if sampled else with_own_groups(contest, picks)
 
 
 def _are_guesses(picks: Picks, weight: np.ndarray) -> bool:

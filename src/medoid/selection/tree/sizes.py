@@ -31,12 +31,18 @@ class Sizes:
     """The request's, unless memory allows less."""
     most_capacity: int
     shares: np.ndarray
+    centres: int
+    """The picks and the given points together. They set how finely the demand must be told."""
 
     @staticmethod
     def of(job: Job) -> "Sizes":
         assert job.request.merge_capacity is not None
         most = max(_MAX_MEMORY // row_memory(job.schema.dim), job.request.k)
-        return Sizes(job.request, min(job.request.merge_capacity, most), most, np.array(job.rows, np.int64))
+        capacity, centres = (
+            min(job.request.merge_capacity, most),
+            job.request.k + job.attachments.get("given", 0),
+        )
+        return Sizes(job.request, capacity, most, np.array(job.rows, np.int64), centres)
 
     @property
     def k(self) -> int:
@@ -80,7 +86,7 @@ class Sizes:
     @property
     def groups(self) -> int:
         """By region: the groups that the root takes. Quality hangs on these more than on the pool."""
-        return min(self.capacity, max(64 * self.k, 1 << 16))
+        return min(self.capacity, max(64 * self.centres, 1 << 16))
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""
@@ -95,7 +101,7 @@ class Sizes:
             return Quota(picks, picks, picks, everything)
         if everything <= self.capacity:
             return Quota(everything, everything, everything, everything)
-        whole = min(most, max(_WHOLE_SHARE * k, picks))
+        whole = min(most, max(_WHOLE_SHARE * self.centres, picks))
         if self.is_sharp or self.request.weight is not None:
             # A uniform sample would miss the few points that decide.
             return Quota(whole, picks, most, everything)

@@ -16,13 +16,8 @@ _MOST_REGROUPED, _LEAST_REGROUPED = 8192, 10
 
 
 def with_own_groups(contest: Contest, picks: Picks) -> Batch:
-    """The picks, each with a group of the demand around it."""
-    group = picks.owner.copy()
-    # With so few groups, the points outside every threshold would blur them all. They are left out.
-    if contest.objective.smooth and len(stray := np.flatnonzero(group < 0)):
-        sites = contest.candidates[picks.index]
-        group[stray] = nearest(contest.demand.codes[stray], sites, contest.threads)[0]
-    return _summary(contest, picks, group, len(picks.index))
+    """The picks, each with a group of the demand that it serves. What none serves would only blur them."""
+    return _summary(contest, picks, picks.owner, len(picks.index))
 
 
 def with_moved_picks(contest: Contest, picks: Picks) -> Batch:
@@ -46,12 +41,14 @@ def with_moved_picks(contest: Contest, picks: Picks) -> Batch:
 
 
 def with_groups(contest: Contest, picks: Picks, count: int) -> Batch:
-    """The picks, and all the demand in at most `count` groups. These form around the best picks first."""
+    """The picks, and the demand in at most `count` groups. These form around the best picks first."""
     group = np.arange(len(contest.demand))
     if count < len(group):
         others = np.setdiff1d(np.arange(min(count, len(contest.candidates))), picks.index)
         sites = contest.candidates[np.append(picks.index, others)[:count]]
         group = nearest(contest.demand.codes, sites, contest.threads)[0]
+    # Where given points serve better than any of the picks, there is next to nothing left to gain.
+    group = np.where((picks.owner < 0) & (picks.loss < 1), -1, group)
     summary = _summary(contest, picks, group, int(group.max(initial=0)) + 1)
     return replace(summary, groups=summary.groups[np.flatnonzero(summary.groups.weight)])
 
