@@ -5,7 +5,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 
 T = TypeVar("T")
 _READ_WHOLE = 1000

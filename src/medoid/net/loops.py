@@ -1,15 +1,16 @@
-"""Background work on the event loop."""
+"""Ways to run work on the event loop: repeated, side by side, in turns or shared."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
 from typing import Any, Generic, TypeVar
 
 from medoid.errors import Unavailable
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+_BETWEEN_BREATHS = 250
 
 
 async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
@@ -34,6 +35,36 @@ async def running(*work: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `asyncio.gather`, but one failure cancels the rest."""
+    tasks = [asyncio.ensure_future(item) for item in work]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def first_of(*work: Coroutine[Any, Any, T]) -> T:
+    """The outcome of whichever ends first. The others are cancelled."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in work]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task in done).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def breathing(items: Iterable[T]) -> AsyncIterator[T]:
+    """The items, with pauses in which the event loop answers heartbeats and inserts."""
+    for count, item in enumerate(items, 1):
+        yield item
+        if count % _BETWEEN_BREATHS == 0:
+            await asyncio.sleep(0)
 
 
 class SingleFlight(Generic[T]):

@@ -11,6 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from medoid.errors import Unavailable
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes
 from medoid.node.file_calls import READ, FileRef, Read
@@ -30,16 +31,6 @@ def patience(size: float) -> float:
 def deadline(size: float) -> float:
     """Seconds after which a transfer is given up."""
     return 20 * patience(size)
-
-
-async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `asyncio.gather`, but one failure cancels the rest."""
-    tasks = [asyncio.ensure_future(item) for item in work]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 class Hedges:

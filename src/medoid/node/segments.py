@@ -3,7 +3,8 @@
 import msgspec
 import pyarrow as pa
 
-from medoid.node.fetching import all_of, cut, fetch_many
+from medoid.net.loops import all_of
+from medoid.node.fetching import cut, fetch_many
 from medoid.node.file_calls import Built, Compact, FileRef, Put, Seal, Spread
 from medoid.node.shelf import Shelf
 from medoid.rows.ipc import decode_table

@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from medoid.errors import Unavailable
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
 from medoid.node.copies import send_copy, write_copies
-from medoid.node.fetching import Sections, all_of, fetch
+from medoid.node.fetching import Sections, fetch
 from medoid.node.file_calls import FileRef, Put, Spread, Target
 from medoid.storage.container import Container
 from medoid.storage.disk import Disk

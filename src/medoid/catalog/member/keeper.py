@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any, Literal, TypeVar
+from collections.abc import Callable
+from typing import Literal
 
 import aiohttp
 
@@ -18,13 +18,12 @@ from medoid.catalog.member.seats import Seat
 from medoid.catalog.member.upkeep import Upkeep
 from medoid.errors import Error, Unavailable
 from medoid.net.addresses import Address
-from medoid.net.loops import every, running
+from medoid.net.loops import every, first_of, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.security import load_security
 from medoid.net.server import make_app, run_until_signalled, serve
 
 log = logging.getLogger(__name__)
-T = TypeVar("T")
 Way = Literal["found", "start", "rejoin", "learn"]
 """Both "start" and "rejoin" run on the member's own disk: the first without a quorum, the second into one."""
 
@@ -42,7 +41,7 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
         keeper = _Keeper(config, peers, session, on_pid)
         app = make_app(security)
         serve(app, STANCE, keeper.tell_stance)
-        await _first(run_until_signalled(app, listener), keeper.run())
+        await first_of(run_until_signalled(app, listener), keeper.run())
 
 
 class _Keeper:
@@ -102,7 +101,7 @@ class _Keeper:
         if self._config.trust_disk and self._contents not in (None, UNUSABLE):
             return "start"
         async with running(self._say_why_waiting()):
-            return await _first(self._ask_quorum(), self._ask_keepers())
+            return await first_of(self._ask_quorum(), self._ask_keepers())
 
     async def _say_why_waiting(self) -> None:
         while True:
@@ -149,7 +148,7 @@ class _Keeper:
                 self._config, cluster, founding=way == "found", compare=way == "rejoin"
             ) as process:
                 self._on_pid(process.pid)
-                return await _first(process.wait(), self._tend(learner))
+                return await first_of(process.wait(), self._tend(learner))
         finally:
             self._on_pid(None)
 
@@ -165,14 +164,14 @@ class _Keeper:
         """Returns only to give up on this etcd, as if it had failed."""
         if learner:
             hung = until_hung(self._config, self._others, True)
-            if fault := await _first(self._seat.promote(learner), hung):
+            if fault := await first_of(self._seat.promote(learner), hung):
                 log.error("%s", fault)
                 return 1
             self._disk.mark(untrusted=False)
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
         async with running(self._keep_up()):
-            fault = await _first(
+            fault = await first_of(
                 until_damaged(self._config, self._session), until_hung(self._config, self._others, False)
             )
         log.error("%s", fault)
@@ -182,15 +181,3 @@ class _Keeper:
     async def _keep_up(self) -> None:
         await asyncio.sleep(1)  # it is still starting
         await every(1, self._upkeep.step)
-
-
-async def _first(*work: Coroutine[Any, Any, T]) -> T:
-    """The outcome of whichever ends first. The others are cancelled."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in work]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return next(task for task in tasks if task in done).result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)

@@ -19,8 +19,9 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.tiers import to_fold
 from medoid.errors import Unavailable
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.fetching import all_of, fetch_many, lay_out
+from medoid.node.fetching import fetch_many, lay_out
 from medoid.node.file_calls import SEAL, Built, BulkBatch, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table

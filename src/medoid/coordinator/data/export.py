@@ -6,8 +6,9 @@ from collections.abc import AsyncIterator, Iterable
 import pyarrow as pa
 
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.fetching import all_of, fetch
+from medoid.node.fetching import fetch
 from medoid.rows.schema import ARROW_TYPES, HASH
 from medoid.storage.segment import read_segment, share_of
 

@@ -12,8 +12,7 @@ from medoid.catalog.layout import Layout, Manifest, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
-from medoid.net.loops import SingleFlight
-from medoid.node.fetching import all_of
+from medoid.net.loops import SingleFlight, all_of
 
 Change = Callable[[Head, Layout], tuple[Head, Layout] | None]
 _ATTEMPTS = 8

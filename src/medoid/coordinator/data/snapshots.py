@@ -30,7 +30,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 from medoid.node.file_calls import PartitionRef
 from medoid.rows.digest import rows_digest
 from medoid.rows.schema import Schema

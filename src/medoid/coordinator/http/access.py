@@ -27,18 +27,9 @@ class Access:
         self._read_at = float("-inf")
         self._reading = asyncio.Lock()
         self.routes = [
-            Route(
-                method="POST",
-                path="/v1/tokens",
-                handler=self._create,
-                role="admin",
-                body=CreateToken,
-                reply=NewToken,
-            ),
-            Route(method="GET", path="/v1/tokens", handler=self._list, role="admin", reply=list[TokenInfo]),
-            Route(
-                method="DELETE", path="/v1/tokens/{id}", handler=self._revoke, role="admin", reply=TokenInfo
-            ),
+            Route("POST", "/v1/tokens", self._create, "admin", body=CreateToken, reply=NewToken),
+            Route("GET", "/v1/tokens", self._list, "admin", reply=list[TokenInfo]),
+            Route("DELETE", "/v1/tokens/{id}", self._revoke, "admin", reply=TokenInfo),
         ]
 
     async def authorize(self, request: web.Request, role: Role) -> Caller:

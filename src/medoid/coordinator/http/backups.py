@@ -15,13 +15,13 @@ class BackupRoutes:
     def routes(self) -> list[Route]:
         path = "/v1/catalog/backups"
         return [
-            Route(method="POST", path=path, handler=self._make, role="admin", body=MakeBackup),
-            Route(method="DELETE", path=path, handler=self._release, role="admin"),
+            Route("POST", path, self._make, "admin", body=MakeBackup),
+            Route("DELETE", path, self._release, "admin"),
             Route(
-                method="POST",
-                path="/v1/catalog/restore",
-                handler=self._restore,
-                role="admin",
+                "POST",
+                "/v1/catalog/restore",
+                self._restore,
+                "admin",
                 query=RestoreOptions,
                 body=msgspec.Raw,
                 reply=Restored,

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
 
 import msgspec
 import pyarrow as pa
@@ -26,8 +25,6 @@ from medoid.rows.schema import ID, Schema
 
 log = logging.getLogger(__name__)
 
-Handler = Callable[[Call], Awaitable[object]]
-
 MAX_JSON_ROWS = 16 << 20  # bytes; decoding more would hold up the event loop
 _SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
@@ -38,39 +35,42 @@ def collection_routes(data: Data) -> list[Route]:
     one = every + "/{collection}"
     snapshots, imports = one + "/snapshots", one + "/imports"
 
-    def get(path: str, handler: Handler, reply: object, query: object = None) -> Route:
-        return Route(method="GET", path=path, handler=handler, role="read", reply=reply, query=query)
-
-    def post(path: str, handler: Handler, body: object, reply: object, query: object = None) -> Route:
-        return Route(
-            method="POST",
-            path=path,
-            handler=handler,
-            role="write",
-            body=body,
-            reply=reply,
-            query=query,
-            bulk=body is api.Rows,
-        )
-
-    def delete(path: str, handler: Handler, query: object = None) -> Route:
-        return Route(method="DELETE", path=path, handler=handler, role="write", query=query)
-
     return [
-        post(every, on.create_collection, api.CreateCollection, api.CollectionInfo),
-        get(every, on.list_collections, list[api.CollectionInfo]),
-        get(one, on.get_collection, api.CollectionInfo),
-        delete(one, on.drop_collection, api.Drop),
-        post(one + "/rows", on.insert_rows, api.Rows, api.Written, api.Write),
-        post(one + "/deletes", on.delete_rows, api.Delete, api.Deleted, api.Write),
-        post(snapshots, on.create_snapshot, api.CreateSnapshot, api.SnapshotInfo),
-        get(snapshots, on.list_snapshots, list[api.SnapshotInfo]),
-        delete(snapshots + "/{snapshot}", on.delete_snapshot),
-        get(snapshots + "/{snapshot}/rows", on.export_snapshot, None, api.Export),
-        post(imports, on.begin_import, api.BeginImport, api.ImportInfo),
-        get(imports, on.list_imports, list[api.ImportInfo]),
-        post(imports + "/{import_id}/finish", on.finish_import, None, api.ImportInfo),
-        delete(imports + "/{import_id}", on.abandon_import),
+        Route(
+            "POST", every, on.create_collection, "write", body=api.CreateCollection, reply=api.CollectionInfo
+        ),
+        Route("GET", every, on.list_collections, "read", reply=list[api.CollectionInfo]),
+        Route("GET", one, on.get_collection, "read", reply=api.CollectionInfo),
+        Route("DELETE", one, on.drop_collection, "write", query=api.Drop),
+        Route(
+            "POST",
+            one + "/rows",
+            on.insert_rows,
+            "write",
+            body=api.Rows,
+            reply=api.Written,
+            query=api.Write,
+            bulk=True,
+        ),
+        Route(
+            "POST",
+            one + "/deletes",
+            on.delete_rows,
+            "write",
+            body=api.Delete,
+            reply=api.Deleted,
+            query=api.Write,
+        ),
+        Route(
+            "POST", snapshots, on.create_snapshot, "write", body=api.CreateSnapshot, reply=api.SnapshotInfo
+        ),
+        Route("GET", snapshots, on.list_snapshots, "read", reply=list[api.SnapshotInfo]),
+        Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
+        Route("GET", snapshots + "/{snapshot}/rows", on.export_snapshot, "read", query=api.Export),
+        Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
+        Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
+        Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
+        Route("DELETE", imports + "/{import_id}", on.abandon_import, "write"),
     ]
 
 

@@ -46,30 +46,14 @@ class JobRoutes:
         one = "/v1/jobs/{job}"
         described = "/v1/collections/{collection}/describe"
         return [
-            Route(
-                method="POST", path="/v1/jobs", handler=self._submit, role="read", body=Submit, reply=JobInfo
-            ),
-            Route(
-                method="GET",
-                path="/v1/jobs",
-                handler=self._list,
-                role="read",
-                query=Listing,
-                reply=list[JobInfo],
-            ),
-            Route(method="GET", path=one, handler=self._show, role="read", query=Waiting, reply=JobInfo),
-            Route(method="DELETE", path=one, handler=self._cancel, role="read", reply=JobInfo),
-            Route(method="GET", path=f"{one}/result", handler=self._result, role="read", reply=Result),
-            Route(method="GET", path=f"{one}/assignments", handler=self._assignments, role="read"),
-            Route(method="GET", path=f"{one}/report", handler=self._report, role="read"),
-            Route(
-                method="GET",
-                path=described,
-                handler=self._describe,
-                role="read",
-                query=Describing,
-                reply=Description,
-            ),
+            Route("POST", "/v1/jobs", self._submit, "read", body=Submit, reply=JobInfo),
+            Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
+            Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
+            Route("DELETE", one, self._cancel, "read", reply=JobInfo),
+            Route("GET", f"{one}/result", self._result, "read", reply=Result),
+            Route("GET", f"{one}/assignments", self._assignments, "read"),
+            Route("GET", f"{one}/report", self._report, "read"),
+            Route("GET", described, self._describe, "read", query=Describing, reply=Description),
         ]
 
     async def _submit(self, call: Call) -> JobInfo:

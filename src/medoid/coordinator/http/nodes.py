@@ -21,16 +21,9 @@ class NodeRoutes:
     def routes(self) -> list[Route]:
         changes = {"drain": self._drain, "undrain": self._undrain, "remove": self._remove}
         return [
-            Route(method="GET", path="/v1/nodes", handler=self._list, role="admin", reply=list[NodeState]),
+            Route("GET", "/v1/nodes", self._list, "admin", reply=list[NodeState]),
             *(
-                Route(
-                    method="POST",
-                    path=f"/v1/nodes/{verb}",
-                    handler=handler,
-                    role="admin",
-                    body=NodeNames,
-                    reply=list[str],
-                )
+                Route("POST", f"/v1/nodes/{verb}", handler, "admin", body=NodeNames, reply=list[str])
                 for verb, handler in changes.items()
             ),
         ]

@@ -35,15 +35,8 @@ class PublicApi:
             *access.routes,
             *NodeRoutes(context, data.health).routes(),
             *BackupRoutes(Backups(data)).routes(),
-            Route(
-                method="GET",
-                path="/v1/status",
-                handler=self._status,
-                role="read",
-                query=StatusQuery,
-                reply=Status,
-            ),
-            Route(method="GET", path="/metrics", handler=self._metrics, role="read"),
+            Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
+            Route("GET", "/metrics", self._metrics, "read"),
         )
         # These two need no token: they say nothing about this cluster.
         app.router.add_get("/openapi.json", self._describe)

@@ -35,7 +35,7 @@ class Call:
     """The route's message, or the raw bytes if the route takes bulk bodies."""
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True)
 class Route:
     method: str
     path: str

@@ -10,7 +10,7 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, HEADS, PINS, SNAPSHOTS, File
 from medoid.catalog.tables import Mirror
 from medoid.coordinator.context import Context
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
 _HISTORY = 30.0  # seconds; a scan must finish within it

@@ -13,7 +13,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 from medoid.node.copies import COPIES
 from medoid.node.file_calls import REMOVE, Remove
 

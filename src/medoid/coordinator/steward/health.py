@@ -5,7 +5,7 @@ from collections import Counter
 
 from medoid.api.operations import Gauge, Health
 from medoid.coordinator.steward.survey import Listing, Survey
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 from medoid.node.copies import COPIES
 
 _LAGGING = 120  # seconds

@@ -21,7 +21,7 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 from medoid.node.copies import COPIES
 from medoid.node.fetching import deadline
 from medoid.node.file_calls import COPY, Copy

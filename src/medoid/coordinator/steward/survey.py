@@ -13,7 +13,7 @@ from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.errors import Error, Unavailable
-from medoid.net.breathing import breathing
+from medoid.net.loops import breathing
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import INVENTORY
 

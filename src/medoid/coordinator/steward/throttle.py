@@ -5,7 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
-from medoid.node.fetching import all_of
+from medoid.net.loops import all_of
 
 Step = Callable[[], Awaitable[object]]
 
