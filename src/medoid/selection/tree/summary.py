@@ -44,13 +44,31 @@ def with_groups(contest: Contest, picks: Picks, count: int) -> Batch:
     """The picks, and the demand in at most `count` groups. These form around the best picks first."""
     group = np.arange(len(contest.demand))
     if count < len(group):
-        others = np.setdiff1d(np.arange(min(count, len(contest.candidates))), picks.index)
-        sites = contest.candidates[np.append(picks.index, others)[:count]]
-        group = nearest(contest.demand.codes, sites, contest.threads)[0]
+        group = _first_groups(contest, picks, count)
     # Where given points serve better than any of the picks, there is next to nothing left to gain.
     group = np.where((picks.owner < 0) & (picks.loss < 1), -1, group)
     summary = _summary(contest, picks, group, int(group.max(initial=0)) + 1)
     return replace(summary, groups=summary.groups[np.flatnonzero(summary.groups.weight)])
+
+
+def _first_groups(contest: Contest, picks: Picks, count: int) -> np.ndarray:
+    """The nearest of `count` sites to each demand row. The picks are the first sites."""
+    codes, picked, threads = contest.demand.codes, len(picks.index), contest.threads
+    others = np.setdiff1d(np.arange(min(count, len(contest.candidates))), picks.index)
+    sites = np.append(picks.index, others)[:count]
+    if len(contest.batch.groups):
+        return nearest(codes, contest.candidates[sites], threads)[0]
+    if len(codes) // _LEAST_REGROUPED < count:
+        # The candidates are the demand, and a site's own row needs no search.
+        group, rest = np.empty(len(codes), np.int32), np.delete(np.arange(len(codes)), sites)
+        group[sites] = np.arange(count)
+        group[rest] = nearest(codes[rest], contest.candidates[sites], threads)[0]
+        return group
+    if picked < count <= _MOST_REGROUPED and contest.objective.smooth and (picks.owner >= 0).all():
+        # Greedy has found the nearest pick, or one near enough for k-means to start from.
+        other, distance = nearest(codes, contest.candidates[sites[picked:]], threads)
+        return np.where(contest.objective.loss(distance) < picks.loss, other + picked, picks.owner)
+    return nearest(codes, contest.candidates[sites], threads)[0]
 
 
 def _summary(contest: Contest, picks: Picks, group: np.ndarray, count: int) -> Batch:
