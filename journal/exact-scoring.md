@@ -80,7 +80,12 @@ nothing cancels.
 partitions and their row counts, and the last task checks those against the snapshot before it answers. Looking up IDs and
 describing a snapshot use the same tree and the same check.
 
-## Not tried
+## AVX2
 
-The AVX2 loop widens codes to 16 bits and is about 4.5 times slower than VNNI. With 7-bit codes and each block of
-coordinates confined to a ball, which is as free in the bound as a box, it could add in 16 bits and halve its instructions.
+The first AVX2 loop widened codes to 16 bits, because the byte multiply saturates, and was 4.5 times slower than VNNI. With
+7-bit codes, four products fit in 16 bits, so eight dimensions take five instructions instead of eight. The rounding error
+doubles and more pairs reach float64, yet against 50,000 picks 40,000 x 64 went from 2.06 to 1.38 s, and 4,000 x 768 from 2.67
+to 1.77.
+
+Not tried: confining each block of coordinates to a ball, which is as free in the bound as a box, would allow longer sums in
+16 bits.

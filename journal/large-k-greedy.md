@@ -50,7 +50,7 @@ The part of the gain that this finds:
 
 Ten times the training raised 0.55 to 0.61, and cells of 64 raised it to 0.68; each cost more than the pairs it saved.
 Sorting each row's nearest cells took 1.1 s where the search took 1.6 s. A bisection for a radius, sixteen rows at a
-time, takes 0.2 s and bounds each row's work as well.
+time, takes 0.2 s and bounds each row's work as well. [A later round](kernel-speed.md) shares the pairs out less evenly.
 
 ## Swaps, and the polish
 
