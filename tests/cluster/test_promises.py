@@ -90,6 +90,9 @@ def test_the_value_is_that_of_a_separate_computation(points, objective):
 def test_a_job_is_delayed_while_copies_are_away_and_refused_when_they_are_gone(start_cluster, expected):
     cluster = start_cluster(nodes=4)
     collection = load(cluster)
+    # The manifest may be on just these three. A coordinator that has not read it names it, not a partition.
+    for url in cluster.urls:
+        medoid.Client(url, cluster.token).collection("points").describe("v1")
     cluster.kill("node-0", "node-1", "node-2")
     job = collection.submit(200, snapshot="v1", seed=3)
     with pytest.raises(Unavailable, match=r"partition \d+ .* is out of reach"):
