@@ -235,3 +235,13 @@ def test_ordinary_data_gets_int8_codes(objective):
     vectors = clustered(20_000)
     assert fit_space(vectors, objective, 2000).centre is not None
     assert fit_space(embed(vectors[np.arange(20_000) % 50], True), objective, 2000).centre is not None
+
+
+def test_a_census_finds_the_lucky_balls_in_even_data():
+    vectors, objective, k = unit(np.random.default_rng(3).standard_normal((12_000, 16))), Coverage(0.62), 10
+    low, high = (
+        value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k).index)
+    )
+    with shrunk(), mock.patch.object(budget, "_CENSUS_EXTRA", 200):
+        reached = value(vectors, pick(vectors, objective, k).index, objective)
+    assert (reached - low) / (high - low) > 0.95
