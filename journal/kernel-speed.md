@@ -38,7 +38,17 @@ Two things went wrong:
   reading is that ragged batches overlap, and so shortlist more rivals for each place: gentler damping also cured it. The
   survey keeps its rough cells.
 
-Smaller floors (5/8 of the least pairs) were tried again, and cost 0.02 on noise for no clear saving.
+Smaller floors (5/8 of the least pairs) were tried again, and at the root cost 0.02 on noise for no clear saving. But small
+mergers live on those floors, and at first got no faster in a whole job: their better cells bought recall that nobody needed.
+They now take 3/5 of the floor. For 6.4M rows and k = 50,000:
+
+| | value (random: 4,096,341) | mergers | root |
+|---|---|---|---|
+| the old greedy | 4,443,621 | 95 | 15.4 |
+| new, same floors (two runs) | 4,443,191 | 99, 91 | 12.9, 12.5 |
+| **new, 3/5 below the root** | 4,443,648 | 80 | 13.1 |
+
+At k = 1,000 the lower floor saved nothing, and moved the gap by -0.002 in one run.
 
 ## Around the dot products
 

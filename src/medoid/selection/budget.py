@@ -14,6 +14,7 @@ _ROWS_PER_SCAFFOLD = 64
 _PAIRS_PER_ROW = 4_500
 _MOST_PAIRS_PER_CANDIDATE = 22_500
 _LEAST_PAIRS = 1 << 30
+_HURRIED = 0.5  # an effort at which greedy only draws up a pool for another
 _SURVEY_PAIRS_PER_CANDIDATE = 2_500
 _CENSUS_PAIRS_PER_CANDIDATE, _MOST_CENSUS_PAIRS = 20_000, 1 << 33
 _CENSUS_EDGES_PER_CANDIDATE, _MOST_CENSUS_EDGES = 512, 1 << 27
@@ -107,11 +108,10 @@ class Budget:
             return math.inf
         per_candidate = min(2 * self.k, _MOST_PAIRS_PER_CANDIDATE)
         rows = self.rows if self.census else min(self.rows, _ROWS_PER_PICK * self.k)
-        return (
-            self._scaled(_PAIRS_PER_ROW * rows, per_candidate * self.candidates, self._cheap(_LEAST_PAIRS))
-            * goal
-            / self.k
-        )
+        floor = max(per_candidate * self.candidates, self._cheap(_LEAST_PAIRS))
+        if self.effort <= _HURRIED:
+            floor = floor * 3 // 5
+        return self._scaled(_PAIRS_PER_ROW * rows, floor) * goal / self.k
 
     def edges(self, goal: int) -> int:
         """Edges for that phase to aim at."""
