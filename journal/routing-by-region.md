@@ -115,6 +115,13 @@ number of regions (2.2 with 20). The rest of the loss was the merger's search: i
 smaller and search harder, which gave 0.63. Sending each point to two regions would give 69% of the hubs two spokes instead of 46%,
 for twice the bytes.
 
+## The first picks of a long list
+
+Under coverage, two held-out jobs on curved sheets closed only 0.86. We suspected the groups, but the root did no better with 300,000
+real points (0.94 either way, on another seed of that generator). The pool was at fault: a merger asked for 2,700 picks makes the
+first 30, the only ones that matter, on a small sample. Under coverage the first picks, twice the region's due, now get a search of
+their own, which gave 0.997, for up to half as much time again in the mergers. The sheets are thus no longer held out for coverage.
+
 ## Bytes
 
 The root pulled 343 MB and peaked at 891 MB above that. Means now travel as int8 when the rounding is under 2% of the groups'

@@ -76,3 +76,14 @@ class Contest:
             effort=effort,
             threads=self.threads,
         )
+
+    def pick_in_two_steps(self, first: int, count: int, effort: float) -> Picks:
+        """Greedy spends little on the first few of many picks. Here they get a search of their own."""
+        head = self.pick(first, effort)
+        sites = self.candidates[head.index]
+        given = sites if self.given is None else Codes.concatenate([self.given, sites])
+        picks = head.then(replace(self, given=given).pick(count - first, effort / 4))
+        # Picks that gain nothing fill the list, and may repeat earlier ones.
+        index, repeated = picks.index.copy(), first + np.flatnonzero(np.isin(picks.index[first:], head.index))
+        index[repeated] = np.setdiff1d(np.arange(count), index)[: len(repeated)]
+        return replace(picks, index=index)

@@ -19,7 +19,10 @@ def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) ->
     order = msgspec.msgpack.decode(task.params, type=MergeOrder)
     batch = receive(job, inputs.pulled[0], order.rows)
     contest = Contest.of(batch, job.request, order.picks, given, inputs.threads)
-    picks = contest.pick(order.picks, order.effort)
+    if 0 < order.first < order.picks:
+        picks = contest.pick_in_two_steps(order.first, order.picks, order.effort)
+    else:
+        picks = contest.pick(order.picks, order.effort)
     offer = (
         with_own_groups(contest, picks) if order.groups is None else with_groups(contest, picks, order.groups)
     )

@@ -59,6 +59,8 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
     effort: float
     groups: int | None
     """How many groups to send, all with the first pick. None sends each pick with its own."""
+    first: int = 0
+    """How many of the picks get a search of their own."""
 
 
 class MergeReport(msgspec.Struct, frozen=True, array_like=True):

@@ -15,7 +15,7 @@ from medoid.selection.tree.packing import Load, deal, dues
 from medoid.selection.tree.sizes import Sizes
 
 _SAMPLE = 4096  # rows on which the root compares the finalists
-_MIN_OFFERED = 512
+_MIN_OFFERED, _LEAST_FIRST = 512, 8
 _LEAF_EFFORT, _EFFORT, _SHARP_EFFORT = 0.25, 0.5, 0.99  # below the root, greedy only draws up a shortlist
 
 
@@ -102,6 +102,7 @@ class _Planner:
                 min(load.rows, max(int(offered * due) + 1, min(k, _MIN_OFFERED))),
                 self._effort,
                 min(load.rows, int(groups * due) + 1),
+                max(int(2 * k * due), _LEAST_FIRST) if self.sizes.is_sharp else 0,
             )
             for load, due in zip(loads, dues(loads, counts, needs), strict=True)
         ]
