@@ -12,6 +12,7 @@ from medoid.catalog.member.config import name_of
 from medoid.coordinator.context import Context
 from medoid.errors import Error
 from medoid.net.addresses import Address
+from medoid.net.loops import SingleFlight
 from medoid.selection.plan import ALGORITHM_VERSION
 
 Check = Callable[[], Awaitable[Health]]
@@ -25,9 +26,14 @@ _CHECK_PATIENCE = 8.0
 class Surveyor:
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._surveys = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
 
     async def survey(self, checks: Sequence[Check]) -> Status:
+        """Callers at the same moment share one survey, for it asks every node."""
+        return await self._surveys.run(tuple(checks), lambda: self._survey(checks))
+
+    async def _survey(self, checks: Sequence[Check]) -> Status:
         """Without a catalog, it still reports on the processes that this coordinator knew of."""
         (members, etcd_health), (others, catalog_health) = await asyncio.gather(
             self._etcd(), self._processes()

@@ -5,6 +5,7 @@ import itertools
 import logging
 import random
 import socket
+import time
 
 from medoid.errors import Error
 from medoid.net.loops import running
@@ -41,8 +42,11 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
     )
     shuffled = random.sample(config.coordinators, len(config.coordinators))
     for attempt, url in enumerate(itertools.cycle(shuffled)):
+        began = time.monotonic()
         try:
             return await peers.call(url, JOIN, info)
         except Error as error:
             log.info("cannot join yet: %s", error)
-            await asyncio.sleep(min(0.1 * attempt, 2))
+            # A slow failure may mean that a thousand joining nodes swamp the coordinator: spread out.
+            spread = min(2 * attempt * (time.monotonic() - began), 20)
+            await asyncio.sleep(min(0.1 * attempt, 2) + random.uniform(0, spread))
