@@ -82,5 +82,5 @@ Coverage on 400,000 uniform points in 16 dimensions closed only 0.66 (k = 100) a
 holds about 137 points, and greedy wins by finding the balls that hold more by luck. No sample shows that.
 
 So under a threshold, the root counts the edges of 256 candidates. If their scatter would drown in the survey's sampling
-noise, the survey takes all the rows, with no scaffold and many more pairs. That gives 0.90 to 0.91, and 0.95, for 9 CPU
+noise, the survey takes all the rows, with no scaffold and many more pairs. That gives 0.91 and 0.95, for 9 CPU
 seconds instead of 2. Half the pairs gave 0.89 and 0.93; a longer shortlist gave nothing. Clustered data is not affected.

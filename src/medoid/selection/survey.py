@@ -15,7 +15,7 @@ from medoid.selection.sparse import gain_graph, lazy_greedy
 from medoid.selection.threads import map_in_threads
 
 _SITES_PER_CELL = 256
-_LEEWAY = 1.5
+_LEEWAY, _CENSUS_LEEWAY = 1.5, 3
 _BATCH = 4096
 _BATCH_ROOM = 1 << 22
 _DAMPING = 0.34  # so about three picks for each place
@@ -87,7 +87,8 @@ def _best(
     most = min(most, len(candidates) // _SITES_PER_CELL + 1)
     cells = Cells.of(candidates, most, threads, budget.survey_pairs * budget.census)
     order = cells.order()
-    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), _LEEWAY, threads)
+    leeway = _CENSUS_LEEWAY if budget.census else _LEEWAY
+    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), leeway, threads)
 
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
         # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
