@@ -120,7 +120,8 @@ for twice the bytes.
 Under coverage, two held-out jobs on curved sheets closed only 0.86. We suspected the groups, but the root did no better with 300,000
 real points (0.94 either way, on another seed of that generator). The pool was at fault: a merger asked for 2,700 picks makes the
 first 30, the only ones that matter, on a small sample. Under coverage the first picks, twice the region's due, now get a search of
-their own, which gave 0.997, for up to half as much time again in the mergers. The sheets are thus no longer held out for coverage.
+their own, which gave 0.997, for up to half as much time again in the mergers. The two jobs now close 0.94 and 0.91,
+but the sheets are no longer held out for coverage.
 
 ## Bytes
 
