@@ -48,19 +48,22 @@ def _summary(job: Job, share: Batch, order: LeafOrder, given: np.ndarray | None,
     sampled = len(share) > 2 * quota.searched and contest.given is None
     searched = contest.among_first(quota.searched) if sampled else contest
     picks = searched.pick(quota.picks, order.effort)
-    if len(share) <= quota.most and _are_guesses(picks, share.weight[searched.order]):
+    if len(share) <= quota.most and _are_guesses(picks, share.weight[searched.order], len(share)):
         return share
     return with_moved_picks(contest, picks) if sampled else with_own_groups(contest, picks)
 
 
-def _are_guesses(picks: Picks, weight: np.ndarray) -> bool:
+def _are_guesses(picks: Picks, weight: np.ndarray, rows: int) -> bool:
     """Whether most of the share is left unserved while the last picks serve hardly more than themselves.
 
     A cluster with a point or two in each partition then looks like noise, and dropping points would lose it.
+    `weight` is that of the points searched, which may be a sample of the share's `rows`.
     """
     total, unserved = weight.cumsum()[-1], (weight * picks.loss).cumsum()[-1]
     last_gains = np.sort(picks.gain[len(picks.gain) * 3 // 4 :])
-    return bool(unserved > total / 2 and last_gains[len(last_gains) // 2] < _EVIDENCE * total / len(weight))
+    mean = total / len(weight)
+    beyond_itself = (last_gains[len(last_gains) // 2] - mean) * rows / len(weight)
+    return bool(unserved > total / 2 and beyond_itself < (_EVIDENCE - 1) * mean)
 
 
 def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
