@@ -15,9 +15,8 @@ OBJECTIVES = [COSINE, Request(objective="rbf", gamma=0.05), Request(objective="c
 
 
 def clusters(rng, rows, dim, count, spread):
-    return rng.normal(size=(count, dim))[rng.integers(count, size=rows)] + spread * rng.normal(
-        size=(rows, dim)
-    )
+    centres = rng.normal(size=(count, dim))[rng.integers(count, size=rows)]
+    return centres + spread * rng.normal(size=(rows, dim))
 
 
 def with_outliers(rng, rows, dim):

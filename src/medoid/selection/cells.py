@@ -80,7 +80,6 @@ def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | Non
 def _first_copies(codes: Codes) -> np.ndarray:
     """The first of each set of equal rows, found by a 64-bit fingerprint."""
     words = codes.values.view(np.uint32)
-    fingerprint = np.einsum("ij,j->i", words, scramble(np.arange(words.shape[1]))) + codes.scale.view(
-        np.uint32
-    )
+    factors = scramble(np.arange(words.shape[1]))
+    fingerprint = np.einsum("ij,j->i", words, factors) + codes.scale.view(np.uint32)
     return np.unique(fingerprint, return_index=True)[1]
