@@ -1,0 +1,34 @@
+# Keeping stored data and subsets from changing
+
+Two promises reach past this release: stored data opens whole, and one algorithm version gives one subset. Every other
+test writes and reads with the same code, so none of them would notice a change that breaks either promise.
+
+## What to store
+
+| Option | For | Against |
+|---|---|---|
+| etcd's own data folders | the real thing | 64 MB of log for each member, with the members' ports and etcd's version in it |
+| the product's backup | a few KB, and a path that users take | it leaves out jobs, receipts and unsealed batches, and restoring rewrites records |
+| raw keys and values | 19 KB of text, with each value's digest; any etcd can load it | revisions are lost |
+
+The folder has the last two, and the nodes' files as one archive of 127 KB. Records of processes are left out: they name
+ports, and each process writes its own again. So are records under a lease. No test reads an old copy of either kind.
+
+**Revisions are part of the format.** A batch is unsealed if its revision is past its head's `sealed_through`. In a new
+etcd the stored batches could come at lower revisions and count as sealed. So the loader first moves etcd's revision past
+the old one, then writes the keys in the order of their creation. For the same reason a key-by-key copy is no backup.
+
+The expected rows come from a list of writes in `tests/golden/history.py`, not from what the cluster returned, so a bug at
+the time of recording cannot become the reference. Digests and job results can only be recorded.
+
+## Time
+
+Snapshots, receipts and files expire by the cluster's clock, which stands still while the folder lies in the repository.
+Only jobs expire by the time of day. So one test keeps jobs for 300 years and reads their results. Another cuts every
+retention time to seconds, waits until garbage collection has deleted old segments, and then reads every row.
+
+## Subsets
+
+NumPy does not promise that a seed gives the same numbers in every version, so the inputs come from SplitMix64 in integer
+arithmetic. Each case also records its input's digest, which tells a change of the data from a change of the algorithm.
+The largest input has 300,000 points: a change that only affects larger jobs will not show here.

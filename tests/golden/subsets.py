@@ -1,0 +1,65 @@
+"""The jobs whose answers are recorded."""
+
+import functools
+import itertools
+from pathlib import Path
+
+import numpy as np
+
+import medoid
+from medoid.selection.plan import ALGORITHM_VERSION
+from tests.golden.inputs import draw, vectors
+
+RECORD = Path(__file__).with_name(f"algorithm-{ALGORITHM_VERSION}.jsonl")
+
+_SHAPES = {  # rows, dimensions, type, partitions
+    "usual": (24_000, 24, "float32", 12),
+    "named": (6_000, 100, "float16", 3),
+    "flat": (9_000, 3, "float32", 4),
+    "large": (300_000, 32, "float32", 6),
+}
+_OBJECTIVES = {"cosine": {}, "rbf": {"gamma": 0.5}, "coverage": {"threshold": 0.85}}
+_CAPACITIES = {"two-rounds": None, "three-rounds": 1_000}
+
+CASES = {
+    f"{objective}-{routing}-{rounds}": (
+        "usual",
+        {"k": 100, "objective": objective, "routing": routing, "merge_capacity": _CAPACITIES[rounds]}
+        | _OBJECTIVES[objective],
+    )
+    for objective, routing, rounds in itertools.product(_OBJECTIVES, ("hash", "region"), _CAPACITIES)
+} | {
+    "another-seed": ("usual", {"k": 100, "seed": 2**62 + 1}),
+    "given": ("usual", {"k": 60, "given": range(0, 24_000, 600)}),
+    "exclude": ("usual", {"k": 60, "exclude": range(0, 24_000, 2)}),
+    "weights": ("usual", {"k": 60, "weight": "weight"}),
+    "filter": ("usual", {"k": 60, "where": "shelf < 3"}),
+    "all-options": (
+        "usual",
+        {"k": 60, "given": range(1, 24_000, 600), "weight": "weight", "where": "shelf != 0", "seed": 3},
+    ),
+    "string-ids-float16": ("named", {"k": 60, "seed": 4}),
+    "three-dimensions": ("flat", {"k": 60, "objective": "rbf", "gamma": 20.0, "seed": 5}),
+    "large-small-k": ("large", {"k": 20, "seed": 6, "merge_capacity": 100_000}),
+    "large-large-k": ("large", {"k": 2_000, "seed": 7, "merge_capacity": 100_000}),
+}
+
+
+@functools.cache
+def _points(shape):
+    count, dim, dtype, partitions = _SHAPES[shape]
+    ids = [f"row-{number}" for number in range(count)] if shape == "named" else np.arange(count)
+    attributes = {"weight": (1 + draw(1000, count, 16) ** 2) / 8, "shelf": np.arange(count) % 10}
+    return medoid.Points(vectors(dim, count, dim, dtype), ids, attributes, partitions=partitions, threads=2)
+
+
+def answer(case):
+    shape, options = CASES[case]
+    result = _points(shape).select(**options)
+    return {
+        "case": case,
+        "rows": result.snapshot_digest,
+        "rounds": result.rounds,
+        "value": result.value,
+        "ids": result.ids,
+    }

@@ -1,0 +1,136 @@
+"""What an earlier release stored opens, whole, in this one."""
+
+import json
+import secrets
+import time
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+import pytest
+
+from medoid.api.collections import AUTOMATIC
+from medoid.api.results import with_public_names
+from medoid.client.streams import download
+from medoid.errors import Conflict, Unauthorized
+from medoid.selection.plan import ALGORITHM_VERSION
+from tests.golden import folder, history
+from tests.support.cluster import eventually
+
+# Jobs alone expire by the time of day, which is ever further from that of the recording.
+FOR_EVER = 1e10
+
+
+@pytest.fixture(scope="module", params=["format-1"])
+def stored(request):
+    return Path(__file__).with_name(request.param)
+
+
+@pytest.fixture(scope="module")
+def answers(stored):
+    return json.loads((stored / "answers.json").read_bytes())
+
+
+@pytest.fixture(scope="module")
+def opened(start_shared_cluster, stored):
+    return reopen(start_shared_cluster(nodes=folder.NODES), stored, job_ttl=FOR_EVER)
+
+
+def reopen(cluster, stored, **retention):
+    folder.load_files(cluster, stored)
+    folder.load_catalog(cluster, stored)
+    return cluster.up(**retention)
+
+
+def rows(cluster, collection, snapshot=None):
+    snapshot = snapshot or cluster.client().collection(collection).snapshot(secrets.token_hex(4)).name
+    pieces = download(cluster.transport(), f"/v1/collections/{collection}/snapshots/{snapshot}/rows")
+    table = with_public_names(pa.concat_tables(pieces))
+    assert len(table["id"].unique()) == len(table)
+    return history.by_id(table)
+
+
+def assert_whole(cluster):
+    for collection in history.COLLECTIONS:
+        for snapshot, expected in history.expected_rows(collection).items():
+            assert rows(cluster, collection, snapshot) == expected, (collection, snapshot)
+
+
+def holds(found, recorded):
+    """Whether every recorded field has its old value. A later release may add others."""
+    if isinstance(recorded, dict):
+        return all(name in found and holds(found[name], value) for name, value in recorded.items())
+    if isinstance(recorded, list):
+        return len(found) == len(recorded) and all(map(holds, found, recorded))
+    return found == recorded
+
+
+def test_every_snapshot_and_unsealed_write_is_there(opened, answers):
+    client = opened.client()
+    assert {each.name for each in client.collections()} == {*history.COLLECTIONS, "arriving"}
+    for name, recorded in answers["snapshots"].items():
+        found = [client.collection(name).snapshot_info(each["name"]) for each in recorded]
+        assert holds(msgspec.to_builtins(found), recorded)
+    assert_whole(opened)
+    with pytest.raises(Conflict, match="never used again"):
+        client.collection("words").snapshot(history.DELETED_SNAPSHOT)
+    opened.wait_healthy()
+
+
+def test_tokens_are_as_they_were(opened, answers):
+    assert opened.client(answers["token"]).collection("words").info.owner == "curators"
+    with pytest.raises(Unauthorized, match="revoked"):
+        opened.client(answers["revoked_token"]).collections()
+
+
+def test_finished_jobs_keep_their_results(opened, answers):
+    client = opened.client(answers["token"])
+    assert {each["job"] for each in answers["results"]} <= {each.job for each in client.jobs()}
+    for recorded in answers["results"]:
+        job = client.job(recorded["job"])
+        assert holds(json.loads(job.wait().to_json()), recorded)
+        assert sum(map(len, job.assignments())) == recorded["points"]
+
+
+def test_stored_snapshots_give_the_same_subset_again(opened, answers):
+    recorded = answers["results"][1]
+    words = opened.client().collection("words")
+    again = words.select(**recorded["request"], snapshot=recorded["snapshot"], recompute=True)
+    assert again.snapshot_digest == recorded["snapshot_digest"]
+    assert again.ids == recorded["ids"] or recorded["algorithm"] < ALGORITHM_VERSION
+    assert words.score(recorded["ids"], objective="rbf", snapshot="second").value == pytest.approx(
+        recorded["value"], rel=1e-12
+    )
+
+
+def test_an_unfinished_import_carries_on(opened):
+    http, path = opened.transport(), "/v1/collections/arriving"
+    resumed = http.call("POST", f"{path}/imports", message={"fingerprint": "two parts"})
+    assert resumed["parts"] == [1]
+    part = {"rows": [{"id": 1, "vector": [0, 1]}, {"id": 2, "vector": [0, 2]}]}
+    http.call("POST", f"{path}/rows", message=part, query={"import_id": resumed["import_id"], "part": 0})
+    http.call("POST", f"{path}/imports/{resumed['import_id']}/finish")
+    assert {key: row["vector"] for key, row in rows(opened, "arriving").items()} == {1: [1, 0], 2: [0, 2]}
+
+
+def test_rows_outlast_every_retention_time_and_the_upkeep_that_follows(start_cluster, stored):
+    cluster = reopen(start_cluster(nodes=folder.NODES), stored, job_ttl=1, snapshot_ttl=1, request_ttl=5)
+    client = cluster.client()
+    words = client.collection("words")
+    segments = list(cluster.dir.glob("data/node-*/files/*-segment-*"))
+    eventually(lambda: all(job.submitted > time.time() for job in client.jobs()), what="old jobs to expire")
+    eventually(lambda: not any(each.name.startswith(AUTOMATIC) for each in words.snapshots()))
+    cluster.run("catalog", "release")
+    eventually(lambda: not all(path.exists() for path in segments), 180, "garbage collection")
+    assert_whole(cluster)
+
+
+def test_the_backup_restores(start_cluster, stored, answers):
+    cluster = start_cluster(nodes=folder.NODES)
+    folder.load_files(cluster, stored)
+    cluster.up().run("catalog", "restore", stored / "backup.json", "--with-tokens")
+    assert len(cluster.client(answers["token"]).collections()) == 3
+    for collection in history.COLLECTIONS:
+        *named, _ = history.expected_rows(collection).items()
+        for snapshot, expected in [*named, (None, named[-1][1])]:
+            assert rows(cluster, collection, snapshot) == expected, (collection, snapshot)
