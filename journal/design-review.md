@@ -51,6 +51,7 @@ Left as they are:
 |---|---|---|
 | As found, 8 workers | 956 passed | 430 s; the tests' own times add up to 1,898 s |
 | Slow files first | 960 passed, 1 failed | 272 s |
+| After the fix below, on a fresh clone at 010660f | 961 passed; the network cuts skipped, as `nft` was not on `PATH` | 256 s, and 277 s with set-up |
 | Four slow files on 2 cores | 22 passed | 476 s |
 
 pytest-xdist deals out the files with the most tests first. So the fault tests, one to a file, started last: 97% of the
