@@ -2,7 +2,7 @@ PYTHON ?= python3
 EXTRAS ?= test
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint
+.PHONY: setup demo test lint pytest
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -18,6 +18,10 @@ setup: .venv/installed-$(EXTRAS)
 demo: setup
 	.venv/bin/python -m bench.demo
 
+# A linter's complaint fails this, but does not keep the tests from running.
+test:
+	@$(MAKE) --no-print-directory --keep-going lint pytest
+
 lint: setup
 	.venv/bin/ruff check .
 	.venv/bin/ruff format --check .
@@ -25,5 +29,5 @@ lint: setup
 	.venv/bin/lint-imports
 
 # Most tests start real processes, so each worker gets four cores.
-test: setup
+pytest: setup
 	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder

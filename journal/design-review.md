@@ -58,8 +58,8 @@ pytest-xdist deals out the files with the most tests first. So the fault tests, 
 suite was over in under half of the time. The 2-core sample took about a tenth longer than the same files on the whole
 box, which suggests 35 to 45 minutes for everything there. That was not run.
 
-`make test` used to begin with the linters, and on the fresh clone one long line kept every test from running. A newer
-ruff or mypy would do the same to any user. `.ci/run` still runs both.
+`make test` begins with the linters, and on the first fresh clone a few long lines kept every test from running. It now
+goes on to the tests, and fails at the end. The times above are without the linters.
 
 **The failure was the test's.** It kills three of four nodes and expects a refusal that names a partition. The manifest has
 three copies too, and can be on just those nodes. The job's coordinator, seeing three machines silent, offers the job to
