@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from tests.faults import model
-from tests.faults.check_results import check_result, in_process, planted_optimum
+from tests.faults.check_results import TOLERANCE, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
 from tests.faults.history import FORMAT, read_history, succeeded
 
@@ -162,6 +162,8 @@ def _check_snapshot(work):
             complaints.append(("history", "the planted clusters are not as planted"))
         elif shape.planted and op["value"] < optimum / 2:
             complaints.append(("5", f"{op['request']} reaches {op['value']}, and greedy {optimum}"))
+        elif shape.planted and op["certified_share"] > op["value"] / optimum + TOLERANCE:
+            complaints.append(("3", f"it certifies {op['certified_share']}, more than its true share"))
         for promise, complaint in complaints:
             report.add(promise, op, complaint)
     return report.violations

@@ -11,7 +11,7 @@ import medoid
 from medoid.client.discovery import connect
 from medoid.client.streams import download
 from medoid.client.transport import path_of
-from tests.faults.model import fingerprint
+from tests.faults.model import PERMANENT, fingerprint
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
@@ -115,8 +115,9 @@ class User:
 
 def as_options(shape, request):
     lists = {name: shape.ids(request[name]) for name in ("ids", "given", "exclude") if name in request}
-    # The lists to exclude are drawn blindly, and may name no row.
-    return request | lists | ({"allow_unmatched_exclude": True} if "exclude" in lists else {})
+    # Lists to exclude are drawn blindly. One with a permanent row must pass without the option.
+    may_miss = "exclude" in request and min(request["exclude"]) >= PERMANENT
+    return request | lists | ({"allow_unmatched_exclude": True} if may_miss else {})
 
 
 def _outcome(job, progress):
