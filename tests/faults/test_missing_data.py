@@ -37,6 +37,23 @@ def test_a_job_waits_for_partitions_that_are_out_of_reach(loaded, fault):
     assert (result.ids, result.value, result.points) == (right.ids, right.value, SHAPE.rows)
 
 
+def test_without_the_manifest_an_accepted_job_waits_and_a_new_one_is_refused(loaded):
+    cluster, collection, right = loaded
+    for url in cluster.urls:
+        medoid.Client(url, cluster.token).collection("rows").describe("v1")
+    cluster.kill("node")
+    waiting = collection.submit(**JOB)
+    cluster.restart("coordinator")  # so that none remembers the manifest
+    for url in cluster.urls:
+        medoid.Client(url, cluster.token).collections()
+    with pytest.raises(medoid.Unavailable):
+        medoid.Client(cluster.urls, cluster.token, patience=10).collection("rows").select(**JOB)
+    assert not waiting.done()
+    cluster.up()
+    result = waiting.wait()
+    assert (result.ids, result.value, result.points) == (right.ids, right.value, SHAPE.rows)
+
+
 def test_a_job_is_refused_when_every_copy_is_gone(loaded):
     cluster, collection, _ = loaded
     cluster.wipe(*[slot.name for slot in cluster.slots("node")][1:])
