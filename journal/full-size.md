@@ -1,0 +1,89 @@
+# From 100 nodes to 1,000
+
+Each bottleneck on the way to 200M points, in the order met. The machines were 8-core AMD EPYC virtual machines with VNNI,
+8 nodes on each, with TLS. Their traffic goes through tunnels that use the same cores. The current figures are in
+[docs/performance.md](../docs/performance.md).
+
+## First profile: the root, not the scoring
+
+20M points on 13 machines, k = 50,000: 12.4 s, of which leaf 0.4, merge 3.6, **root 4.4**, score 3.6. We had expected
+scoring to lead. The root pulled 360 MB for 2.2 s, which looked like the network. It was not: on loopback the same pull took
+1.13 s the first time and 0.37 s the second. On these machines memory that is touched anew costs about 2 s for each GB. So
+peak bytes are time. Sending the groups' means as int8, and not joining the pulled tables, took the root to 2.2 s and the job to 9.5.
+
+That also undid a fix of ours. Nodes kept 450 MB each between tasks, which 1,000 nodes on a box cannot afford, so we gave
+memory back after every task. Leaves went from 18 to 25 CPU seconds. Now a node gives it back only when idle, or when the box
+is short.
+
+Savings in the mergers had also cost quality, unseen: the value at 20M fell from 13,938,830 to 13,903,938 over a few commits,
+while the quality suite, whose jobs mostly have one root, stayed level. Letting mergers offer 20 picks for each of the k
+brought it to about 13,971,000, for 1.1 CPU seconds more in each partition. The benchmark's value needs watching as much as its time.
+
+## Handshakes
+
+A new TLS connection cost the caller 2.6 ms, and a warm call 0.1 ms. A merger that greets 1,000 leaves would spend 2.6 s on that.
+
+- *Outputs in shared memory, served by any node of the box:* no local copy, but one more place where bytes can go stale or
+  rot, and nodes that no longer share only sockets. Not built.
+- **One node of each host fetches from its neighbours:** 125 connections in place of 1,000, for one more local copy. At 13
+  machines that changed the merge by less than the noise (3.6 s before, 3.6 and 3.9 after). We did not run 125 machines without it.
+
+Coordinators keep two connections open to each node, and sessions are resumed.
+
+## One failure cost 10 to 17 s
+
+A machine killed during a 14 s job made it 24 to 32 s. The trace showed 98 reruns of leaves where 8 were lost.
+
+1. Any trouble at all, 3 s into a job, made its coordinator offer it to the others. The rule was meant for a coordinator
+   that is itself cut off.
+2. On leaving, the old driver told the nodes to free the job's outputs, which the new one was about to use.
+3. A merger that had lost one input went to another node, pulled everything again, and was given all the cores there, as if
+   it were the last straggler. So were the 190 others.
+
+With those fixed the same faults added 0 to 3.9 s. The simulation had none of these: it checked answers, and had no notion of
+hand-over, of freeing, or of cores.
+
+## Overload looked like death
+
+1,001 nodes on 104 cores: mergers took busy leaves for dead, and 1,038 leaves ran again in one job (14.5 s). The wait for a
+ping now grows while live peers are slow, and only 8 nodes of a host act as its gateways: no reruns, 8.0 s. We made both changes
+at once, and do not know each one's part.
+
+At 768 dimensions the plan's estimate of scoring was too low, so every task looked late: 84 backups, each with 8 threads, and
+29.6 s for a stage that takes 13.3. Backups by estimate are now only for stages of a few tasks.
+
+After a restart of all 1,000 nodes, with 128 machines polling `status`, the three coordinators that took the joins did little
+but handshakes for three minutes. Joins now back off by how long they took to fail, and callers share one survey. The next
+restart took under a minute, but it had no such polling, so the fix is not proven against it.
+
+## Import did not scale
+
+| machines | importers, coordinators | intake nodes | MB/s to a ready snapshot |
+|---|---|---|---|
+| 13 | 13, 4 | 33 | 274 |
+| 13 | 13, 13 | 33 | 327 |
+| 125 | 24, 24 | 33 | 376 |
+| 125 | 24, 24 | 120 | 937 |
+
+"A few dozen intake nodes" keeps the connections few, but each is one process, through which every byte passes several times.
+Large batches now go to as many as 120 boxes. On one box nothing changes.
+
+## A cliff at k = 100
+
+On 200M points k = 10 took 2.9 s, k = 1,000 took 3.5 s, and k = 100 took 11.2 s. A leaf keeps its whole share when its last picks
+serve hardly anyone, and it judged that on the twenty-fourth of the share that it had searched. So all 58 GB were shuffled.
+With the evidence scaled to the share the job takes 4.2 to 4.6 s. It cost quality: 93,389,897 against 93,657,985.
+
+## What is left
+
+- **Small jobs under load** miss their 5 s. Alone they take 3 to 5 s, since each reads all 1,000 partitions twice, at 0.3 to 0.7
+  CPU seconds a partition. We guessed that the three coordinators were the limit. With 27 the median was the same, so they
+  are not. A summary of each partition, kept with the
+  snapshot, would serve every unfiltered small job, and a filter could skip a partition's vectors by its attributes. Scoring would remain.
+- **The merge** is the longest stage of the main job: 2.2 CPU seconds a core, but 7 to 10 s of wall time. 257 mergers fall two or
+  three to a machine, each receives 224 MB through one event loop, and the slowest machine ends the stage. Sending int8 codes for
+  demand, and stored vectors only for likely picks, would cut the 58 GB to a third.
+- **The root** takes 3 to 5 s alone on one machine.
+- **The main job was slower on the final commit** (19.9 to 24.4 s) than on an earlier one (16.7 to 23.4 s), with the same CPU seconds
+  and a higher value. All processes had just been restarted, and a dropped collection was being deleted. We did not have the
+  machines long enough to tell that from a real loss.
