@@ -2,8 +2,8 @@
 
     python -m bench.model [--plot docs/scaling.png]
 
-bench/runs/scale.jsonl has the runs: lines of `bench.scale job`, with the cluster's shape added. Each stage's time
-is a sum of terms, whose coefficients are fitted on the runs marked "fit". The others test it.
+bench/runs/scale.jsonl has the runs: lines of `bench.scale job`, with the cluster's shape added. Each stage's
+time is a sum of terms, whose coefficients are fitted on the runs marked "fit". The others test it.
 """
 
 import argparse
@@ -14,9 +14,19 @@ from pathlib import Path
 import numpy as np
 from scipy.optimize import nnls
 
+from medoid.rows.schema import Schema
+from medoid.selection.tree.costs import Costs
+
 RUNS = Path(__file__).with_name("runs") / "scale.jsonl"
 STAGES = ("leaf", "merge", "root", "score")
-PLANNED = {"points": 2_000_000_000, "dim": 768, "itemsize": 2, "k": 50_000, "partitions": 10_000, "machines": 800}
+PLANNED = {
+    "points": 2_000_000_000,
+    "dim": 768,
+    "itemsize": 2,
+    "k": 50_000,
+    "partitions": 10_000,
+    "machines": 800,
+}
 ROW_BYTES = 32  # beside the vector
 
 
@@ -27,9 +37,17 @@ def terms(run: dict) -> dict[str, list[float]]:
     root_rows = min(8 * k, 400_000) + min(64 * k, 1_000_000)
     return {
         "leaf": [1, rows * (vector + ROW_BYTES)],
-        "merge": [rows, rows * dim, run["machines"]],  # greedy, arithmetic and bytes, and a request to each machine
+        "merge": [
+            rows,
+            rows * dim,
+            run["machines"],
+        ],  # greedy, arithmetic and bytes, and a request to each machine
         "root": [root_rows, root_rows * dim, run["machines"]],
-        "score": [rows * k * dim, rows * k, k * vector * math.log(run["machines"] + 1)],  # screen, checks, relay
+        "score": [
+            rows * k * dim,
+            rows * k,
+            k * vector * math.log(run["machines"] + 1),
+        ],  # screen, checks, relay
     }
 
 
@@ -57,10 +75,7 @@ def predict(coefficients: dict[str, np.ndarray], run: dict) -> dict[str, float]:
 
 
 def memory_of(run: dict) -> float:
-    """The most bytes that one merger may need, by the planner's own estimate: it takes up to a million rows."""
-    from medoid.rows.schema import Schema
-    from medoid.selection.tree.costs import Costs
-
+    """The bytes that one merger needs, by the planner's own estimate. It takes up to a million rows."""
     return Costs(Schema(dim=run["dim"]), 0).picking(min(1_000_000, run["points"] // 256), 0, 1)[0]
 
 
@@ -70,7 +85,10 @@ def plot(runs: list[dict], path: Path) -> None:
     figure, panels = plt.subplots(1, 2, figsize=(10, 3.8), layout="constrained")
     narrow = [run for run in runs if run["dim"] == 64]
     series = {
-        "partitions": ([r for r in narrow if r["k"] == 50_000], "nodes, with 200,000 points each (k = 50,000)"),
+        "partitions": (
+            [r for r in narrow if r["k"] == 50_000],
+            "nodes, with 200,000 points each (k = 50,000)",
+        ),
         "k": ([r for r in narrow if r["partitions"] == 1_000], "k (200M points on 1,000 nodes)"),
     }
     for panel, (key, (chosen, label)) in zip(panels, series.items(), strict=True):
@@ -97,20 +115,21 @@ def main() -> None:
     options = parser.parse_args()
     runs = [json.loads(line) for line in RUNS.read_text().splitlines()]
     coefficients = fit([run for run in runs if run.get("fit")])
-    print("points      dim  k       cores  fitted  seconds: run  model   merge GB: run  model   peak GB: run  model")
+    print("points      dim  k       cores  fitted   then the run and the model: seconds, GB merged, GB peak")
     for run in runs:
         if run["k"] >= 10_000:  # below that the leaves summarise, which the model leaves out
             moved, peak = run["stages"]["merge"][5] / 1e3, run["stages"]["merge"][4] / 1e3
             print(
-                f"{run['points']:<11} {run['dim']:<4} {run['k']:<7} {run['cores']:<6} {bool(run.get('fit'))!s:<7}"
+                f"{run['points']:<11} {run['dim']:<4} {run['k']:<7} {run['cores']:<6} {run['fit']!s:<7}"
                 f"{run['seconds']:>13.1f} {sum(predict(coefficients, run).values()):>6.1f}"
-                f"{moved:>16.1f} {traffic(run)['merge'] / 1e9:>6.1f}{peak:>15.1f} {memory_of(run) / 1e9:>6.1f}"
+                f"{moved:>16.1f} {traffic(run)['merge'] / 1e9:>6.1f}"
+                f"{peak:>15.1f} {memory_of(run) / 1e9:>6.1f}"
             )
     for cores in 8, 32:
         planned = PLANNED | {"cores": cores * PLANNED["machines"]}
         seconds = predict(coefficients, planned)
         stages = ", ".join(f"{stage} {value:.0f}" for stage, value in seconds.items())
-        print(f"PREDICTION for 2B x 768 on 800 machines of {cores} cores: {sum(seconds.values()):.0f} s ({stages})")
+        print(f"PREDICTION, 2B x 768 on 800 x {cores} cores: {sum(seconds.values()):.0f} s ({stages})")
     print({stage: f"{size / 1e12:.2f} TB" for stage, size in traffic(PLANNED).items()}, end=", ")
     print(f"a merger {memory_of(PLANNED) / 1e9:.1f} GB")
     if options.plot:
