@@ -80,3 +80,32 @@ Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), an
 deletion of files and the giving up of nodes (seed 21, `--faults 6 --hold 70 --kinds pause,cut,wipe,old_disk,cannot_be_called,full_disk`).
 
 Still open: under TLS, a coordinator that has been cut off logs uvloop's "Fatal error on SSL protocol". No request failed for it.
+
+## The last check, at 420c9a8
+
+The promises were listed afresh from the manual and compared with what the fault tests check. No wrong answer and no lost write turned up.
+
+| Gap | What was done | Outcome |
+|---|---|---|
+| No fault ever struck an import | `tests/faults/test_imports.py`: 150 files with overlapping IDs; a machine killed, paused or wiped; the importer killed twice | every row once |
+| Did the campaign really add and drain nodes? | counted: 14 times in seeds 1 to 8. Seed 51 with `--faults 8 --kinds replace_node` ran as well | no violation |
+| The schedule ends other faults before a drain starts | once, by a script: six drains under the workload, each with a machine killed, paused or wiped while `drain` ran | no violation |
+| No job met a manifest that no coordinator had read | a test in `test_missing_data.py` | an accepted job waits; a new one is refused |
+| `certified_share` was recorded and not checked | checked against the planted optimum | holds |
+| `collection copy` and assignments under faults | once, by a script, on 1.5M rows in 60 partitions: the copier and a machine killed; a machine killed or paused during the download | the same rows |
+
+- **A row written twice looks like a row written once**, so a count of rows proves nothing about an import. The test overwrites
+  rows that have landed before it resumes. With the import abandoned and run anew instead, it fails, as it should.
+- **The workload had begun to pass `allow_unmatched_exclude` with every list.** The checker stayed as strict, since it works out the
+  eligible rows itself. But the default, which could wrongly refuse a job after a retry, was never run under faults. The option now goes only
+  with lists that may really miss: 451 of the campaign's 530 jobs with a list ran without it.
+- **A wrong guess:** the first manifest test expected a new job to be accepted, and failed. It is refused with `Unavailable` once the client's
+  patience ends, which promise 4 allows.
+
+Two things cost more time than they should, and are still open:
+
+- **Inserts stalled for 8.6 s (seed 1) and 8.4 s (seed 3) under what looked like one fault.** Both times bits had been flipped in one etcd member 7 to 10 s
+  earlier, and `status` said healthy. Its keeper found the damage and stopped it just as the next fault took a second member, so there was no
+  majority until that fault ended. Comparing hashes more often than every 10 s would narrow the window.
+- **A paused machine slows the download of assignments**: 0.75 s became 4.7, 13.8 and 37.3 s for the three machines in turn. With a killed one it
+  took about 1 s. The cause was not looked for.
