@@ -83,7 +83,10 @@ With the evidence scaled to the share the job takes 4.2 to 4.6 s. It cost qualit
 - **The merge** is the longest stage of the main job: 2.2 CPU seconds a core, but 7 to 10 s of wall time. 257 mergers fall two or
   three to a machine, each receives 224 MB through one event loop, and the slowest machine ends the stage. Sending int8 codes for
   demand, and stored vectors only for likely picks, would cut the 58 GB to a third.
-- **The root** takes 3 to 5 s alone on one machine.
+- **The root** takes 3 to 5 s alone on one machine, and 14 to 18 s at 768 dimensions.
+- **Idle memory.** A few nodes still hold 200 MB a minute after a job. We suspect the allocator's arenas for threads, whose tops
+  `malloc_trim` leaves alone, but have not checked.
 - **The main job was slower on the final commit** (19.9 to 24.4 s) than on an earlier one (16.7 to 23.4 s), with the same CPU seconds
   and a higher value. All processes had just been restarted, and a dropped collection was being deleted. We did not have the
-  machines long enough to tell that from a real loss.
+  machines long enough to tell that from a real loss. The 100 nodes also went from 9.5 s to 14.4 to 17.5 s. Part of that is the
+  mergers' greater effort, and part the hosts: the same import fell from 327 to 190 MB/s, and unchanged scoring rose from 3.3 to 4.3 s.
