@@ -79,11 +79,14 @@ nothing about time: only the benchmark showed it.
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the
 deletion of files and the giving up of nodes (seed 21, `--faults 6 --hold 70 --kinds pause,cut,wipe,old_disk,cannot_be_called,full_disk`).
 
+On real machines at 7f9af45: 55 faults, among them two destroyed machines. Under single faults the longest insert wait was 2.1 s.
+
 Still open: under TLS, a coordinator that has been cut off logs uvloop's "Fatal error on SSL protocol". No request failed for it.
 
 ## The last check, at 420c9a8
 
-The promises were listed afresh from the manual and compared with what the fault tests check. No wrong answer and no lost write turned up.
+The promises were listed afresh from the manual and compared with what the fault tests check. No wrong answer and no lost write turned up;
+[promises.md](../docs/promises.md#figures) has the figures.
 
 | Gap | What was done | Outcome |
 |---|---|---|
@@ -109,3 +112,6 @@ Two things cost more time than they should, and are still open:
   majority until that fault ended. Comparing hashes more often than every 10 s would narrow the window.
 - **A paused machine slows the download of assignments**: 0.75 s became 4.7, 13.8 and 37.3 s for the three machines in turn. With a killed one it
   took about 1 s. The cause was not looked for.
+
+Promise 5 keeps its known miss. At k = 200, 1,000 partitions and a capacity of 8,000, `hub-13` reached 0.68 of the optimum, `hub-8` 0.57 and
+`hub-5` **0.47**. With the default capacity they reached 1.00, 0.95 and 0.89.
