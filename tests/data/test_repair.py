@@ -45,7 +45,7 @@ def wait_until_mended(points, sound):
         with contextlib.suppress(FileNotFoundError):  # a mended copy gets a new stamp
             return [path.read_bytes() for path in segment_copies(points)] == [sound] * 3
 
-    eventually(mended, timeout=120)
+    eventually(mended, what="the scrub")
 
 
 def test_a_wiped_machine_is_refilled_and_can_then_stand_alone(cluster, points):

@@ -143,6 +143,7 @@ async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local, killed):
         await until(replaced)
         assert (await etcd.Etcd(store.urls[2:], store._session).get("precious")).value == b"the right value"
         assert (await member_ids(store))[:2] == before[:2]
+    assert any("records differ" in line["message"] for line in local.log("etcd-2"))
 
 
 async def test_a_member_that_hangs_is_replaced(local):
