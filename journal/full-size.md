@@ -77,8 +77,8 @@ With the evidence scaled to the share the job takes 4.2 to 4.6 s. It cost qualit
 ## What is left
 
 - **Small jobs under load** miss their 5 s. Alone they take 3 to 5 s, since each reads all 1,000 partitions twice, at 0.3 to 0.7
-  CPU seconds a partition. We guessed that the three coordinators were the limit. With 27 the median was the same, so they
-  are not. A summary of each partition, kept with the
+  CPU seconds a partition. We guessed that the three coordinators were the limit. With 27 the median was about the same, but
+  that run drew 40% more jobs an hour, so it does not settle the question. A summary of each partition, kept with the
   snapshot, would serve every unfiltered small job, and a filter could skip a partition's vectors by its attributes. Scoring would remain.
 - **The merge** is the longest stage of the main job: 2.2 CPU seconds a core, but 7 to 10 s of wall time. 257 mergers fall two or
   three to a machine, each receives 224 MB through one event loop, and the slowest machine ends the stage. Sending int8 codes for
