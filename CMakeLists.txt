@@ -10,7 +10,7 @@ find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(nanobind CONFIG REQUIRED)
 find_package(Threads REQUIRED)
 
-set(native src/medoid/_native)
+set(native src/medoid/kernels/_native)
 nanobind_add_module(_loops NOMINSIZE ${native}/module.cpp)
 target_link_libraries(_loops PRIVATE Threads::Threads)
 
@@ -33,4 +33,4 @@ foreach(set IN LISTS instruction_sets)
   target_link_libraries(_loops PRIVATE loops_${set})
 endforeach()
 
-install(TARGETS _loops LIBRARY DESTINATION medoid/_native)
+install(TARGETS _loops LIBRARY DESTINATION medoid/kernels/_native)

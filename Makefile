@@ -11,7 +11,7 @@ setup: .venv/installed-$(EXTRAS)
 	$(PYTHON) -m venv .venv
 	.venv/bin/pip install --quiet uv
 
-.venv/installed-$(EXTRAS): .venv/bin/uv pyproject.toml CMakeLists.txt $(wildcard src/medoid/_native/*.cpp src/medoid/_native/*.h)
+.venv/installed-$(EXTRAS): .venv/bin/uv pyproject.toml CMakeLists.txt $(wildcard src/medoid/kernels/_native/*.cpp src/medoid/kernels/_native/*.h)
 	.venv/bin/uv pip install --quiet --python .venv/bin/python --compile-bytecode --reinstall-package medoid --editable ".[$(EXTRAS)]"
 	@touch $@
 

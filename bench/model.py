@@ -15,7 +15,7 @@ import numpy as np
 from scipy.optimize import nnls
 
 from medoid.rows.schema import Schema
-from medoid.selection.tree.costs import Costs
+from medoid.tree.costs import Costs
 
 RUNS = Path(__file__).with_name("runs") / "scale.jsonl"
 STAGES = ("leaf", "merge", "root", "score")

@@ -21,7 +21,7 @@ from joblib import Parallel, delayed, effective_n_jobs
 import medoid
 from bench import check, gaps, peers, suite
 from bench.suite import Case
-from medoid.selection.request import DEFAULT_ROUTING
+from medoid.jobs.request import DEFAULT_ROUTING
 
 ROUTINGS = sorted(("hash", "region"), key=lambda routing: routing != DEFAULT_ROUTING)
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]

@@ -15,9 +15,9 @@ from bench import check
 from bench.blas import faiss
 from bench.corpus import Corpus
 from bench.stream import unit
-from medoid._native import KERNELS
-from medoid.selection.cover import cover
-from medoid.selection.request import Request
+from medoid.jobs.request import Request
+from medoid.kernels._native import KERNELS
+from medoid.kernels.exact import cover
 
 CHECKED_POINTS = 512
 

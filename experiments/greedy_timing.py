@@ -11,11 +11,11 @@ from unittest import mock
 import numpy as np
 
 from bench.corpus import Corpus
-from medoid._native import KERNELS
-from medoid.selection import kernels
-from medoid.selection.codes import Space
-from medoid.selection.greedy import Demand, greedy
-from medoid.selection.objectives import Cosine
+from medoid.greedy.greedy import Demand, greedy
+from medoid.kernels import search
+from medoid.kernels._native import KERNELS
+from medoid.kernels.codes import Space
+from medoid.kernels.objectives import Cosine
 
 # Candidates, demand rows, picks, effort, threads.
 SHAPES = [
@@ -43,7 +43,7 @@ def time_kernels():
                 codes, encoding = timed(Space.around(vectors, True).encode, vectors)
                 floats = Space(True, None).encode(vectors)
                 rates = [
-                    rows * sites / timed(kernels.nearest, points, points[:sites])[1] / 1e6
+                    rows * sites / timed(search.nearest, points, points[:sites])[1] / 1e6
                     for points, sites in ((codes, 4096 if name != "portable" else 256), (floats, 256))
                 ]
             print(f"{name:9}dim {dim:<4} encode {rows / encoding / 1e6:5.2f}M rows/s", end="")
@@ -57,7 +57,7 @@ def time_greedy():
     for candidates, rows, k, effort, threads in SHAPES:
         arguments = codes[:candidates], Demand(codes[:rows]), Cosine(), k
         picks, seconds = timed(greedy, *arguments, effort=effort, threads=threads)
-        distance = kernels.nearest(codes[: rows : rows // 50_000], codes[picks.index], 8)[1]
+        distance = search.nearest(codes[: rows : rows // 50_000], codes[picks.index], 8)[1]
         print(f"{candidates:>7} x {rows:<7} k {k:<5} effort {effort:<4} threads {threads:<2}", end="")
         print(f" {seconds:5.2f} s  mean score {Cosine().score(distance).mean():.4f}")
 

@@ -10,10 +10,10 @@ import sys
 import numpy as np
 
 from bench.corpus import Corpus
-from medoid.selection.codes import Space, group_sums
-from medoid.selection.greedy import Demand, greedy
-from medoid.selection.kernels import nearest, top
-from medoid.selection.objectives import Cosine
+from medoid.greedy.greedy import Demand, greedy
+from medoid.kernels.codes import Space, group_sums
+from medoid.kernels.objectives import Cosine
+from medoid.kernels.search import nearest, top
 
 THREADS = 4
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 import medoid
-from medoid.selection.plan import ALGORITHM_VERSION
+from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden.inputs import draw, vectors
 
 RECORD = Path(__file__).with_name(f"algorithm-{ALGORITHM_VERSION}.jsonl")

@@ -13,7 +13,7 @@ from medoid.api.collections import AUTOMATIC
 from medoid.api.results import with_public_names
 from medoid.client.streams import download
 from medoid.errors import Conflict, Unauthorized
-from medoid.selection.plan import ALGORITHM_VERSION
+from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden import folder, history
 from tests.support.cluster import eventually
 

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 import pyarrow as pa
 
+from medoid.jobs.tasks import Output
 from medoid.node.tasks.board import Board
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.calls import Relayed, Slices
 from medoid.node.tasks.exchange import Exchange
 from medoid.rows.ipc import encode_table
-from medoid.selection.graph import Output
 
 TABLE = pa.table({"x": range(1_000)})
 

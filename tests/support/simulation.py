@@ -13,9 +13,9 @@ from collections import defaultdict
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Unavailable
+from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.node.config import NodeInfo
 from medoid.node.tasks.calls import Done, Lost
-from medoid.selection.graph import Pull, Stage, Task
 
 DETECTION = 2.0  # seconds until a silent node counts as down
 

@@ -13,8 +13,8 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from medoid.selection.request import Request
-from medoid.selection.summary import MapPoints
+from medoid.jobs.request import Request
+from medoid.jobs.summary import MapPoints
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"

@@ -13,8 +13,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, Result, StageTrace
-from medoid.selection.graph import Job
-from medoid.selection.summary import RESULT_COLUMNS, Summary
+from medoid.jobs.summary import RESULT_COLUMNS, Summary
+from medoid.jobs.tasks import Job
 
 R = TypeVar("R", bound=Result)
 

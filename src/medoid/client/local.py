@@ -15,16 +15,16 @@ from medoid.api.results import list_digest, result_table, with_public_names
 from medoid.client.options import FileOptions, IdList, Options, Paths, is_table, open_files, split_options
 from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
+from medoid.jobs import local
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.request import Kind, resolve
+from medoid.jobs.summary import Summary
+from medoid.jobs.tasks import Job, Output, Stage
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.digest import checksums, rows_digest, total
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
 from medoid.rows.schema import ID, Schema
-from medoid.selection import local
-from medoid.selection.graph import Job, Output, Stage
-from medoid.selection.plan import ALGORITHM_VERSION
-from medoid.selection.request import Kind, resolve
-from medoid.selection.summary import Summary
 
 Progress = Callable[[Sequence[StageTrace]], None]
 

@@ -10,9 +10,9 @@ from medoid.client.readers import ReadOptions, Source, open_source, read_ids
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
+from medoid.jobs.request import Request
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType, Schema
-from medoid.selection.request import Request
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
 IdList: TypeAlias = Result | PathLike | Iterable[Any]

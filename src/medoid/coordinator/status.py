@@ -11,9 +11,9 @@ from medoid.catalog import coordinators
 from medoid.catalog.member.config import name_of
 from medoid.coordinator.context import Context
 from medoid.errors import Error
+from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.addresses import Address
 from medoid.net.loops import SingleFlight
-from medoid.selection.plan import ALGORITHM_VERSION
 
 Check = Callable[[], Awaitable[Health]]
 

@@ -8,13 +8,13 @@ import socket
 import time
 
 from medoid.errors import Error
+from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled
 from medoid.node.config import JOIN, NodeConfig, NodeInfo
 from medoid.node.files import Files
 from medoid.node.tasks.runner import Runner
-from medoid.selection.plan import ALGORITHM_VERSION
 
 log = logging.getLogger(__name__)
 

@@ -18,6 +18,8 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Error, Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
+from medoid.jobs.tasks import Job, Output
 from medoid.net.loops import every, running
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import FileRef, PartitionRef
@@ -25,8 +27,6 @@ from medoid.node.tasks import calls
 from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices
 from medoid.node.tasks.exchange import pull_slices
 from medoid.rows.ipc import decode_table
-from medoid.selection.graph import Job, Output
-from medoid.selection.plan import ALGORITHM_VERSION, next_stage
 
 log = logging.getLogger(__name__)
 _releases: set[asyncio.Future] = set()  # the event loop keeps only weak references

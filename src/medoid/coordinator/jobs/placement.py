@@ -5,8 +5,8 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 
+from medoid.jobs.tasks import Task
 from medoid.node.config import NodeInfo
-from medoid.selection.graph import Task
 
 _RELAY_FAN_OUT = 4
 

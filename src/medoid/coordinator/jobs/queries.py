@@ -11,12 +11,12 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.admission import Admission
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.request import Request, resolve
+from medoid.jobs.tasks import Job, Kind, Output
 from medoid.net.loops import SingleFlight
 from medoid.rows.describe import Description
 from medoid.rows.ipc import encode_table
-from medoid.selection.graph import Job, Kind, Output
-from medoid.selection.plan import ALGORITHM_VERSION
-from medoid.selection.request import Request, resolve
 
 _SYSTEM = ""  # no team has this name
 

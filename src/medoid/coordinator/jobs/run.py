@@ -18,10 +18,10 @@ from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
 from medoid.coordinator.jobs.queries import Queries
 from medoid.errors import Cancelled, Error, NotFound, Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.summary import Summary
+from medoid.jobs.tasks import Job
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.selection.graph import Job
-from medoid.selection.plan import ALGORITHM_VERSION
-from medoid.selection.summary import Summary
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

@@ -22,13 +22,13 @@ from medoid.coordinator.jobs.execution import digest_of
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.errors import Busy, Cancelled, Conflict, NotFound, Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.request import Request, resolve
+from medoid.jobs.tasks import Kind
 from medoid.net.wire import Rpc
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID
-from medoid.selection.graph import Kind
-from medoid.selection.plan import ALGORITHM_VERSION
-from medoid.selection.request import Request, resolve
 
 log = logging.getLogger(__name__)
 

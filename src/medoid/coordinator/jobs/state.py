@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
+from medoid.jobs.tasks import Pull, Task
 from medoid.node.config import NodeInfo
 from medoid.node.tasks.calls import Source
-from medoid.selection.graph import Pull, Task
 
 
 @dataclass(frozen=True)

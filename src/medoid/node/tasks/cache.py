@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from medoid.jobs.tasks import Output
 from medoid.node.tasks.board import Board
 from medoid.node.tasks.spill import Spilled
-from medoid.selection.graph import Output
 
 log = logging.getLogger(__name__)
 

@@ -2,9 +2,9 @@
 
 import msgspec
 
+from medoid.jobs.tasks import Task
 from medoid.net.wire import Rpc
 from medoid.node.file_calls import FileRef, PartitionRef
-from medoid.selection.graph import Task
 
 
 class Source(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.errors import NotFound, Unavailable
+from medoid.jobs.tasks import Output
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, WithBulk
@@ -17,7 +18,6 @@ from medoid.node.files import Files
 from medoid.node.tasks.cache import KEEP_SECONDS, Cache
 from medoid.node.tasks.calls import PULL, RELAY, Relayed, Slices
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.selection.graph import Output
 
 log = logging.getLogger(__name__)
 

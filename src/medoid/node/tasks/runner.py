@@ -17,6 +17,8 @@ import pyarrow as pa
 from aiohttp import web
 
 from medoid.errors import NotFound, Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION, run_task
+from medoid.jobs.tasks import Inputs, Job, Output, Pull
 from medoid.net.loops import SingleFlight, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
@@ -29,8 +31,6 @@ from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices, Source, output_key
 from medoid.node.tasks.exchange import Exchange
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.selection.graph import Inputs, Job, Output, Pull
-from medoid.selection.plan import ALGORITHM_VERSION, run_task
 
 log = logging.getLogger(__name__)
 

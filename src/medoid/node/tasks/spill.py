@@ -8,8 +8,8 @@ import pyarrow as pa
 import xxhash
 
 from medoid.errors import Unavailable
+from medoid.jobs.tasks import Output
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.selection.graph import Output
 
 _BLOCK_BYTES = 1 << 18
 

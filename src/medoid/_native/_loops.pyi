@@ -1,8 +1,0 @@
-from types import ModuleType
-
-# Each has the functions of medoid.selection.reference, with the same signatures and the same results.
-vnni: ModuleType
-avx2: ModuleType
-portable: ModuleType
-
-def supported() -> list[str]: ...

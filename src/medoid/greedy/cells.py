@@ -1,0 +1,85 @@
+"""Cells of a set of sites, so that a search for near pairs can leave most pairs out."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from medoid.greedy.demand import Residual
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, scramble, spread
+
+_MOST_CELLS = 1024
+_TRAINING_SHARE = 0.04  # of the search that the cells serve
+_PAIRS_PER_MEAN = 300  # what adding a row to a mean costs
+_TRIAL_ROWS = 257
+_FAR = 1e38
+_CROWDED = 16  # times the mean size
+_ALWAYS_CROWDED = 1 << 15
+
+
+@dataclass(frozen=True)
+class Cells:
+    centres: Codes
+    cell: np.ndarray
+    """The cell of each site. Copies of an earlier site in a crowded cell are put past the last cell."""
+
+    @staticmethod
+    def of(sites: Codes, count: int, threads: int, pairs: float = 0) -> "Cells":
+        """At most `count` cells, by k-means on a sample: the more `pairs` they serve, the more care."""
+        count = min(count, _MOST_CELLS)
+        work = min(max(int(_TRAINING_SHARE * pairs / (count * (count + _PAIRS_PER_MEAN))), 72), 512)
+        rounds = math.isqrt(work // 8)
+        rows = spread(np.arange(len(sites)), count * (work // rounds))
+        sample = sites[rows[np.argsort(scramble(rows))]]
+        centres = k_means(sample, sample[:count], rounds, None, threads)
+        cell, _ = search.nearest(sites, centres, threads)
+        crowd = np.flatnonzero(np.bincount(cell)[cell] > min(_CROWDED * len(sites) // count, _ALWAYS_CROWDED))
+        cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
+        return Cells(centres, cell)
+
+    def order(self) -> np.ndarray:
+        """The sites by cell, without the copies."""
+        cells = len(self.centres)
+        return search.sort_by_cell(self.cell, cells)[: np.count_nonzero(self.cell < cells)]
+
+    def probes(self, residual: Residual, share: float, leeway: float, threads: int = 1) -> search.Probes:
+        """Sends the rows to their nearest cells, so that on average each meets `share` of the sites.
+
+        A row looks past its nearest cell in proportion to the distance of its present pick, and a little
+        further if it is heavy. One deep in a cluster visits few cells, and leaves more for one between many.
+        None meets more than `leeway` times the share.
+        """
+        is_open = residual.limit > 0
+        reach = residual.objective.distance_at(residual.loss) * np.sqrt(np.sqrt(np.sqrt(residual.weight)))
+        rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)
+        distance = search.distances(residual.codes[rows], self.centres)
+        budget = int(min(share, 1) * len(self.cell))
+        most = int(leeway * budget)
+        # The bits of a distance sort as it does, and plain sorts are several times faster than stable ones.
+        keys = np.sort(distance.view(np.int32).astype(np.int64) << 32 | np.arange(len(self.centres)), axis=1)
+        distance = (keys >> 32).astype(np.int32).view(np.float32)
+        size = search.cell_sizes(self.cell, len(self.centres), most)[keys & 0xFFFFFFFF]
+        row, place = np.nonzero(size.cumsum(axis=1) <= most)
+        size = size[row, place]
+        excess = (distance[row, place] - distance[row, 0]) / reach[rows[row]].astype(np.float64)
+        order = np.argsort(excess)
+        within = int(size[order].cumsum().searchsorted(budget * len(rows), "right"))
+        factor = excess[order[min(within, len(order) - 1)]] if len(order) else np.float64(0)
+        margin = np.where(is_open, np.minimum(factor * reach, _FAR), -np.inf)
+        return search.probes(residual.codes, self.centres, self.cell, margin, most, threads)
+
+
+def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | None, threads: int) -> Codes:
+    """The centres after some of Lloyd's rounds, less any that are left without a point."""
+    for _ in range(rounds):
+        centres = points.means(search.nearest(points, centres, threads)[0], len(centres), weight, threads)
+    return centres
+
+
+def _first_copies(codes: Codes) -> np.ndarray:
+    """The first of each set of equal rows, found by a 64-bit fingerprint."""
+    words = codes.values.view(np.uint32)
+    factors = scramble(np.arange(words.shape[1]))
+    fingerprint = np.einsum("ij,j->i", words, factors) + codes.scale.view(np.uint32)
+    return np.unique(fingerprint, return_index=True)[1]

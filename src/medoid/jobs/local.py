@@ -1,0 +1,73 @@
+"""Runs a job in this process, with the same plan and the same tasks as a cluster."""
+
+import os
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import msgspec
+import pyarrow as pa
+
+from medoid.jobs import plan
+from medoid.jobs.request import Request, resolve
+from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
+
+Shares = Callable[[int], pa.Table]
+
+
+def run(
+    job: Job,
+    shares: Shares,
+    attachments: Mapping[str, pa.Table] | None = None,
+    threads: int | None = None,
+    on_stage: Callable[[Stage], None] | None = None,
+) -> Output:
+    """The job's result; for "assign", the tables of all partitions in one.
+
+    The request is resolved, `job.attachments` is filled in, and a "select" without a "frame" attachment makes
+    its own. `on_stage` is called as each stage starts. `shares` is called from several threads.
+    """
+    threads = threads or _usable_cores()
+    tables = dict(attachments or {})
+    job = msgspec.structs.replace(job, request=resolve(job.request, job.kind, job.schema))
+    if job.kind == "select" and "frame" not in tables:
+        frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
+        tables["frame"] = run(frame_job, shares, None, threads, on_stage).table
+    lists = {name: len(table) for name, table in tables.items() if name != "frame"}
+    job = msgspec.structs.replace(job, attachments=lists)
+
+    reports: dict[str, list[bytes]] = {}
+    outputs: dict[str, list[Output]] = {}
+
+    def run_task(stage: Stage, task: Task) -> Output:
+        inputs = Inputs(
+            share=None if task.partition is None else shares(task.partition),
+            pulled=[
+                [output.slice(pull.buckets) for output in outputs[pull.stage][slice(*pull.tasks)]]
+                for pull in task.pulls
+            ],
+            attachments={name: tables[name] for name in task.attachments},
+            threads=_threads_for(task.index, len(stage.tasks), threads),
+        )
+        return plan.run_task(job, stage.name, task, inputs)
+
+    with ThreadPoolExecutor(threads) as pool:
+        while (stage := plan.next_stage(job, reports)) is not None:
+            if on_stage is not None:
+                on_stage(stage)
+            last = outputs[stage.name] = list(pool.map(partial(run_task, stage), stage.tasks))
+            reports[stage.name] = [output.report for output in last]
+            if stage.name in plan.CHECKPOINTS:
+                for name in outputs.keys() - plan.CHECKPOINTS:
+                    del outputs[name]
+    return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
+
+
+def _threads_for(index: int, tasks: int, threads: int) -> int:
+    """One each, but the tasks of the last wave share out the cores that would be idle."""
+    last_wave = tasks % threads
+    return threads // last_wave if index >= tasks - last_wave else 1
+
+
+def _usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -1,0 +1,194 @@
+"""The last round: every partition scores the finalists exactly, and the best finalist wins.
+
+Every task here first pulls packed parts: "given", if the job has any, and one part for each finalist, each
+with IDs and stored vectors in rank order.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cache
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible, estimates, lookup
+from medoid.jobs.parts import Parts, unpack
+from medoid.jobs.projection import draw_map
+from medoid.jobs.request import objective_of
+from medoid.jobs.summary import RESULT_COLUMNS, Summary
+from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.kernels.exact import Cover, cover, cover_bytes, cover_seconds
+from medoid.rows.schema import ID, VECTOR, to_matrix
+
+
+class Round(msgspec.Struct, frozen=True):
+    """What the plan tells the tasks."""
+
+    candidates: int
+    """Eligible rows that are not given."""
+    picks: int
+    """The length of a finalist."""
+    finalists: int = 1
+    number: int = 2
+
+
+def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]) -> Stage | None:
+    params = msgspec.msgpack.encode(round)
+    centres = round.picks + job.attachments.get("given", 0)
+    sample = estimates.sample_size(round.picks) + len(job.rows)
+
+    share_counted = min((round.candidates + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
+    dim, lists = job.schema.dim, eligible.id_lists(job)
+
+    @cache  # partitions are nearly equal, so there are few sizes
+    def cost(rows: int) -> tuple[int, float]:
+        seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
+        return _memory(job, rows, centres * round.finalists), seconds + rows * 3e-8 + 0.001
+
+    def scan_task(partition: int) -> Task:
+        memory, seconds = cost(job.rows[partition])
+        return Task(
+            index=partition,
+            partition=partition,
+            pulls=pulls,
+            attachments=lists,
+            params=params,
+            memory=memory,
+            seconds=seconds,
+        )
+
+    last_task = Task(
+        index=0,
+        pulls=pulls,
+        params=params,
+        memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * round.finalists,
+        seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
+    )
+    return SWEEP.next_stage(job, reports, round.number, scan_task, last_task)
+
+
+def assign_stage(job: Job, round: int) -> Stage:
+    centres = job.attachments["ids"] + job.attachments.get("given", 0)
+    tasks = (
+        Task(
+            index=partition,
+            partition=partition,
+            pulls=(lookup.OUTPUT,),
+            attachments=eligible.id_lists(job),
+            memory=_memory(job, rows, centres),
+            seconds=cover_seconds(rows, centres, job.schema.dim),
+        )
+        for partition, rows in enumerate(job.rows)
+    )
+    return Stage(name="assign", round=round, tasks=tuple(tasks))
+
+
+def assign(job: Job, inputs: Inputs) -> Output:
+    """Each eligible point of one share, with the given point or pick that is most similar to it."""
+    assert inputs.share is not None
+    points = eligible.points(inputs.share, eligible.counted(job, inputs))
+    given, finalists = _subsets(inputs.pulled)
+    centres = _after(given, finalists["ids"])
+    result = cover(
+        objective_of(job.request), to_matrix(points[VECTOR]), to_matrix(centres[VECTOR]), None, inputs.threads
+    )
+    alone = result.nearest < 0
+    columns = {
+        ID: points[ID],
+        "$representative": centres[ID].take(pa.array(result.nearest, mask=alone)),
+        "$similarity": pa.array(result.similarity, mask=alone),
+    }
+    return Output(pa.table(columns))
+
+
+def _memory(job: Job, rows: int, centres: int) -> int:
+    return 2 * share_bytes(job, rows + centres) + cover_bytes(rows, centres, job.schema.dim)
+
+
+def _subsets(pulled: Sequence[Sequence[pa.Table]]) -> tuple[pa.Table, Parts]:
+    """The given points, perhaps none, and the finalists."""
+    parts = {name: part for (table,) in pulled for name, part in unpack(table).items()}
+    given = parts.pop("given", None)
+    return next(iter(parts.values())).slice(0, 0) if given is None else given, parts
+
+
+def _after(given: pa.Table, picks: pa.Table) -> pa.Table:
+    return pa.concat_tables([given, picks]) if len(given) else picks
+
+
+def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
+    share, round = inputs.share, msgspec.msgpack.decode(task.params, type=Round)
+    assert share is not None
+    keep = eligible.counted(job, inputs)
+    points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
+    given, finalists = _subsets(inputs.pulled)
+    reply = estimates.sample_share(
+        points, weights, eligible.given(inputs)[keep], round.picks, round.candidates
+    )
+    reply["excluded"] = pa.table({"rows": [eligible.excluded(inputs).sum()]})
+    for name, picks in finalists.items():
+        centres = to_matrix(_after(given, picks)[VECTOR])
+        result = cover(objective_of(job.request), to_matrix(points[VECTOR]), centres, weights, inputs.threads)
+        reply[f"sums.{name}"] = _sums(result, len(given))
+    if job.request.columns:
+        ids = pa.concat_tables(finalists.values())[ID]
+        reply["columns"] = lookup.rows_with_ids(share.select([ID, *job.request.columns]), ids)
+    return reply
+
+
+def _sums(result: Cover, given: int) -> pa.Table:
+    """One row for all the given points together, then a row for each pick."""
+    slots = np.maximum(result.nearest - given + 1, 0)
+    gains = np.concatenate([[math.fsum(result.gains[:given].tolist())], result.gains[given:]])
+    return pa.table({"gain": gains, "represents": np.bincount(slots, minlength=len(gains))})
+
+
+def _combine(replies: Sequence[Parts]) -> Parts:
+    """Adds in partition order, which the plan fixes. No term is negative, so nothing cancels."""
+    parts = concatenate(replies)
+    for name, table in parts.items():
+        if name.startswith("sums."):
+            parts[name] = pa.table(
+                {column: sum(r[name][column].to_numpy() for r in replies) for column in table.column_names}
+            )
+    return parts
+
+
+def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
+    request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
+    given, finalists = _subsets(inputs.pulled[:-1])
+    values = {name: math.fsum(replies[f"sums.{name}"]["gain"].to_numpy().tolist()) for name in finalists}
+    winner = max(values, key=values.__getitem__)  # the first, in a tie
+    picks, sums = finalists[winner], replies[f"sums.{winner}"]
+
+    table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
+    if request.columns:
+        attributes = replies["columns"].take(lookup.positions(picks[ID], replies["columns"]))
+        for column in request.columns:
+            table = table.append_column(column, attributes[column])
+
+    excluded = sum(replies["excluded"]["rows"].to_pylist())
+    eligible.check_exclude_matched(job, excluded, picks[ID])
+    drawn = estimates.Sample.of(replies)
+    given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
+    summary = Summary(
+        points=drawn.points,
+        excluded=excluded,
+        value=values[winner],
+        given_value=sums["gain"][0].as_py(),
+        rounds=round.number,
+        certified_share=estimates.certified_share(
+            request, drawn, values[winner], given_vectors, pick_vectors, inputs.threads
+        ),
+        random_value_estimate=estimates.random_value(
+            request, drawn, given_vectors, len(picks), inputs.threads
+        ),
+        finalist=winner,
+        map=draw_map(drawn.vectors, pick_vectors, on_sphere=request.objective != "rbf"),
+    )
+    return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))
+
+
+SWEEP = Sweep("score", _scan, _finish, _combine)

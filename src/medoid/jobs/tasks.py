@@ -1,0 +1,93 @@
+"""The shape of a job: stages of pure tasks, each pulling rows from the outputs of earlier stages.
+
+The cluster and the in-process runner know only these types and two functions of `plan`:
+
+    next_stage(job, reports) -> Stage | None      `reports` maps each finished stage to its tasks' reports
+    run_task(job, stage_name, task, inputs) -> Output
+
+The last stage has one task, whose table and report are the job's result. ("assign" is the exception: its
+last stage has a task for each partition, and their tables, in order, are the result.)
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs.request import Kind as Kind
+from medoid.jobs.request import Request
+from medoid.rows.schema import Schema
+
+Reports = Mapping[str, Sequence[bytes]]
+
+
+class Job(msgspec.Struct, frozen=True, kw_only=True):
+    """All that a plan may depend on, besides the reports of its own earlier stages."""
+
+    kind: Kind
+    request: Request
+    schema: Schema
+    rows: tuple[int, ...]
+    """Live rows in each partition, as the manifest lists them."""
+    attachments: dict[str, int] = {}
+    """Row counts of the lists that come with the job: "given", "exclude" and "ids", each one ID column.
+    A task of a "select" may also name "frame", the result of the snapshot's frame job."""
+
+
+class Pull(msgspec.Struct, frozen=True, array_like=True):
+    """The same range of buckets from each of a range of an earlier stage's tasks. Ranges are half-open."""
+
+    stage: str
+    tasks: tuple[int, int]
+    buckets: tuple[int, int] | None = None
+    """None is the whole output. When many tasks pull one whole output, the cluster relays it."""
+
+
+class Task(msgspec.Struct, frozen=True, kw_only=True):
+    index: int
+    partition: int | None = None
+    """The partition whose share the task reads, if any."""
+    pulls: tuple[Pull, ...] = ()
+    attachments: tuple[str, ...] = ()
+    params: bytes = b""
+    """Whatever else the plan tells the task, in msgpack."""
+    memory: int = 0
+    """Upper estimate of the bytes that the task needs."""
+    seconds: float = 0.0
+    """Rough time on one core. It only guides scheduling."""
+
+
+class Stage(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    round: int
+    """The round in which this stage's outputs travel; 0 is preparation."""
+    tasks: tuple[Task, ...]
+
+
+@dataclass(frozen=True)
+class Inputs:
+    share: pa.Table | None
+    pulled: Sequence[Sequence[pa.Table]]
+    """For each pull, one table for each source task, in task order."""
+    attachments: Mapping[str, pa.Table]
+    threads: int = 1
+    """Cores that the task may use. They never change its output."""
+
+
+@dataclass(frozen=True)
+class Output:
+    table: pa.Table
+    """Schema metadata travels with every slice, even an empty one."""
+    report: bytes = b""
+    """A small msgpack message for the plan, such as counts."""
+    offsets: np.ndarray | None = None
+    """Bucket b is the rows from offsets[b] up to offsets[b + 1]."""
+
+    def slice(self, buckets: tuple[int, int] | None) -> pa.Table:
+        if buckets is None:
+            return self.table
+        assert self.offsets is not None
+        start, stop = (int(self.offsets[bucket]) for bucket in buckets)
+        return self.table.slice(start, stop - start)

@@ -1,0 +1,1 @@
+"""Codes, distances, objectives and exact scoring. Each gives the same bits on any CPU."""

@@ -1,0 +1,8 @@
+from types import ModuleType
+
+# Each has the functions of medoid.kernels.reference, with the same signatures and the same results.
+vnni: ModuleType
+avx2: ModuleType
+portable: ModuleType
+
+def supported() -> list[str]: ...

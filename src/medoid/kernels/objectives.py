@@ -1,0 +1,99 @@
+"""The objectives. Each is a loss, from 0 to 1, that rises with the squared distance to the nearest pick.
+
+A point's score is 1 - loss. Losses keep their precision in float32 when scores crowd near 1. Every function
+takes float32 or float64 and returns the same, by + - * / alone, so that it gives the same bits on any CPU.
+"""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from typing import ClassVar
+
+import numpy as np
+
+
+class Objective(ABC):
+    unit: ClassVar[bool]
+    """Whether vectors are scaled to length 1 before distances are taken."""
+    smooth: ClassVar[bool] = True
+    """Whether a group's mean and variance can stand for its points. If not, only real points will do."""
+
+    @property
+    @abstractmethod
+    def reach(self) -> float:
+        """The squared distance from which a pick is worth nothing."""
+
+    @abstractmethod
+    def loss(self, distance: np.ndarray) -> np.ndarray:
+        """The loss at each squared distance, which may be infinite."""
+
+    def score(self, distance: np.ndarray) -> np.ndarray:
+        return 1 - self.loss(distance)
+
+    @abstractmethod
+    def distance_at(self, loss: np.ndarray) -> np.ndarray:
+        """The squared distance below which a pick gives less than each loss."""
+
+
+@dataclass(frozen=True)
+class Cosine(Objective):
+    unit = True
+
+    @property
+    def reach(self) -> float:
+        return 2.0
+
+    def loss(self, distance: np.ndarray) -> np.ndarray:
+        loss = distance * 0.5
+        return np.minimum(loss, 1, out=loss)
+
+    def distance_at(self, loss: np.ndarray) -> np.ndarray:
+        return 2 * loss
+
+
+@dataclass(frozen=True)
+class Coverage(Objective):
+    threshold: float
+    unit = True
+    smooth = False
+
+    @property
+    def reach(self) -> float:
+        # A point exactly at the threshold is covered.
+        return max(2 - 2 * self.threshold, 1e-13) * (1 + 2**-20)
+
+    def loss(self, distance: np.ndarray) -> np.ndarray:
+        return (distance >= self.reach).astype(distance.dtype)
+
+    def distance_at(self, loss: np.ndarray) -> np.ndarray:
+        return (loss > 0).astype(loss.dtype) * self.reach
+
+
+@dataclass(frozen=True)
+class Rbf(Objective):
+    gamma: float
+    unit = False
+
+    @property
+    def reach(self) -> float:
+        # From here on the loss rounds to 1 in float32.
+        return min(17.5 / self.gamma, 3e38)
+
+    def loss(self, distance: np.ndarray) -> np.ndarray:
+        # With g(x) = 1 - exp(-x), g(2x) = g(x) * (2 - g(x)): halve x until a short series is enough.
+        halvings, terms, far = (6, 6, 17.5) if distance.dtype == np.float32 else (8, 11, 40)
+        with np.errstate(over="ignore"):
+            small = np.minimum(distance * min(max(self.gamma, 1e-37), 1e38), far) * 0.5**halvings
+        loss = small / terms
+        for term in range(terms - 1, 0, -1):
+            loss = (1 - loss) * small * (1 / term)
+        for _ in range(halvings):
+            loss *= 2 - loss
+        return np.where(small < far * 0.5**halvings, loss, 1)
+
+    def distance_at(self, loss: np.ndarray) -> np.ndarray:
+        # The same rule backwards, then a series for -log(1 - loss).
+        small = loss.astype(np.float64)
+        for _ in range(10):
+            small /= 1 + np.sqrt(1 - small)
+        distance = small * (1 + small * (1 / 2 + small * (1 / 3 + small / 4))) * (1024 / self.gamma)
+        return np.minimum(distance, self.reach).astype(loss.dtype)

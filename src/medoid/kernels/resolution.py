@@ -1,0 +1,36 @@
+"""Chooses between int8 and float32 codes, by trying int8 on a sample."""
+
+import numpy as np
+
+from medoid.kernels import search
+from medoid.kernels.codes import Space, spread
+from medoid.kernels.objectives import Objective
+
+_FLOAT_DIMENSIONS = 8
+_FLOAT_WORK = 1 << 29
+_TRIAL_POINTS = 128
+_TRIAL_SITES = 4096
+_TOLERANCE = 0.05
+
+
+def fit_space(vectors: np.ndarray, objective: Objective, k: int, threads: int = 1) -> Space:
+    """The cheapest space in which greedy can tell apart neighbours as close as k picks will leave them."""
+    rows, dim = vectors.shape
+    exact = Space(objective.unit, None)
+    if dim <= _FLOAT_DIMENSIONS or rows * rows * dim <= _FLOAT_WORK:
+        return exact
+    rounded = Space.around(vectors, objective.unit)
+    points, sites = spread(vectors[::2], _TRIAL_POINTS), spread(vectors[1::2], min(max(k, 1), _TRIAL_SITES))
+    point_codes = rounded.encode(points)
+    # Rounding moves a point by a twelfth of a squared step along each axis.
+    blur = point_codes.scale**2 * np.float32(dim / 6)
+    if np.sort(blur)[len(blur) // 2] > _TOLERANCE * objective.reach / 4:
+        return exact
+    nearest, seen = search.nearest(point_codes, rounded.encode(sites, threads), threads)
+    true = search.row_distances(exact.encode(points), exact.encode(sites[nearest]))
+    # Exact copies stay copies. Otherwise, compare the blur with the distances that matter.
+    loss, blurred = objective.loss(true), objective.loss(np.where(seen > 0, true + blur, true))
+    hidden = np.where((seen == 0) & (true > 0), loss, blurred - loss)
+    if objective.smooth and hidden.cumsum(dtype=float)[-1] > _TOLERANCE * loss.cumsum(dtype=float)[-1]:
+        return exact
+    return rounded

@@ -1,1 +1,0 @@
-"""The algorithm: arrays in and out, no I/O."""

@@ -1,0 +1,248 @@
+"""Single-machine greedy: exact on small inputs, near it on large ones, and the same bytes everywhere."""
+
+import os
+import tracemalloc
+from unittest import mock
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from medoid.greedy import budget
+from medoid.greedy.greedy import Demand, greedy
+from medoid.kernels import search
+from medoid.kernels._native import KERNELS
+from medoid.kernels.codes import Space, embed
+from medoid.kernels.objectives import Cosine, Coverage, Rbf
+from medoid.kernels.resolution import fit_space
+
+OBJECTIVES = [Cosine(), Rbf(0.6), Coverage(0.6)]
+
+
+def unit(vectors):
+    return (vectors / np.linalg.norm(vectors, axis=-1, keepdims=True)).astype(np.float32)
+
+
+def clustered(rows, dim=32, seed=0):
+    """Overlapping clusters of skewed sizes."""
+    rng = np.random.default_rng(seed)
+    centres = unit(rng.standard_normal((max(rows // 20, 1), dim)))
+    label = (len(centres) ** rng.random(rows)).astype(int) - 1
+    return unit(centres[label] + rng.uniform(0.4, 1.2, (rows, 1)) * unit(rng.standard_normal((rows, dim))))
+
+
+def scores(points, picks, objective):
+    """The objective's own definition, in float64."""
+    points, picks = points.astype(float), picks.astype(float)
+    dots = points @ picks.T
+    if isinstance(objective, Rbf):
+        return np.exp(-objective.gamma * ((points**2).sum(1)[:, None] + (picks**2).sum(1) - 2 * dots))
+    return (dots >= objective.threshold) * 1.0 if isinstance(objective, Coverage) else dots.clip(0)
+
+
+def value(points, index, objective):
+    return sum(scores(part, points[index], objective).max(1).sum() for part in np.array_split(points, 16))
+
+
+def pick(vectors, objective, k, weight=None, **options):
+    codes = fit_space(vectors, objective, k).encode(vectors)
+    picks = greedy(codes, Demand(codes, weight), objective, k, **options)
+    assert len(set(picks.index)) == len(picks.index) == len(picks.gain) == min(k, len(vectors))
+    return picks
+
+
+def exact(vectors, objective, k):
+    with mock.patch.object(budget.Budget, "exact", True):
+        return pick(vectors, objective, k)
+
+
+def shrunk():
+    """Budgets so small that a few thousand points take every path that millions do."""
+    sizes = {"_LEAST_EDGES": 3000, "_LEAST_PAIRS": 1 << 16, "_PAIRS_PER_ROW": 200, "_LEAST_ROWS": 256}
+    return mock.patch.multiple(budget, **sizes, _SHORTLIST_EXTRA=50, _SURVEY_PAIRS_PER_CANDIDATE=400)
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES[:2])
+def test_small_inputs_match_apricot(objective):
+    from apricot import FacilityLocationSelection
+
+    vectors = clustered(600)
+    peer = FacilityLocationSelection(60, metric="precomputed", optimizer="lazy").fit(
+        scores(vectors, vectors, objective)
+    )
+    picks = pick(vectors, objective, 60)
+    assert value(vectors, picks.index, objective) == pytest.approx(peer.gains.sum(), rel=1e-9)
+    assert picks.gain == pytest.approx(peer.gains, rel=1e-4)
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(
+    st.integers(1, 60),
+    st.integers(0, 80),
+    st.integers(0, 70),
+    st.sampled_from(OBJECTIVES),
+    st.integers(0, 999),
+)
+def test_each_pick_has_the_highest_gain(count, rows, k, objective, seed):
+    rng = np.random.default_rng(seed)
+    candidates, points, start = (unit(rng.standard_normal((size, 4))) for size in (count, rows, seed % 3))
+    weight, space = rng.integers(0, 5, rows) * 10.0 ** rng.integers(-60, 60), Space(objective.unit, None)
+    demand = Demand(space.encode(points), weight)
+    picks = greedy(space.encode(candidates), demand, objective, k, given=space.encode(start))
+
+    offers, cover = scores(points, candidates, objective), scores(points, start, objective).max(1, initial=0)
+    slack = 1e-5 * weight.max(initial=0)
+    assert len(set(picks.index)) == min(k, count)
+    for index, gain in zip(picks.index, picks.gain, strict=True):
+        gains = weight @ (offers - cover[:, None]).clip(0)
+        assert gain == pytest.approx(gains[index], abs=slack)
+        assert gain == pytest.approx(gains.max(), abs=slack)
+        cover = np.maximum(cover, offers[:, index])
+    owned = np.flatnonzero(picks.owner >= 0)
+    assert offers[owned, picks.index[picks.owner[owned]]] == pytest.approx(cover[owned], abs=1e-5)
+    assert (1 - picks.loss)[weight > 0] == pytest.approx(cover[weight > 0], abs=1e-5)
+
+
+def test_a_group_is_worth_what_its_points_are():
+    rng = np.random.default_rng(1)
+    points, candidates = unit(rng.random((50, 8))), unit(rng.random((20, 8)))
+    space, mean = Space(True, None), points.mean(0, keepdims=True)
+    group = Demand(space.encode_means(mean), np.array([50]), 1 - (mean**2).sum(1))
+    picks = greedy(space.encode(candidates), group, Cosine(), 1)
+    assert picks.gain[0] == pytest.approx((points @ candidates.T).sum(0).max(), rel=1e-5)
+
+
+def test_ties_go_to_the_heavier_and_then_the_earlier():
+    codes = Space(True, None).encode(np.eye(3, dtype=np.float32)[[0, 0, 1, 1, 2, 2]])
+    picks = greedy(codes, Demand(codes), Cosine(), 6, stands_for=np.array([1, 1, 1, 3, 2, 2]))
+    assert picks.index.tolist() == [3, 4, 0, 5, 1, 2]
+    assert picks.gain.tolist() == [2, 2, 2, 0, 0, 0]
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES)
+@pytest.mark.parametrize("copies", [100, 10_000])
+def test_copies_come_after_all_the_originals(objective, copies):
+    vectors = np.tile(unit(np.random.default_rng(2).standard_normal((10, 64))), (copies, 1))
+    picks = pick(vectors, objective, 800)
+    assert sorted(picks.index[:10] % 10) == list(range(10))
+    assert picks.gain.sum() == pytest.approx(len(vectors)) and not picks.gain[10:].any()
+
+
+@pytest.fixture(scope="module")
+def medium():
+    return clustered(9000)
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES)
+def test_the_sparse_path_closes_the_gap(medium, objective):
+    reference = exact(medium, objective, 1000).index
+    for k in (10, 100, 1000):
+        low, high = (value(medium, index, objective) for index in (np.arange(k), reference[:k]))
+        picks = pick(medium, objective, k, effort=0.5)
+        reached = value(medium, picks.index, objective)
+        assert (reached - low) / (high - low) > 0.97
+        assert picks.gain.sum() == pytest.approx(reached, rel=0.01)
+
+
+@pytest.mark.parametrize("spokes", [20, 100])
+def test_planted_hubs_are_found(spokes):
+    rng = np.random.default_rng(spokes)
+    vectors, k = unit(rng.standard_normal((100_000, 64))), 200
+    stars = rng.permutation(len(vectors))[: k * spokes].reshape(k, spokes)
+    for hub, *rim in stars:
+        sideways = unit(vectors[rim] - np.outer(vectors[rim] @ vectors[hub], vectors[hub]))
+        vectors[rim] = 0.71 * vectors[hub] + np.sqrt(1 - 0.71**2) * sideways
+    assert len(np.intersect1d(pick(vectors, Coverage(0.7), k).index, stars[:, 0])) >= 0.95 * k
+
+
+@pytest.mark.parametrize("noise", [0, 1e-4, 0.03])
+def test_near_copies_take_little_memory_and_hide_nothing(noise):
+    rng = np.random.default_rng(3)
+    rare = clustered(5000, 64)
+    crowd = unit(rare[0] + noise * unit(rng.standard_normal((45_000, 64))))
+    vectors = np.r_[rare, crowd][rng.permutation(50_000)]
+    tracemalloc.start()
+    picks = pick(vectors, Cosine(), 1000)
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak < 250e6
+    alone = np.r_[rare[exact(rare, Cosine(), 999).index], rare[:1]]
+    assert (
+        scores(rare, vectors[picks.index], Cosine()).max(1).sum()
+        > 0.99 * scores(rare, alone, Cosine()).max(1).sum()
+    )
+
+
+def test_one_heavy_row_among_many_light_ones_is_served():
+    vectors = clustered(60_000)
+    weight = np.ones(len(vectors))
+    weight[[17, 40_000]] = 1e5
+    assert {17, 40_000} <= set(pick(vectors, Cosine(), 20, weight).index)
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES)
+@pytest.mark.parametrize("k", [3, 60, 700])
+@pytest.mark.parametrize("groups", [False, True])
+def test_every_kernel_and_thread_count_picks_the_same(objective, k, groups):
+    rng = np.random.default_rng(k)
+    vectors = clustered(2500, 24)[rng.integers(2500, size=3000)]
+    outcomes = []
+    for threads, name in enumerate(reversed(KERNELS), 1):
+        with shrunk(), mock.patch.dict(os.environ, MEDOID_KERNEL=name):
+            codes = Space.around(vectors, objective.unit).encode(vectors, threads)
+            demand = Demand(codes)
+            if groups:
+                demand = Demand(codes[500:], 1 + np.arange(2500) % 7, np.arange(2500) % 5 / 50)
+            picks = greedy(codes, demand, objective, k, given=codes[:2], threads=threads)
+        outcomes.append([array.tobytes() for array in (picks.index, picks.gain, picks.owner, picks.loss)])
+    assert all(outcome == outcomes[0] for outcome in outcomes)
+
+
+@settings(derandomize=True, deadline=None, max_examples=80)
+@given(
+    st.integers(1, 3000),
+    st.integers(1, 3000),
+    st.sampled_from([1, 2, 30, 500, 2900]),
+    st.sampled_from([*OBJECTIVES, Rbf(1e4), Rbf(1e-9), Coverage(1), Coverage(-1)]),
+    st.sampled_from([0.01, 1]),
+    st.integers(0, 999),
+)
+def test_owners_and_losses_are_true_on_any_budget(distinct, rows, k, objective, effort, seed):
+    rng = np.random.default_rng(seed)
+    vectors = clustered(distinct, 16, seed)[rng.integers(distinct, size=3000)]
+    codes = Space.around(vectors, objective.unit).encode(vectors)
+    demand = Demand(codes if seed % 2 else codes[:rows])
+    with shrunk():
+        picks = greedy(codes, demand, objective, k, effort=effort)
+    assert len(set(picks.index)) == k
+    owned = picks.owner >= 0
+    distance = search.row_distances(demand.codes[owned], codes[picks.index[picks.owner[owned]]])
+    assert (objective.loss(distance) == picks.loss[owned]).all() and (picks.loss[~owned] == 1).all()
+    assert picks.gain.sum() == pytest.approx((1 - picks.loss.astype(float)).sum(), rel=1e-4)
+
+
+def test_tight_clusters_far_apart_get_float_codes():
+    rng = np.random.default_rng(4)
+    centres = 1000 * rng.standard_normal((5, 32))
+    vectors = (centres[rng.integers(5, size=20_000)] + rng.standard_normal((20_000, 32))).astype(np.float32)
+    for objective in (Rbf(0.02), Cosine(), Coverage(0.999999)):
+        assert fit_space(vectors, objective, 500).centre is None
+    assert fit_space(vectors, Cosine(), 2).centre is not None
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES)
+def test_ordinary_data_gets_int8_codes(objective):
+    vectors = clustered(20_000)
+    assert fit_space(vectors, objective, 2000).centre is not None
+    assert fit_space(embed(vectors[np.arange(20_000) % 50], True), objective, 2000).centre is not None
+
+
+def test_a_census_finds_the_lucky_balls_in_even_data():
+    vectors, objective, k = unit(np.random.default_rng(3).standard_normal((12_000, 16))), Coverage(0.62), 10
+    low, high = (
+        value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k).index)
+    )
+    with shrunk(), mock.patch.object(budget, "_CENSUS_EXTRA", 200):
+        reached = value(vectors, pick(vectors, objective, k).index, objective)
+    assert (reached - low) / (high - low) > 0.95

@@ -1,0 +1,186 @@
+import math
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from medoid.jobs.request import Request, objective_of
+from medoid.kernels._native import KERNELS
+from medoid.kernels.exact import cover, gains_over
+from tests.support import plain
+
+COSINE = Request()
+OBJECTIVES = [COSINE, Request(objective="rbf", gamma=0.05), Request(objective="coverage", threshold=0.6)]
+
+
+def clusters(rng, rows, dim, count, spread):
+    centres = rng.normal(size=(count, dim))[rng.integers(count, size=rows)]
+    return centres + spread * rng.normal(size=(rows, dim))
+
+
+def with_outliers(rng, rows, dim):
+    return rng.normal(size=(rows, dim)) * np.where(rng.random((rows, 1)) < 0.05, 1e3, 1)
+
+
+# Each strains one part of the screen: its centre, its box, its rotation, or its regrouping.
+SHAPES = {
+    "plain": lambda rng, rows, dim: rng.normal(size=(rows, dim)),
+    "uncentred": lambda rng, rows, dim: rng.normal(size=(rows, dim)) + 300,
+    "one long axis": lambda rng, rows, dim: rng.normal(size=(rows, dim)) * np.r_[500, np.ones(dim - 1)],
+    "outliers": with_outliers,
+    "many lengths": lambda rng, rows, dim: rng.normal(size=(rows, dim)) * rng.lognormal(0, 2, (rows, 1)),
+    "copies": lambda rng, rows, dim: clusters(rng, rows, dim, 40, 0),
+    "near copies": lambda rng, rows, dim: clusters(rng, rows, dim, 4, 1e-3),
+    "nested": lambda rng, rows, dim: clusters(rng, rows, dim, 2, 1e-5) + clusters(rng, rows, dim, 2, 0) / 100,
+    "a sheet": lambda rng, rows, dim: rng.random((rows, 2)) @ rng.normal(size=(2, dim)) + 1,
+}
+
+
+def draw(shape, seed, points, picks, dim, dtype=np.float32):
+    vectors = SHAPES[shape](np.random.default_rng(seed), points + picks, dim).clip(-6e4, 6e4).astype(dtype)
+    vectors[~vectors.any(axis=1)] = 1
+    return vectors[:points], vectors[points:]
+
+
+def assert_exact(request, points, picks, weights=None, threads=1):
+    result = cover(objective_of(request), points, picks, weights, threads)
+    expected = plain.gains(request, points, picks, weights)
+    np.testing.assert_allclose(result.gains.sum(), expected.sum(), rtol=1e-11)
+    np.testing.assert_allclose(result.gains, expected, rtol=1e-9, atol=1e-14 * expected.sum())
+    similarities = plain.similarities(request, points, picks)
+    slack = 0 if request.objective == "rbf" else 1e-14
+    for found in result.closeness, similarities[np.arange(len(points)), result.nearest]:
+        np.testing.assert_allclose(found, similarities.max(axis=1), rtol=1e-13, atol=slack)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("request_", OBJECTIVES, ids=lambda request: request.objective)
+def test_matches_plain_float64(shape, request_):
+    assert_exact(request_, *draw(shape, 0, 4000, 1500, 20), threads=2)
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(
+    shape=st.sampled_from(list(SHAPES)),
+    request_=st.sampled_from(OBJECTIVES),
+    seed=st.integers(0, 2**32),
+    points=st.integers(1, 900),
+    picks=st.integers(1, 400),
+    dim=st.sampled_from([1, 2, 3, 5, 16, 17, 63, 64, 100]),
+    dtype=st.sampled_from([np.float16, np.float32]),
+    weighted=st.booleans(),
+)
+def test_any_size_matches_plain_float64(shape, request_, seed, points, picks, dim, dtype, weighted):
+    weights = np.random.default_rng(seed).lognormal(0, 10, points) if weighted else None
+    assert_exact(request_, *draw(shape, seed, points, picks, dim, dtype), weights)
+
+
+@pytest.mark.parametrize("dim", [768, 4095, 4096])
+def test_long_vectors(dim):
+    assert_exact(COSINE, *draw("near copies", 1, 300, 200, dim, np.float16))
+    assert_exact(Request(objective="rbf", gamma=1 / dim), *draw("outliers", 1, 300, 200, dim))
+
+
+@pytest.mark.parametrize(("rank", "noise"), [(12, 0), (24, 0.3), (24, 1.5)])
+def test_long_vectors_near_a_subspace_and_enough_of_them_to_be_sketched(rank, noise, monkeypatch):
+    rng = np.random.default_rng(rank)
+    vectors = rng.normal(size=(24_000, rank)) @ rng.normal(size=(rank, 130))
+    vectors = (vectors + noise * rng.random((24_000, 1)) * rng.normal(size=vectors.shape)).astype(np.float32)
+    points, picks = vectors[:16_000], vectors[16_000:]
+    expected = sum(plain.gains(COSINE, block, picks) for block in np.split(points, 16))
+    for kernel in KERNELS[:-1]:
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        np.testing.assert_allclose(
+            cover(objective_of(COSINE), points, picks, None, 2).gains, expected, 1e-9, 1e-12
+        )
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_same_bytes_on_every_kernel_thread_count_and_order(shape, dtype, monkeypatch):
+    points, picks = draw(shape, 2, 3000, 1200, 37, dtype)
+    rng = np.random.default_rng(2)
+    weights = rng.lognormal(0, 15, len(points))
+    for request in OBJECTIVES:
+        seen = set()
+        for threads, kernel in enumerate(KERNELS, 1):
+            monkeypatch.setenv("MEDOID_KERNEL", kernel)
+            order = rng.permutation(len(points))
+            result, back = (
+                cover(objective_of(request), points[order], picks, weights[order], threads),
+                np.argsort(order),
+            )
+            seen.add(
+                (result.gains.tobytes(), result.nearest[back].tobytes(), result.similarity[back].tobytes())
+            )
+        assert len(seen) == 1
+
+
+@pytest.mark.parametrize("scale", [1e-38, 1e-20, 1e20, 1e37])
+def test_the_whole_range_of_float32(scale):
+    points, picks = (rows * np.float32(scale) for rows in draw("plain", 3, 500, 200, 8))
+    assert_exact(COSINE, points, picks)
+    assert_exact(Request(objective="rbf", gamma=scale**-2), points, picks)
+
+
+def test_tiny_rbf_values_keep_their_relative_precision():
+    points = np.linspace(0, 27.5, 2000, dtype=np.float32)[:, None]
+    request, origin = Request(objective="rbf", gamma=1.0), np.zeros((1, 1), np.float32)
+    expected = plain.scores(request, points, origin)[:, 0]
+    np.testing.assert_allclose(
+        cover(objective_of(request), points, origin, None).similarity, expected, 1e-15, 1e-323
+    )
+    value = cover(objective_of(request), points[1800:], origin, None).gains[0]
+    assert 0 < value < 1e-260 and value == pytest.approx(math.fsum(expected[1800:]), rel=1e-13, abs=0)
+
+
+def test_a_heavy_point_does_not_swamp_another_picks_gain():
+    points = np.eye(2, dtype=np.float32)
+    assert cover(objective_of(COSINE), points, points, np.array([1e100, 3e-100])).gains.tolist() == [
+        1e100,
+        3e-100,
+    ]
+
+
+def test_a_point_covers_itself_at_threshold_one():
+    points, _ = draw("plain", 4, 500, 0, 33)
+    result = cover(objective_of(Request(objective="coverage", threshold=1.0)), points, points, None)
+    assert result.gains.tolist() == [1] * 500 and result.nearest.tolist() == list(range(500))
+
+
+def test_the_first_of_equal_picks_gets_the_point():
+    points, picks = draw("plain", 5, 500, 100, 8)
+    result = cover(objective_of(COSINE), points, np.concatenate([picks, picks]), None)
+    assert result.nearest.max() < 100 and not result.gains[100:].any()
+
+
+def test_every_pick_can_be_a_record():
+    picks = np.linspace(-30, 0, 3000, dtype=np.float32)[:, None]
+    assert_exact(
+        Request(objective="rbf", gamma=0.01), np.linspace(0, 1, 500, dtype=np.float32)[:, None], picks
+    )
+
+
+def test_nothing_to_score():
+    points, picks = draw("plain", 6, 5, 3, 4)
+    assert cover(objective_of(COSINE), points[:0], picks, None).gains.tolist() == [0, 0, 0]
+    assert cover(objective_of(COSINE), points, picks[:0], None).nearest.tolist() == [-1] * 5
+
+
+@pytest.mark.parametrize("request_", OBJECTIVES, ids=lambda request: request.objective)
+@pytest.mark.parametrize("shape", ["plain", "near copies", "outliers"])
+def test_gains_over_a_fixed_cover(request_, shape):
+    points, picks = draw(shape, 7, 800, 10, 12)
+    weights = np.random.default_rng(7).random(800)
+    base = plain.scores(request_, points, picks).max(axis=1, keepdims=True)
+    expected = weights @ (plain.scores(request_, points, points) - base).clip(0)
+    found = gains_over(
+        objective_of(request_),
+        cover(objective_of(request_), points, picks, weights),
+        points,
+        points,
+        weights,
+        threads=2,
+    )
+    np.testing.assert_allclose(found, expected, rtol=1e-9, atol=1e-12)

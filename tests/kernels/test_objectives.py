@@ -1,0 +1,36 @@
+import numpy as np
+import pytest
+
+from medoid.errors import BadRequest
+from medoid.jobs.request import Request, objective_of
+from medoid.kernels.objectives import Cosine, Coverage, Rbf
+
+DISTANCES = np.r_[0, np.geomspace(1e-12, 1e4, 4000), np.inf]
+
+
+@pytest.mark.parametrize(("dtype", "tolerance"), [(np.float32, 1e-5), (np.float64, 1e-12)])
+@pytest.mark.parametrize("gamma", [1e-8, 0.7, 1e6])
+def test_rbf_follows_the_exponential(gamma, dtype, tolerance):
+    loss = Rbf(gamma).loss(DISTANCES.astype(dtype))
+    assert loss.dtype == dtype and loss[0] == 0 and loss[-1] == 1 and loss.max() == 1
+    assert loss == pytest.approx(-np.expm1(-gamma * DISTANCES), rel=tolerance, abs=0)
+
+
+@pytest.mark.parametrize("objective", [Cosine(), Rbf(0.7), Rbf(1e-6), Coverage(0.5)])
+def test_distance_at_undoes_loss(objective):
+    loss = objective.loss(DISTANCES)
+    limit = objective.distance_at(loss)
+    assert (limit <= objective.reach).all()
+    assert (objective.loss(0.999 * limit) < loss)[loss > 0].all()
+    assert (objective.loss(1.001 * limit) >= loss - 1e-7).all()
+
+
+def test_a_point_at_the_threshold_is_covered():
+    assert Coverage(0.5).score(np.array([1, 1.00001], np.float32)).tolist() == [1, 0]
+    assert Coverage(1).score(np.array([0, 1e-6], np.float32)).tolist() == [1, 0]
+
+
+@pytest.mark.parametrize(("objective", "cause"), [("rbf", "gamma"), ("coverage", "threshold")])
+def test_a_missing_parameter_is_named(objective, cause):
+    with pytest.raises(BadRequest, match=cause):
+        objective_of(Request(objective=objective))

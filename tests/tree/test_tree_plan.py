@@ -1,0 +1,122 @@
+"""The tree's plan, on made-up reports: capacities, refusals and the largest sizes."""
+
+import re
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from medoid import tree
+from medoid.errors import BadRequest, Error
+from medoid.jobs import plan
+from medoid.jobs.request import Request, resolve
+from medoid.jobs.tasks import Job
+from medoid.rows.schema import Schema
+from medoid.tree.messages import LeafOrder, LeafReport, MergeOrder, MergeReport
+from medoid.tree.packing import deal
+
+
+def job_of(rows, dim=64, **request):
+    schema = Schema(dim=dim, attributes={"day": "int64"})
+    return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)
+
+
+def simulate(job, skew=0.0, kept=1.0):
+    """Every stage, with the picks and the groups that each task pulls. `skew` piles picks into few cells."""
+    rng, reports, stages = np.random.default_rng(0), {}, {}
+    tree.check_capacity(job)
+    stage = stages["leaf"] = tree.picking_stage(job, reports)
+    order = msgspec.msgpack.decode(stage.tasks[0].params, type=LeafOrder)
+    chance = 1 / rng.permutation(np.arange(1.0, order.buckets + 1)) ** (
+        skew * (job.request.routing != "hash")
+    )
+    eligible = (np.array(job.rows) * kept).astype(int)
+    counts = rng.multinomial(
+        np.where(eligible > order.quota.whole, order.quota.picks, eligible), chance / chance.sum()
+    )
+    reports["leaf"] = [
+        msgspec.msgpack.encode(LeafReport.of(p, job.rows[p], int(eligible[p]), row, row * 0.5))
+        for p, row in enumerate(counts)
+    ]
+    stage = tree.picking_stage(job, reports)
+    pulled, loads = np.zeros(counts.shape, np.int8), []
+    for task in stage.tasks:
+        block = slice(*task.pulls[0].tasks), slice(*task.pulls[0].buckets)
+        pulled[block] += 1
+        loads.append(int(counts[block].sum()))
+    assert (pulled[counts > 0] == 1).all()
+    if stage.name == "merge":
+        stages["merge"] = stage
+        orders = [msgspec.msgpack.decode(task.params, type=MergeOrder) for task in stage.tasks]
+        gains = [np.sort(rng.random(order.picks))[::-1].tobytes() for order in orders]
+        reports["merge"] = [
+            msgspec.msgpack.encode(MergeReport(order.groups or 0, gain))
+            for order, gain in zip(orders, gains, strict=True)
+        ]
+        stage = tree.picking_stage(job, reports)
+        pool = sum(pull.buckets[1] for pull in stage.tasks[0].pulls[: len(orders)])
+        assert pool >= min(job.request.k, eligible.sum())
+        loads += [pool, sum(order.groups or 0 for order in orders)]
+    stages["root"] = stage
+    return stages, loads
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(
+    partitions=st.integers(1, 300),
+    share=st.integers(0, 5000),
+    k=st.integers(1, 2000),
+    capacity=st.integers(1, 50_000),
+    routing=st.sampled_from(["hash", "region"]),
+    skew=st.sampled_from([0, 1, 30]),
+    kept=st.sampled_from([1, 0.3, 0.002]),
+)
+def test_a_capacity_is_kept_or_refused_with_one_that_works(
+    partitions, share, k, capacity, routing, skew, kept
+):
+    request = {"k": k, "routing": routing, "where": None if kept == 1 else "day = 1"}
+    try:
+        _, loads = simulate(job_of((share,) * partitions, merge_capacity=capacity, **request), skew, kept)
+    except BadRequest as refusal:
+        capacity = int(re.search(r"capacity of (\d+) would do", str(refusal))[1])
+        _, loads = simulate(job_of((share,) * partitions, merge_capacity=capacity, **request), skew, kept)
+    assert max(loads) <= capacity
+
+
+@pytest.mark.parametrize(
+    ("partitions", "dim", "k"),
+    [
+        (1000, 64, 50_000),
+        (1000, 64, 200_000),
+        (10_000, 768, 50_000),
+        (10_000, 768, 200_000),
+        (10_000, 768, 10),
+    ],
+)
+def test_the_largest_jobs_fit_in_three_rounds(partitions, dim, k):
+    stages, loads = simulate(job_of((200_000,) * partitions, dim, k=k), skew=0.5)
+    assert max(loads) <= 1_000_000
+    assert stages["root"].round <= 3
+    assert max(task.memory for stage in stages.values() for task in stage.tasks) <= plan.TASK_MEMORY
+
+
+def test_a_narrow_filter_gets_a_flat_plan():
+    stages, _ = simulate(job_of((200_000,) * 1000, k=50_000, where="day = 1"), kept=0.001)
+    assert list(stages) == ["leaf", "root"]
+    assert stages["root"].round == 2
+
+
+def test_a_leaf_that_missed_rows_stops_the_job():
+    job = job_of((10, 10), k=2)
+    reports = [LeafReport.of(p, 10 - p, 5, np.array([5]), np.empty(0)) for p in range(2)]
+    with pytest.raises(Error, match="did not scan"):
+        tree.picking_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
+
+
+def test_a_bucket_too_large_for_one_merger_is_split_by_leaves():
+    counts = np.array([[1, 40, 0, 2]] * 10)
+    loads = deal(counts, target=100, capacity=100)
+    assert max(load.rows for load in loads) <= 100
+    assert sum(load.rows for load in loads) == counts.sum()
