@@ -16,7 +16,7 @@ from medoid.api.operations import Status
 from medoid.net.loops import running
 from medoid.node.config import NodeConfig
 from medoid.node.server import run_node
-from medoid.node.tasks import calls
+from medoid.protocol import tasks as calls
 from tests.support.cluster import eventually
 
 DATA = Corpus(24_000, dim=32, seed=5)

@@ -6,9 +6,9 @@ from functools import partial
 import pytest
 
 from medoid.errors import Unavailable
-from medoid.node.copies import write_copies
-from medoid.node.fetching import Hedges
-from medoid.node.file_calls import Target
+from medoid.net.hedging import Hedges
+from medoid.protocol.copies import write_copies
+from medoid.protocol.files import Target
 
 TARGETS = [Target(name, name[0], "") for name in ("a1", "a2", "b1", "c1", "d1", "e1")]
 

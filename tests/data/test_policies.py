@@ -10,7 +10,7 @@ from medoid.catalog.data import File
 from medoid.catalog.layout import Partition, Pruned, Segment
 from medoid.coordinator.data.homes import deal
 from medoid.coordinator.data.tiers import to_fold, to_merge
-from medoid.node.file_calls import Target
+from medoid.protocol.files import Target
 
 
 def nodes_on(machines):

@@ -9,8 +9,8 @@ import pyarrow as pa
 from medoid.jobs.tasks import Output
 from medoid.node.tasks.board import Board
 from medoid.node.tasks.cache import Cache
-from medoid.node.tasks.calls import Relayed, Slices
 from medoid.node.tasks.exchange import Exchange
+from medoid.protocol.tasks import Relayed, Slices
 from medoid.rows.ipc import encode_table
 
 TABLE = pa.table({"x": range(1_000)})

@@ -7,8 +7,8 @@ import pytest
 import urllib3
 
 from medoid.errors import Forbidden, Unauthorized
-from medoid.node.config import JOIN
-from medoid.node.file_calls import INVENTORY, READ
+from medoid.protocol.files import INVENTORY, READ
+from medoid.protocol.nodes import JOIN
 from tests.operations.load import DIM, answer, fill, under_load
 
 ROLES = ["read", "write", "admin"]

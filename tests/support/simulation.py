@@ -14,8 +14,8 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Unavailable
 from medoid.jobs.tasks import Pull, Stage, Task
-from medoid.node.config import NodeInfo
-from medoid.node.tasks.calls import Done, Lost
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Done, Lost
 
 DETECTION = 2.0  # seconds until a silent node counts as down
 

@@ -11,7 +11,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.errors import Conflict, NotFound
 from medoid.net.peers import Peers
 from medoid.net.server import PING
-from medoid.node.config import NodeInfo
+from medoid.protocol.nodes import NodeInfo
 
 KEEP_CONNECTIONS = 600.0
 _NODES = "nodes/"

@@ -16,7 +16,7 @@ from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
-from medoid.node.config import JOIN
+from medoid.protocol.nodes import JOIN
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:

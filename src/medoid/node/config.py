@@ -1,12 +1,10 @@
-"""How a node is set up, and how it introduces itself."""
+"""How a node is set up."""
 
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
 from medoid.net.security import Security
-from medoid.net.wire import Rpc
+from medoid.protocol.nodes import NodeInfo as NodeInfo
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,19 +22,3 @@ class NodeConfig:
     """Cores for tasks, for the whole box."""
     memory: int
     """Bytes for tasks and their outputs, for the whole box."""
-
-
-class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
-    name: str
-    machine: str
-    """The unit of failure: copies go on different machines."""
-    box: str
-    """The unit of cores and memory. It differs from `machine` only where one box plays several machines."""
-    cores: int
-    url: str
-    algorithm: int
-    draining: bool = False
-    """Set by an operator: the node gets no new files, and its copies move away."""
-
-
-JOIN = Rpc("join", NodeInfo, type(None))

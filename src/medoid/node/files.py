@@ -16,13 +16,13 @@ from medoid.errors import Error, Unavailable
 from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
-from medoid.node import file_calls as calls
 from medoid.node.config import NodeConfig
-from medoid.node.fetching import fetch, lay_out
-from medoid.node.file_calls import FileRef, Inventory, PartitionRef
 from medoid.node.idle import shrink_when_idle
 from medoid.node.segments import Segments
 from medoid.node.shelf import Shelf
+from medoid.protocol import files as calls
+from medoid.protocol.fetching import fetch, lay_out
+from medoid.protocol.files import FileRef, Inventory, PartitionRef
 from medoid.storage.container import pack, verify_all
 from medoid.storage.segment import read_segment, share_of
 

@@ -4,9 +4,9 @@ import msgspec
 import pyarrow as pa
 
 from medoid.net.loops import all_of
-from medoid.node.fetching import cut, fetch_many
-from medoid.node.file_calls import Built, Compact, FileRef, Put, Seal, Spread
 from medoid.node.shelf import Shelf
+from medoid.protocol.fetching import cut, fetch_many
+from medoid.protocol.files import Built, Compact, FileRef, Put, Seal, Spread
 from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all

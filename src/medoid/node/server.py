@@ -12,9 +12,10 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled
-from medoid.node.config import JOIN, NodeConfig, NodeInfo
+from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.tasks.runner import Runner
+from medoid.protocol.nodes import JOIN, NodeInfo
 
 log = logging.getLogger(__name__)
 

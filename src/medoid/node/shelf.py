@@ -11,9 +11,9 @@ from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
-from medoid.node.copies import send_copy, write_copies
-from medoid.node.fetching import Sections, fetch
-from medoid.node.file_calls import FileRef, Put, Spread, Target
+from medoid.protocol.copies import send_copy, write_copies
+from medoid.protocol.fetching import Sections, fetch
+from medoid.protocol.files import FileRef, Put, Spread, Target
 from medoid.storage.container import Container
 from medoid.storage.disk import Disk
 

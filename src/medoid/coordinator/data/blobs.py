@@ -5,7 +5,7 @@ from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
-from medoid.node.file_calls import FileRef
+from medoid.protocol.files import FileRef
 from medoid.storage.container import Bytes
 
 

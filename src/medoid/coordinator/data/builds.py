@@ -9,10 +9,11 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.catalog.layout import Partition
 from medoid.coordinator.data.replicas import Replicas
+from medoid.net.hedging import Hedges
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, M, Rpc
-from medoid.node.fetching import Hedges, deadline, patience
-from medoid.node.file_calls import Built, Target
+from medoid.protocol.fetching import deadline, patience
+from medoid.protocol.files import Built, Target
 
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 512

@@ -21,8 +21,8 @@ from medoid.coordinator.data.tiers import to_fold
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.fetching import fetch_many, lay_out
-from medoid.node.file_calls import SEAL, Built, BulkBatch, Seal, Target
+from medoid.protocol.fetching import fetch_many, lay_out
+from medoid.protocol.files import SEAL, Built, BulkBatch, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import gather, partition_offsets

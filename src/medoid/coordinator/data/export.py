@@ -8,7 +8,7 @@ import pyarrow as pa
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.fetching import fetch
+from medoid.protocol.fetching import fetch
 from medoid.rows.schema import ARROW_TYPES, HASH
 from medoid.storage.segment import read_segment, share_of
 

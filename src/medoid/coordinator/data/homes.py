@@ -7,8 +7,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from medoid.catalog.layout import digest_of
-from medoid.node.copies import COPIES
-from medoid.node.file_calls import Target
+from medoid.protocol.copies import COPIES
+from medoid.protocol.files import Target
 
 Homes = tuple[str, ...]
 

@@ -13,10 +13,11 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
-from medoid.node.config import NodeInfo
-from medoid.node.copies import COPIES, send_copy, write_copies
-from medoid.node.fetching import Hedges, deadline, fetch, patience
-from medoid.node.file_calls import SPREAD, FileRef, Put, Spread, Target
+from medoid.net.hedging import Hedges
+from medoid.protocol.copies import COPIES, send_copy, write_copies
+from medoid.protocol.fetching import deadline, fetch, patience
+from medoid.protocol.files import SPREAD, FileRef, Put, Spread, Target
+from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import Bytes, Packed, pack
 
 _INTAKE_NODES = 33

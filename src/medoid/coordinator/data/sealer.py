@@ -17,7 +17,7 @@ from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import Error, Unavailable
-from medoid.node.file_calls import REMOVE, Remove
+from medoid.protocol.files import REMOVE, Remove
 
 log = logging.getLogger(__name__)
 

@@ -11,10 +11,10 @@ import pyarrow as pa
 from medoid.catalog.data import Collection
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.fetching import Hedges
-from medoid.node.file_calls import LIFETIMES
+from medoid.protocol.files import LIFETIMES
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID

@@ -8,8 +8,8 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.errors import Conflict, NotFound
-from medoid.node.config import NodeInfo
-from medoid.node.copies import COPIES
+from medoid.protocol.copies import COPIES
+from medoid.protocol.nodes import NodeInfo
 
 
 class NodeRoutes:

@@ -13,8 +13,8 @@ from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, Stop, World
 from medoid.coordinator.jobs.stragglers import late_slots
 from medoid.errors import BadRequest, Error, Unavailable
 from medoid.jobs.tasks import Pull, Reports, Stage
-from medoid.node.config import NodeInfo
-from medoid.node.tasks.calls import Done, Lost, Source
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Done, Lost, Source
 
 STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""

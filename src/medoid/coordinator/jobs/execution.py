@@ -21,11 +21,10 @@ from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.loops import every, running
-from medoid.node.config import NodeInfo
-from medoid.node.file_calls import FileRef, PartitionRef
-from medoid.node.tasks import calls
-from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices
-from medoid.node.tasks.exchange import pull_slices
+from medoid.protocol import tasks as calls
+from medoid.protocol.files import FileRef, PartitionRef
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Done, Lost, Relayed, RunTask, Slices, pull_slices
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)

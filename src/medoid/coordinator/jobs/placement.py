@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 from medoid.jobs.tasks import Task
-from medoid.node.config import NodeInfo
+from medoid.protocol.nodes import NodeInfo
 
 _RELAY_FAN_OUT = 4
 

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
 from medoid.jobs.tasks import Pull, Task
-from medoid.node.config import NodeInfo
-from medoid.node.tasks.calls import Source
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Source
 
 
 @dataclass(frozen=True)

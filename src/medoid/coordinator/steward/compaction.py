@@ -19,7 +19,7 @@ from medoid.coordinator.data.tiers import to_merge
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.node.file_calls import COMPACT, Compact, Target
+from medoid.protocol.files import COMPACT, Compact, Target
 
 log = logging.getLogger(__name__)
 

@@ -22,9 +22,9 @@ from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.node.copies import COPIES
-from medoid.node.fetching import deadline
-from medoid.node.file_calls import COPY, Copy
+from medoid.protocol.copies import COPIES
+from medoid.protocol.fetching import deadline
+from medoid.protocol.files import COPY, Copy
 
 log = logging.getLogger(__name__)
 

@@ -1,7 +1,6 @@
 """Moving task outputs between nodes: pulled in slices, or relayed whole."""
 
 import asyncio
-import logging
 import random
 from collections import defaultdict
 from contextlib import suppress
@@ -16,28 +15,13 @@ from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, WithBulk
 from medoid.node.files import Files
 from medoid.node.tasks.cache import KEEP_SECONDS, Cache
-from medoid.node.tasks.calls import PULL, RELAY, Relayed, Slices
+from medoid.protocol.tasks import RELAY, Relayed, Slices, pull_slices
 from medoid.rows.ipc import decode_table, encode_table
-
-log = logging.getLogger(__name__)
 
 _PULLS_AT_ONCE = 32
 _GATEWAYS = 8  # on each host; these keep connections to all their neighbours
 _ATTACHMENT_SECONDS = 20
 _COPY = "copy/"  # a relayed table has no report and no buckets, so it must never pass for its task's output
-
-
-async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[str, memoryview]:
-    """The encoded slices, by key, that a node could give."""
-    found = {}
-    try:
-        sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
-    except Unavailable as error:
-        log.info("a pull failed: %s", error, extra={"job": slices.job})
-        return {}
-    for key, size in sizes.items():
-        found[key], bulk = bulk[:size], bulk[size:]
-    return found
 
 
 class Exchange:

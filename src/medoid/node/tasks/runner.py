@@ -25,11 +25,11 @@ from medoid.net.server import serve
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.idle import shrink_if_crowded
-from medoid.node.tasks import calls
 from medoid.node.tasks.board import QUICK_SECONDS, Board
 from medoid.node.tasks.cache import Cache
-from medoid.node.tasks.calls import Done, Lost, Relayed, RunTask, Slices, Source, output_key
 from medoid.node.tasks.exchange import Exchange
+from medoid.protocol import tasks as calls
+from medoid.protocol.tasks import Done, Lost, Relayed, RunTask, Slices, Source, output_key
 from medoid.rows.ipc import decode_table, encode_table
 
 log = logging.getLogger(__name__)

@@ -1,10 +1,16 @@
 """What a driver asks of a node's task runner, and what nodes ask of each other."""
 
+import logging
+
 import msgspec
 
+from medoid.errors import Unavailable
 from medoid.jobs.tasks import Task
+from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
-from medoid.node.file_calls import FileRef, PartitionRef
+from medoid.protocol.files import FileRef, PartitionRef
+
+log = logging.getLogger(__name__)
 
 
 class Source(msgspec.Struct, frozen=True):
@@ -78,3 +84,16 @@ PULL = Rpc("tasks.pull", Slices, dict[str, int])
 RELAY = Rpc("tasks.relay", Relayed, type(None))
 RELEASE = Rpc("tasks.release", str, type(None))
 """The job with this ID has ended."""
+
+
+async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[str, memoryview]:
+    """The encoded slices, by key, that a node could give."""
+    found = {}
+    try:
+        sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
+    except Unavailable as error:
+        log.info("a pull failed: %s", error, extra={"job": slices.job})
+        return {}
+    for key, size in sizes.items():
+        found[key], bulk = bulk[:size], bulk[size:]
+    return found

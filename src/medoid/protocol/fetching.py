@@ -1,25 +1,20 @@
 """Reading files from the nodes that hold them, without waiting for a slow one."""
 
-import asyncio
 import random
-import time
-from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from functools import partial
-from typing import TypeVar
 
 from msgspec.structs import replace
 
-from medoid.errors import Unavailable
+from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes
-from medoid.node.file_calls import READ, FileRef, Read
+from medoid.protocol.files import READ, FileRef, Read
 
-T = TypeVar("T")
 Sections = tuple[int, ...] | None
 
-_LOOK_AGAIN = 0.1
 _SLOW_RATE = 10e6  # bytes a second below which a transfer counts as stuck
 
 
@@ -31,47 +26,6 @@ def patience(size: float) -> float:
 def deadline(size: float) -> float:
     """Seconds after which a transfer is given up."""
     return 20 * patience(size)
-
-
-class Hedges:
-    """Tries a slow call on a second node too, but only a few calls at a time.
-
-    When one node is slow that is enough. When all are, a timer alone would multiply the load that slows them.
-    """
-
-    def __init__(self, at_once: int) -> None:
-        self._free = at_once
-
-    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], wait: float, what: str) -> T:
-        """Start each attempt when the last has failed or has run for `wait` seconds, until one succeeds."""
-        waiting = deque(attempts)
-        running: set[asyncio.Task[T]] = set()
-        failures: list[str] = []
-        taken, due = 0, time.monotonic()
-        try:
-            while waiting or running:
-                room = len(running) <= taken
-                if waiting and (room or (self._free and time.monotonic() >= due)):
-                    if not room:
-                        self._free, taken = self._free - 1, taken + 1
-                    running.add(task := asyncio.ensure_future(waiting.popleft()()))
-                    task.add_done_callback(lambda task: task.cancelled() or task.exception())
-                    due = time.monotonic() + wait
-                    continue
-                timeout = max(due - time.monotonic(), _LOOK_AGAIN) if waiting else None
-                done, running = await asyncio.wait(
-                    running, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    try:
-                        return task.result()
-                    except Unavailable as error:
-                        failures.append(str(error))
-        finally:
-            self._free += taken
-            for task in running:
-                task.cancel()
-        raise Unavailable(f"{what}: {'; '.join(failures[:3]) or 'no node holds it'}"[:1000])
 
 
 _reads = Hedges(2)

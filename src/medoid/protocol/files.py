@@ -1,0 +1,145 @@
+"""The calls that a node answers about its files."""
+
+import msgspec
+
+from medoid.net.wire import Rpc
+from medoid.rows.schema import Schema
+
+
+class FileRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A file, and the nodes to ask for it."""
+
+    name: str
+    size: int
+    digest: str
+    urls: tuple[str, ...]
+
+
+class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
+    """All that a node needs to load one partition at one snapshot."""
+
+    index: int
+    rows: int
+    size: int
+    """Bytes in its files."""
+    holders: tuple[str, ...]
+    """The names of the nodes that store it, first choice first."""
+    epoch: int
+    schema: Schema
+    segments: tuple[FileRef, ...]
+
+
+class Target(msgspec.Struct, frozen=True, array_like=True):
+    """A node that may take a copy."""
+
+    name: str
+    machine: str
+    url: str
+
+
+class Put(msgspec.Struct, frozen=True):
+    """Store the bulk bytes durably."""
+
+    name: str
+    digest: str
+    stamp: int
+    use_reserve: bool = True
+
+
+class Spread(msgspec.Struct, frozen=True):
+    """Write the bulk bytes to three of the targets. The reply names them."""
+
+    put: Put
+    targets: list[Target]
+
+
+class Read(msgspec.Struct, frozen=True):
+    """The same sections, or all, of each file. The reply has their sizes, and the bulk their bytes."""
+
+    files: list[tuple[str, str]]
+    """Names and digests."""
+    sections: tuple[int, ...] | None
+
+
+class Copy(msgspec.Struct, frozen=True):
+    """Hold a sound copy, fetching one if need be."""
+
+    file: FileRef
+    stamp: int
+
+
+class Remove(msgspec.Struct, frozen=True):
+    names: list[str]
+    stamped_before: int
+
+
+class Inventory(msgspec.Struct, frozen=True, kw_only=True):
+    """The sound files that a node holds: what changed since the version that the caller named."""
+
+    version: str
+    whole: bool
+    """The node did not know that version, so `added` is everything."""
+    added: list[str]
+    removed: list[str]
+    damaged: list[str]
+    full: bool
+
+
+class BulkBatch(msgspec.Struct, frozen=True, array_like=True):
+    file: FileRef
+    order: int
+    origin: int
+
+
+class Seal(msgspec.Struct, frozen=True, kw_only=True):
+    """Make one partition's segment for an epoch. The bulk holds its writes from the small batches."""
+
+    partition: int
+    epoch: int
+    schema: Schema
+    batches: list[BulkBatch]
+    size: int
+    """About how many bytes of the bulk batches are this partition's."""
+    inline: list[int]
+    """The size of each table in the bulk."""
+    segments: list[FileRef]
+    fold: int
+    """How many of the newest segments the new one takes in."""
+    name: str
+    stamp: int
+    targets: list[Target]
+
+
+class Compact(msgspec.Struct, frozen=True, kw_only=True):
+    """Merge consecutive segments."""
+
+    segments: list[FileRef]
+    epochs: list[int] | None
+    """If the segments are the partition's oldest: the epochs at which it must stay readable."""
+    name: str
+    stamp: int
+    targets: list[Target]
+
+
+class Built(msgspec.Struct, frozen=True, kw_only=True):
+    """A segment that is durable on two machines. One with no versions is not written."""
+
+    versions: int
+    size: int = 0
+    digest: str = ""
+    holders: tuple[str, ...] = ()
+    gained: int = 0
+    checksum: int = 0
+    replaced: dict[int, int] = {}
+
+
+PUT = Rpc("put", Put, type(None))
+SPREAD = Rpc("spread", Spread, list[str])
+READ = Rpc("read", Read, list[list[int]])
+COPY = Rpc("copy", Copy, type(None))
+REMOVE = Rpc("remove", Remove, type(None))
+INVENTORY = Rpc("inventory", str, Inventory)
+LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
+"""`segment.lifetimes`, for the table of IDs in the bulk."""
+SEAL = Rpc("seal", Seal, Built)
+COMPACT = Rpc("compact", Compact, Built)
