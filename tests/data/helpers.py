@@ -92,9 +92,11 @@ class Tracked:
 
 
 @contextlib.asynccontextmanager
-async def coordinator(cluster):
+async def coordinator(cluster, **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
-    config = CoordinatorConfig(name="test", machine="test", url="", etcd=(), security=cluster.security)
+    config = CoordinatorConfig(
+        name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
+    )
     async with cluster.etcd() as store, Peers(cluster.security) as peers:
         members = Members(store, peers)
         await members.refresh()

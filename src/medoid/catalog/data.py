@@ -73,6 +73,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
     used: int
     """The cluster's clock when it was last taken, from which an automatic snapshot expires."""
     request_id: str
+    deleted: bool = False
+    """Its name is gone, and it stays only for the results that name it."""
 
 
 class Import(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,9 +96,10 @@ UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased fo
 SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
 RETIRED = Table("retired-snapshots/", str)  # uid/name
 PINS = Table("pins/", str)  # uid/snapshot/job
+LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry of a job that it has not seen
 IMPORTS = Table("imports/", Import)  # uid/import
 PARTS = Table("parts/", Receipt)  # uid/import/part
 FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
 BLOBS = Table("blobs/", File)  # logical name
 
-BY_UID = (BATCHES, UNTIMED_RECEIPTS, SNAPSHOTS, RETIRED, IMPORTS, PARTS, FINISHED_IMPORTS)
+BY_UID = (BATCHES, UNTIMED_RECEIPTS, SNAPSHOTS, LAST_JOBS, RETIRED, IMPORTS, PARTS, FINISHED_IMPORTS)

@@ -88,9 +88,9 @@ def holds(key: str, value: bytes) -> Compare:
     return {"key": _key(key), "target": "VALUE", "result": "EQUAL", "value": _value(key, value)}
 
 
-def none_written_after(prefix: str, revision: int) -> Compare:
-    """No key that exists under `prefix` was written after `revision`; with 0, there is no such key."""
-    return {**_span(prefix, True), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
+def none_written_after(key: str, revision: int, prefix: bool = True) -> Compare:
+    """No key that exists under the prefix was written after `revision`; with 0, there is no such key."""
+    return {**_span(key, prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
 
 
 def not_above(key: str, value: bytes) -> Compare:

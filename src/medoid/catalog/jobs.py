@@ -16,9 +16,10 @@ from dataclasses import dataclass
 
 import msgspec
 
-from medoid.api.jobs import JobInfo
+from medoid.api.jobs import JobInfo, State
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+from medoid.catalog.tables import Table
 
 _END_OF_TIME = 10**13  # milliseconds
 
@@ -37,6 +38,26 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     timeout: float | None
     digest: str
     """Of all that the result depends on."""
+
+
+class _Brief(msgspec.Struct, frozen=True, gc=False):
+    team: str
+    snapshot: str
+    state: State
+
+
+class Outline(msgspec.Struct, frozen=True, gc=False):
+    """The few fields of a JobRecord that the steward holds in memory, for every job."""
+
+    info: _Brief
+    collection_uid: str
+
+    @property
+    def snapshot_key(self) -> str:
+        return f"{self.collection_uid}/{self.info.snapshot}"
+
+
+OUTLINES = Table("jobs/", Outline)
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """Records of one type under one prefix."""
 
 import asyncio
+import time
 from typing import Generic, NamedTuple, TypeVar
 
 from medoid.catalog import etcd, records
@@ -8,7 +9,7 @@ from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.net.loops import breathing
 
 T = TypeVar("T")
-_READ_WHOLE = 1000
+_SCAN_REST = 20  # times as long as the last whole scan took
 
 
 class Stored(NamedTuple, Generic[T]):
@@ -17,6 +18,8 @@ class Stored(NamedTuple, Generic[T]):
     record: T
     revision: int
     created: int
+    size: int = 0
+    """Bytes in its key and value."""
 
 
 class Table(Generic[T]):
@@ -32,7 +35,8 @@ class Table(Generic[T]):
 
     def decode(self, entry: Entry) -> Stored[T]:
         record = records.decode(entry.value, self._kind)
-        return Stored(entry.key.removeprefix(self.prefix), record, entry.revision, entry.created)
+        size = len(entry.key) + len(entry.value)
+        return Stored(entry.key.removeprefix(self.prefix), record, entry.revision, entry.created, size)
 
     def one(self, entries: list[Entry]) -> Stored[T] | None:
         return self.decode(entries[0]) if entries else None
@@ -61,17 +65,21 @@ class Table(Generic[T]):
     def unchanged(self, stored: Stored[T]) -> Compare:
         return etcd.at_revision(self.prefix + stored.key, stored.revision)
 
+    def not_written_after(self, key: str, revision: int) -> Compare:
+        return etcd.none_written_after(self.prefix + key, revision, prefix=False)
+
     def none_under(self, under: str, written_after: int = 0) -> Compare:
         return etcd.none_written_after(self.prefix + under, written_after)
 
 
 class Mirror(Generic[T]):
-    """A large table, kept in memory. After `refresh` it has every record, and maybe some deleted ones."""
+    """A large table, kept in memory. After `refresh` it has every record, and maybe some recently deleted."""
 
     def __init__(self, store: Etcd, table: Table[T]) -> None:
         self._etcd = store
         self._table = table
         self._revision = 0
+        self._next_scan = 0.0
         self._lock = asyncio.Lock()
         self.records: dict[str, Stored[T]] = {}
 
@@ -81,9 +89,10 @@ class Mirror(Generic[T]):
                 entries, count, revision = await self._etcd.changes(self._table.prefix, self._revision)
                 self.records.update((stored.key, stored) for stored in map(self._table.decode, entries))
                 self._revision, deleted = revision, len(self.records) - count
-                if not deleted or not (exactly or count < _READ_WHOLE or deleted > count / 20):
+                if not deleted or not (exactly or time.monotonic() > self._next_scan):
                     return list(self.records.values())
-            revision = self._etcd.revision
+            revision, start = self._etcd.revision, time.monotonic()
             self.records = {stored.key: stored for stored in await self._table.scan(self._etcd)}
+            self._next_scan = time.monotonic() + _SCAN_REST * (time.monotonic() - start)
             self._revision = revision
             return list(self.records.values())

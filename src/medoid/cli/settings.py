@@ -9,7 +9,7 @@ from medoid.cli.options import together
 
 _SECONDS = click.FloatRange(min=0, max=1e10, min_open=True)
 _RETENTION = {
-    "snapshot_ttl": "Keep automatic snapshots this long.  [default: 7 days]",
+    "snapshot_ttl": "Keep automatic snapshots at least this long.  [default: 7 days]",
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",
     "request_ttl": "Let a write be retried under its request ID for this long.  [default: 1 hour]",
 }

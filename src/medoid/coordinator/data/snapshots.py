@@ -10,8 +10,10 @@ from medoid.catalog import records
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
     BATCHES,
+    COLLECTIONS,
     HEADS,
     IMPORTS,
+    LAST_JOBS,
     PINS,
     RETIRED,
     SNAPSHOTS,
@@ -20,6 +22,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.jobs import JobRecord
 from medoid.catalog.layout import Layout, Manifest, Partition, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -76,15 +79,28 @@ class Snapshots:
         record = await self.create(found, None, partial) if name is None else await self.get(found, name)
         return await self.open(found, record)
 
+    async def of_job(self, job: JobRecord) -> Snapshot:
+        """The snapshot that a job names, even if its name has been deleted since."""
+        info = job.info
+        found = await COLLECTIONS.get(self._etcd, info.collection)
+        if found is None or found.record.uid != job.collection_uid:
+            raise NotFound(f"the collection {info.collection!r} was dropped")
+        stored = await SNAPSHOTS.get(self._etcd, f"{job.collection_uid}/{info.snapshot}")
+        if stored is None:
+            raise _missing(info.collection, info.snapshot)
+        return await self.open(found.record, stored.record)
+
     async def get(self, collection: Collection, name: str) -> SnapshotRecord:
         stored = await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
-        if stored is None:
+        if stored is None or stored.record.deleted:
             raise _missing(collection.name, name)
         return stored.record
 
     async def all(self, collection: Collection) -> list[SnapshotRecord]:
         found = await SNAPSHOTS.scan(self._etcd, collection.uid + "/")
-        return [stored.record for stored in sorted(found, key=lambda stored: stored.created)]
+        return [
+            each.record for each in sorted(found, key=lambda each: each.created) if not each.record.deleted
+        ]
 
     async def open(self, collection: Collection, record: SnapshotRecord) -> Snapshot:
         return Snapshot(
@@ -121,11 +137,11 @@ class Snapshots:
             head, known = HEADS.one(reads[0]), SNAPSHOTS.one(reads[1])
             if head is None:
                 raise NotFound(f"collection {collection.name!r} has been dropped")
-            if known and known.record.request_id == request_id:
+            if known and known.record.request_id == request_id and not known.record.deleted:
                 return known.record
             if name and (known or reads[2]):
                 state = (
-                    "exists already" if known else "was deleted, and a snapshot's name is never used again"
+                    "was deleted, and a snapshot's name is never used again" if reads[2] else "exists already"
                 )
                 raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
             if (unfinished := IMPORTS.one(reads[3])) and not partial:
@@ -133,8 +149,8 @@ class Snapshots:
                     f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: "
                     "run it again to finish it, abandon it, or ask for a partial snapshot (--partial)"
                 )
-            if known and await self._renew(known):
-                return known.record
+            if known and (renewed := await self._renew(known)):
+                return renewed
             if waiting:
                 head, waiting = await self._sealer.seal(collection), []
             record = _record(collection, name, head.record, await self._clock.now(), request_id)
@@ -149,17 +165,20 @@ class Snapshots:
             reads = outcome.reads
 
     async def delete(self, collection: Collection, name: str) -> None:
+        """Take the name away. The steward removes the snapshot once no result names it."""
         key = f"{collection.uid}/{name}"
-        outcome = await self._etcd.txn(
-            [SNAPSHOTS.exists(key), PINS.none_under(key + "/")],
-            [SNAPSHOTS.delete(key), RETIRED.put(key, name)],
-            [PINS.read_under(key + "/", limit=1), RETIRED.read(key)],
-        )
-        if outcome.succeeded:
-            return
-        if pin := PINS.one(outcome.reads[0]):
-            raise Conflict(f"job {pin.record} is running on snapshot {name!r}: wait for it, or cancel it")
-        if not outcome.reads[1]:
+        while (stored := await SNAPSHOTS.get(self._etcd, key)) and not stored.record.deleted:
+            deleted = msgspec.structs.replace(stored.record, deleted=True)
+            outcome = await self._etcd.txn(
+                [SNAPSHOTS.unchanged(stored), PINS.none_under(key + "/")],
+                [SNAPSHOTS.put(key, deleted), RETIRED.put(key, name)],
+                [PINS.read_under(key + "/", limit=1)],
+            )
+            if outcome.succeeded:
+                return
+            if pin := PINS.one(outcome.reads[0]):
+                raise Conflict(f"job {pin.record} is running on snapshot {name!r}: wait for it, or cancel it")
+        if not await RETIRED.get(self._etcd, key):
             raise _missing(collection.name, name)
 
     async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
@@ -182,18 +201,20 @@ class Snapshots:
     def pin(snapshot: Snapshot, job: str) -> tuple[list[Compare], list[Op]]:
         """For the transaction that records a job: the snapshot cannot go until it is unpinned."""
         key = f"{snapshot.uid}/{snapshot.name}"
-        return [SNAPSHOTS.exists(key)], [PINS.put(f"{key}/{job}", job)]
+        return [SNAPSHOTS.exists(key)], [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
 
     @staticmethod
     def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
         return [PINS.delete(f"{uid}/{snapshot}/{job}")]
 
-    async def _renew(self, stored: Stored[SnapshotRecord]) -> bool:
+    async def _renew(self, stored: Stored[SnapshotRecord]) -> SnapshotRecord | None:
+        """An automatic snapshot, taken again. None if its record has changed meanwhile."""
         now = await self._clock.now()
-        if now - stored.record.used <= self._renew_after:
-            return True
-        renewed = SNAPSHOTS.put(stored.key, msgspec.structs.replace(stored.record, used=now))
-        return (await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [renewed])).succeeded
+        if now - stored.record.used <= self._renew_after and not stored.record.deleted:
+            return stored.record
+        renewed = msgspec.structs.replace(stored.record, used=now, deleted=False)
+        outcome = await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [SNAPSHOTS.put(stored.key, renewed)])
+        return renewed if outcome.succeeded else None
 
     async def _manifest(self, uid: str, epoch: int, partitions: int) -> Manifest:
         async def read() -> Manifest:

@@ -16,7 +16,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import Jobs
-from medoid.errors import Conflict, Forbidden, NotFound, from_status
+from medoid.errors import Conflict, Forbidden, from_status
 from medoid.report.page import render
 from medoid.rows.describe import Description
 from medoid.rows.ipc import decode_table
@@ -89,9 +89,7 @@ class JobRoutes:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call)
         info, picks = record.info, decode_table(await self._stored(record)).num_rows
-        snapshot = await self._data.snapshots.take(info.collection, info.snapshot, False)
-        if snapshot.uid != record.collection_uid:
-            raise NotFound(f"the collection {info.collection!r} was dropped")
+        snapshot = await self._data.snapshots.of_job(record)
         lists = {name: (job_blob(info, name), rows) for name, rows in record.attachments.items()}
         lists["ids"] = job_blob(info, "result"), picks  # a list is read from its table's first column
         outputs = self._queries.stream(info.team, "assign", snapshot, info.request, lists)

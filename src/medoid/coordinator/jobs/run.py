@@ -129,9 +129,7 @@ class Run:
             raise Error(
                 f"the job was accepted under algorithm {record.algorithm}, which is gone: submit it again"
             )
-        snapshot = await self._data.snapshots.take(info.collection, info.snapshot, False)
-        if snapshot.uid != record.collection_uid:
-            raise NotFound(f"the collection {info.collection!r} was dropped")
+        snapshot = await self._data.snapshots.of_job(record)
         attachments = {name: job_blob(info, name) for name in record.attachments}
         if info.kind == "select":
             started = time.monotonic()

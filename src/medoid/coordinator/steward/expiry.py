@@ -1,4 +1,4 @@
-"""Dropping what has had its time: automatic snapshots, the blobs of unnamed epochs, and etcd's history."""
+"""Dropping what has had its time: snapshots, the blobs of unnamed epochs, and etcd's history."""
 
 import contextlib
 import time
@@ -7,9 +7,9 @@ from collections import deque
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BLOBS, HEADS, PINS, SNAPSHOTS, File
-from medoid.catalog.tables import Mirror
+from medoid.catalog.data import BLOBS, LAST_JOBS, PINS, SNAPSHOTS
 from medoid.coordinator.context import Context
+from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
 
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
@@ -17,25 +17,34 @@ _HISTORY = 30.0  # seconds; a scan must finish within it
 
 
 class Expiry:
-    def __init__(self, context: Context, clock: Clock, blobs: Mirror[File]) -> None:
+    def __init__(self, context: Context, clock: Clock) -> None:
         self._etcd = context.etcd
         self._ttl = context.config.snapshot_ttl
         self._clock = clock
-        self._blobs = blobs
         self._revisions: deque[tuple[float, int]] = deque()
 
-    async def expire(self) -> None:
-        # In this order, an epoch that is neither the head nor named can never be named again.
-        blobs = await self._blobs.refresh()
-        current = {head.key: head.record.epoch for head in await HEADS.scan(self._etcd)}
-        named, now = set(), await self._clock.now()
-        async for stored in breathing(await SNAPSHOTS.scan(self._etcd)):
-            if stored.record.name.startswith(AUTOMATIC) and now - stored.record.used > self._ttl:
-                unused = [SNAPSHOTS.unchanged(stored), PINS.none_under(stored.key + "/")]
-                await self._etcd.txn(unused, [SNAPSHOTS.delete(stored.key)])
-            named.add((stored.key.partition("/")[0], stored.record.epoch))
+    async def expire(self, stock: Stock) -> None:
+        await self._expire_snapshots(stock)
+        await self._expire_blobs(stock)
+
+    async def _expire_snapshots(self, stock: Stock) -> None:
+        """Those that were deleted, or are automatic and old, unless a result names them."""
+        now = await self._clock.now()
+        async for stored in breathing(stock.snapshots):
+            key, record = stored.key, stored.record
+            old = record.name.startswith(AUTOMATIC) and now - record.used > self._ttl
+            if (old or record.deleted) and key not in stock.cited_by:
+                no_new_job = LAST_JOBS.not_written_after(key, stock.revision)
+                await self._etcd.txn(
+                    [SNAPSHOTS.unchanged(stored), PINS.none_under(key + "/"), no_new_job],
+                    [SNAPSHOTS.delete(key), LAST_JOBS.delete(key)],
+                )
+
+    async def _expire_blobs(self, stock: Stock) -> None:
+        current = {uid: head.epoch for uid, head in stock.heads.items()}
+        named = {(each.key.partition("/")[0], each.record.epoch) async for each in breathing(stock.snapshots)}
         dead = []
-        async for blob in breathing(blobs):
+        async for blob in breathing(stock.blobs):
             if blob.key.startswith(_OF_AN_EPOCH):
                 _, uid, epoch, _ = blob.key.split("/", 3)
                 if uid not in current or (int(epoch) < current[uid] and (uid, int(epoch)) not in named):

@@ -20,6 +20,7 @@ from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health
 from medoid.coordinator.steward.repair import Repair
+from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import every
@@ -44,7 +45,8 @@ class Steward:
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._garbage = Garbage(context, clock, replicas, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts)
-        self._expiry = Expiry(context, clock, blobs)
+        self._expiry = Expiry(context, clock)
+        self._stocktaker = Stocktaker(context.etcd, blobs)
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -110,7 +112,7 @@ class Steward:
         if self.elected:
             start = time.monotonic()
             await self._expiry.compact_history()
-            await self._expiry.expire()
+            await self._expiry.expire(await self._stocktaker.take())
             await asyncio.sleep(_rest_since(start, 0))
 
     async def _forget_dropped(self) -> None:

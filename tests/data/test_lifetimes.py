@@ -1,0 +1,85 @@
+"""A snapshot lives as long as any result names it."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from medoid.catalog.data import BLOBS, SNAPSHOTS
+from medoid.catalog.tables import Mirror
+from medoid.coordinator.steward.expiry import Expiry
+from medoid.coordinator.steward.stock import Stocktaker
+from medoid.errors import NotFound
+from tests.data.helpers import coordinator
+from tests.support.cluster import eventually
+
+ROWS = 200
+
+
+def filled(cluster, name):
+    points = cluster.client().create_collection(name, 4)
+    overwrite(points)
+    return points
+
+
+def overwrite(points):
+    points.insert(range(ROWS), np.random.default_rng().normal(size=(ROWS, 4)))
+
+
+def stored_snapshots(cluster):
+    async def read():
+        async with cluster.etcd() as store:
+            return {each.record.name for each in await SNAPSHOTS.scan(store)}
+
+    return asyncio.run(read())
+
+
+def assignments(job):
+    return [piece.to_pydict() for piece in job.assignments()]
+
+
+def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, snapshot_ttl=1)
+    points = filled(cluster, "c")
+    points.snapshot("v1")
+    jobs = [points.submit(3), points.submit(4, snapshot="v1")]
+    automatic, named = (job.wait() for job in jobs)
+    before = list(map(assignments, jobs))
+    points.delete_snapshot("v1")
+    overwrite(points)
+    unused = points.snapshot().name
+    eventually(lambda: unused not in stored_snapshots(cluster), what="a later snapshot to expire")
+
+    assert list(map(assignments, jobs)) == before
+    assert points.select(3, snapshot=automatic.snapshot, recompute=True).ids == automatic.ids
+    assert [each.name for each in points.snapshots()] == [automatic.snapshot]
+    with pytest.raises(NotFound):
+        points.score(named.ids, snapshot="v1")
+
+    cluster.down()
+    cluster.up(job_ttl=1)
+    eventually(lambda: not stored_snapshots(cluster), what="the snapshots to follow their results")
+
+
+def test_a_deleted_automatic_snapshot_can_be_taken_again(cluster):
+    points = filled(cluster, "again")
+    first = points.select(3)
+    points.delete_snapshot(first.snapshot)
+    assert not points.snapshots()
+    assert points.select(3).snapshot == first.snapshot == points.snapshots()[0].name
+
+
+async def test_expiry_that_looked_before_a_job_came_and_went_spares_its_snapshot(cluster):
+    points = filled(cluster, "late")
+    points.snapshot()
+    overwrite(points)
+    used = points.snapshot().name
+    async with coordinator(cluster, snapshot_ttl=0) as data:
+        store = data.context.etcd
+        stock = await Stocktaker(store, Mirror(store, BLOBS)).take()
+        points.select(3, snapshot=used)
+        taken = await data.clock.now()
+        while await data.clock.now() == taken:
+            await asyncio.sleep(0.2)
+        await Expiry(data.context, data.clock).expire(stock)
+    assert [each.name for each in points.snapshots()] == [used]
