@@ -4,13 +4,17 @@
 
 text384     670,000 dictionary phrases embedded by all-MiniLM-L6-v2 (float16, unit length, not centred)
 text64      the same on their 64 principal axes (float32, unit length)
+tokens384   2M tokens of those phrases in their context: the same model's last states (float16, not normalised)
+tokens768   2M tokens of computing manuals: DistilBERT's states after four layers (float16, not normalised)
 pixels784   the 70,000 Fashion-MNIST images as raw pixels in [0, 1] (float32)
 images512   the same images embedded by ResNet-18 (float16, non-negative, not normalised)
 
 Credits: WordNet 3.0 (Princeton University, WordNet licence) and the GNU Collaborative International
 Dictionary of English (GPL), from Debian's wordnet-base and dict-gcide; Fashion-MNIST (Xiao, Rasul and
 Vollgraf, Zalando Research, MIT), from Debian's dataset-fashion-mnist; all-MiniLM-L6-v2 (Sentence
-Transformers, Apache 2.0; ONNX export by Xenova); ResNet-18 a1_in1k (timm, Apache 2.0).
+Transformers, Apache 2.0; ONNX export by Xenova); ResNet-18 a1_in1k (timm, Apache 2.0); DistilBERT (Hugging
+Face, Apache 2.0); the Free On-line Dictionary of Computing (Denis Howe, GFDL), Python's manual (PSF licence)
+and Linux's (GPL), from Debian's dict-foldoc, python3.11-doc and linux-doc-6.1.
 Building needs apt-get, dpkg and the `bench` extra. The cache is $MEDOID_BENCH_CACHE, or ./.cache.
 """
 
@@ -26,8 +30,11 @@ from pathlib import Path
 
 import numpy as np
 
+from bench.stream import unit
+
 TEXT_MODEL = "Xenova/all-MiniLM-L6-v2"
-TOKENS = 16
+TOKENS = 16  # of a phrase
+PASSAGE, TOKEN_ROWS = 32, 2_000_000
 
 
 def cache_dir() -> Path:
@@ -76,6 +83,16 @@ def phrases() -> list[str]:
     return [piece.strip() for piece in pieces if len(piece.split()) >= 3]
 
 
+def manuals() -> list[str]:
+    """The paragraphs of prose in a dictionary of computing and in Python's and Linux's manuals."""
+    foldoc = debian_files("dict-foldoc") / "usr/share/dictd/foldoc.dict.dz"
+    texts = [gzip.decompress(foldoc.read_bytes())]
+    for package in ("python3.11-doc", "linux-doc-6.1"):
+        texts += [path.read_bytes() for path in sorted(debian_files(package).rglob("*.rst.txt"))]
+    paragraphs = b"\n\n".join(texts).decode(errors="replace").split("\n\n")
+    return [p for p in paragraphs if len(re.findall(r" [a-z]+", p)) > max(8, len(p) / 10)]
+
+
 def in_batches(embed: Callable, items, size: int) -> np.ndarray:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         return np.concatenate(
@@ -83,25 +100,62 @@ def in_batches(embed: Callable, items, size: int) -> np.ndarray:
         )
 
 
-def text384() -> np.ndarray:
+def minilm() -> Callable:
+    """all-MiniLM-L6-v2, as a function from token IDs and their mask to the last layer's states."""
     import onnxruntime
     from huggingface_hub import hf_hub_download
-    from tokenizers import Padding, Tokenizer, Truncation
 
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     model = onnxruntime.InferenceSession(hf_hub_download(TEXT_MODEL, "onnx/model.onnx"), options)
+    return lambda tokens, mask: model.run(
+        None, {"input_ids": tokens, "attention_mask": mask, "token_type_ids": 0 * mask}
+    )[0]
+
+
+def tokenize(texts: list[str], length: int) -> tuple[np.ndarray, np.ndarray]:
+    """Token IDs, cut or padded to the length, and their mask. Both text models have this vocabulary."""
+    from huggingface_hub import hf_hub_download
+    from tokenizers import Padding, Tokenizer, Truncation
+
     tokenizer = Tokenizer.from_file(hf_hub_download(TEXT_MODEL, "tokenizer.json")).compile()
+    encoded = tokenizer.encode_batch(texts, padding=Padding(length=length), truncation=Truncation(length))
+    return np.array([e.ids for e in encoded], np.int64), np.array([e.attention_mask for e in encoded], np.int64)
 
-    def embed(batch: list[str]) -> np.ndarray:
-        encoded = tokenizer.encode_batch(batch, padding=Padding(length=TOKENS), truncation=Truncation(TOKENS))
-        tokens = np.array([e.ids for e in encoded], np.int64)
-        mask = np.array([e.attention_mask for e in encoded], np.int64)
-        states = model.run(None, {"input_ids": tokens, "attention_mask": mask, "token_type_ids": 0 * mask})[0]
-        pooled = np.einsum("btd,bt->bd", states, mask.astype(np.float32))
-        return (pooled / np.linalg.norm(pooled, axis=1, keepdims=True)).astype(np.float16)
 
-    return in_batches(embed, phrases(), 128)
+def text384() -> np.ndarray:
+    model = minilm()
+
+    def embed(batch: np.ndarray) -> np.ndarray:
+        tokens, mask = batch.swapaxes(0, 1)
+        return unit(np.einsum("btd,bt->bd", model(tokens, mask), mask.astype(np.float32))).astype(np.float16)
+
+    return in_batches(embed, np.stack(tokenize(phrases(), TOKENS), 1), 128)
+
+
+def token_states(model: Callable, texts: list[str]) -> np.ndarray:
+    """A row for each token, in the text's order, of passages drawn from the whole text."""
+    words = " ".join(texts).split()
+    # A word is at least a token, so no passage needs padding.
+    passages = [" ".join(words[i : i + PASSAGE]) for i in range(0, len(words) - PASSAGE, PASSAGE)]
+    chosen = np.linspace(0, len(passages) - 1, TOKEN_ROWS // PASSAGE).astype(int)
+    tokens, _ = tokenize([passages[i] for i in chosen], PASSAGE + 2)
+    states = in_batches(lambda batch: model(batch)[:, 1:-1].astype(np.float16), tokens, 16)
+    return states.reshape(TOKEN_ROWS, -1)
+
+
+def tokens384() -> np.ndarray:
+    model = minilm()
+    return token_states(lambda tokens: model(tokens, np.ones_like(tokens)), phrases())
+
+
+def tokens768() -> np.ndarray:
+    from threadpoolctl import threadpool_limits
+
+    from bench.distilbert import DistilBert
+
+    with threadpool_limits(1):
+        return token_states(DistilBert(layers=4).states, manuals())
 
 
 def text64() -> np.ndarray:
@@ -128,7 +182,7 @@ def images512() -> np.ndarray:
         return in_batches(ResNet18().embed, load("pixels784").reshape(-1, 28, 28), 64).astype(np.float16)
 
 
-BUILDERS = {build.__name__: build for build in (text384, text64, pixels784, images512)}
+BUILDERS = {build.__name__: build for build in (text384, text64, tokens384, tokens768, pixels784, images512)}
 
 if __name__ == "__main__":
     for name in sys.argv[1:] or BUILDERS:
