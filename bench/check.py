@@ -81,12 +81,19 @@ def scores(
     raise ValueError(f"unknown objective {objective!r}")
 
 
-def _sum(data, rows: slice, picks: np.ndarray, objective: dict) -> float:
-    return float(scores(data[rows], picks, **objective).sum())
+def _sum(data, rows: slice, weights: np.ndarray | float, picks: np.ndarray, objective: dict) -> float:
+    return float((weights * scores(data[rows], picks, **objective)).sum())
 
 
 def value(
-    data, picks: np.ndarray, *, start: int = 0, stop: int | None = None, workers: int = -1, **objective
+    data,
+    picks: np.ndarray,
+    *,
+    start: int = 0,
+    stop: int | None = None,
+    weights: np.ndarray | None = None,
+    workers: int = -1,
+    **objective,
 ) -> float:
     """The sum of `scores` over the rows start:stop of a matrix or generated stream. `picks` are vectors."""
     stop = len(data) if stop is None else stop
@@ -95,7 +102,9 @@ def value(
     parts = [slice(i, min(i + POINTS_A_TASK, stop)) for i in range(start, stop, POINTS_A_TASK)]
     # A worker generates its own rows of a stream, and is sent only its own rows of a matrix.
     tasks = ((data[rows], slice(None)) if isinstance(data, np.ndarray) else (data, rows) for rows in parts)
-    return math.fsum(Parallel(workers)(delayed(_sum)(*task, picks, objective) for task in tasks))
+    weights_of = (1.0 if weights is None else weights[rows] for rows in parts)
+    calls = (delayed(_sum)(*task, w, picks, objective) for task, w in zip(tasks, weights_of, strict=True))
+    return math.fsum(Parallel(workers)(calls))
 
 
 def require(result, k: int, checked_value: float) -> None:

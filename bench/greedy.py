@@ -21,21 +21,35 @@ def _split(start: int, stop: int, parts: int) -> list[slice]:
 class Cover:
     """How well the picks so far cover each point."""
 
-    def __init__(self, candidates, points, threads=1, objective="cosine", gamma=None, threshold=None) -> None:
+    def __init__(
+        self, candidates, points, threads=1, objective="cosine", gamma=None, threshold=None, weights=None
+    ) -> None:
         self.objective, self.gamma, self.threshold = objective, gamma, threshold
-        self.candidates, self.points = candidates.astype(np.float32), points.astype(np.float32)
-        if objective == "rbf":
-            # The last two columns turn the dot product into minus half the squared distance.
-            centre = self.points.mean(0, np.float64).astype(np.float32)
-            c, p = self.candidates - centre, self.points - centre
-            self.candidates = np.column_stack([c, -(c * c).sum(1) / 2, np.ones(len(c), np.float32)])
-            self.points = np.column_stack([p, np.ones(len(p), np.float32), -(p * p).sum(1) / 2])
-        else:
-            self.candidates /= np.linalg.norm(self.candidates, axis=1, keepdims=True)
-            self.points /= np.linalg.norm(self.points, axis=1, keepdims=True)
+        self.weights = np.ones(len(points), np.float32) if weights is None else weights.astype(np.float32)
+        centre = points.mean(0, np.float64).astype(np.float32)
+        self.points = self._prepared(points, centre)
+        self.candidates = self.points if candidates is points else self._prepared(candidates, centre)
         self.cover = np.zeros(len(points), np.float32)
         self.threads, self.pool = threads, ThreadPoolExecutor(threads)
         self.least_batch = 4 if threads == 1 else 16
+
+    def _prepared(self, vectors: np.ndarray, centre: np.ndarray) -> np.ndarray:
+        """In place where it can be, since millions of long vectors fill much of the memory."""
+        if self.objective != "rbf":
+            rows = vectors.astype(np.float32)
+            rows /= np.sqrt(np.einsum("ij,ij->i", rows, rows))[:, None]
+            return rows
+        # With a candidate's last two columns swapped, the dot product is minus half the squared distance.
+        rows = np.ones((len(vectors), vectors.shape[1] + 2), np.float32)
+        centred = np.subtract(vectors, centre, out=rows[:, :-2])
+        rows[:, -1] = -np.einsum("ij,ij->i", centred, centred) / 2
+        return rows
+
+    def _candidates(self, rows: np.ndarray | list[int]) -> np.ndarray:
+        candidates = self.candidates[rows]
+        if self.objective == "rbf":
+            candidates[:, [-2, -1]] = candidates[:, [-1, -2]]
+        return candidates
 
     def _map(self, function, parts: list[slice]) -> list:
         return list((self.pool.map if len(parts) > 1 else map)(function, parts))
@@ -55,11 +69,11 @@ class Cover:
     def _sums(self, rows: np.ndarray, points: slice) -> np.ndarray:
         sums = np.zeros(len(rows))
         for first in range(0, len(rows), CANDIDATES_AT_ONCE):
-            candidates = self.candidates[rows[first : first + CANDIDATES_AT_ONCE]]
+            candidates = self._candidates(rows[first : first + CANDIDATES_AT_ONCE])
             step = PAIRS_AT_ONCE // len(candidates)
             for i in range(points.start, points.stop, step):
-                rises = self._rises(candidates, slice(i, min(i + step, points.stop)))
-                sums[first : first + len(candidates)] += rises @ np.ones(rises.shape[1], np.float32)
+                some = slice(i, min(i + step, points.stop))
+                sums[first : first + len(candidates)] += self._rises(candidates, some) @ self.weights[some]
         return sums
 
     def gains(self, rows: np.ndarray, start: int, stop: int) -> np.ndarray:
@@ -75,11 +89,12 @@ class Cover:
         return self.gains(rows, 0, len(self.points)), np.ones(len(rows), bool)
 
     def add(self, row: int) -> np.ndarray:
-        """Picks a candidate, and returns how much each point's cover rose."""
+        """Picks a candidate, and returns how much each point's weighted cover rose."""
         parts = _split(0, len(self.points), min(self.threads, 1 + len(self.points) // POINTS_A_THREAD))
-        rises = np.concatenate(self._map(lambda points: self._rises(self.candidates[row], points), parts))
+        (candidate,) = self._candidates([row])
+        rises = np.concatenate(self._map(lambda points: self._rises(candidate, points), parts))
         self.cover += rises
-        return rises
+        return rises * self.weights
 
 
 def _highest(values: np.ndarray, count: int) -> np.ndarray:

@@ -38,6 +38,9 @@ class Peers:
         self.found: dict[object, np.ndarray] = {}
         self.run, self.order, self.picked = None, iter(()), []
 
+    def _eligible(self, case: Case) -> np.ndarray:
+        return self.shuffled[np.isin(self.shuffled, case.eligible(len(self.vectors)))]
+
     def _greedy_among(self, candidates: np.ndarray, points: np.ndarray, case: Case) -> np.ndarray:
         vectors = self.vectors
         with threadpool_limits(1):
@@ -46,13 +49,19 @@ class Peers:
 
     def _greedy_on_all(self, kind: type[Cover], case: Case) -> list[np.ndarray]:
         """One run goes on from each k to the next."""
-        if self.run != (kind, case.objective):
-            vectors = self.vectors[self.shuffled]
-            self.order = picks(kind(vectors, vectors, self.threads, **case.objective))
-            self.run, self.picked = (kind, case.objective), []
+        rows, count = self._eligible(case), len(self.vectors)
         with threadpool_limits(1):
+            if self.run != (run := (kind, case.objective, case.twist)):
+                self.run, self.order, self.picked = run, iter(()), []  # frees the last run's vectors first
+                vectors = self.vectors[rows]
+                cover = kind(
+                    vectors, vectors, self.threads, **case.objective, weights=case.weights(count)[rows]
+                )
+                for given in np.flatnonzero(np.isin(rows, case.given(count))):
+                    cover.add(given)
+                self.order = picks(cover)
             self.picked += islice(self.order, case.k - len(self.picked))
-        return [self.shuffled[self.picked]]
+        return [rows[self.picked]]
 
     def greedy(self, case: Case) -> list[np.ndarray]:
         return [] if case.data.large else self._greedy_on_all(Cover, case)
@@ -63,7 +72,7 @@ class Peers:
 
     def random(self, case: Case) -> list[np.ndarray]:
         draws = min(20, math.ceil(2000 / case.k))
-        return np.split(self.shuffled[: draws * case.k], draws)
+        return np.split(self._eligible(case)[: draws * case.k], draws)
 
     def sample(self, case: Case) -> list[np.ndarray]:
         """No cluster at all: greedy on a uniform sample the size of the root's input."""
@@ -98,7 +107,8 @@ class Peers:
         return [self.found[spherical, case.k]]
 
 
-METHODS = ("greedy", "screened", "random", "sample", "papers", "kmeans")
+YARDSTICKS = ("random", "greedy", "screened")
+METHODS = (*YARDSTICKS, "sample", "papers", "kmeans")
 
 
 def fingerprint(vectors: np.ndarray) -> list[float]:
@@ -158,10 +168,10 @@ def main() -> None:
                 started = time.perf_counter()
                 if method in stored(data.name, mark).get(case.label, {}):
                     continue
+                if case.twist and method not in YARDSTICKS:
+                    continue
                 if subsets := getattr(peers, method)(case):
-                    value = statistics.mean(
-                        check.value(vectors, vectors[s], **case.objective) for s in subsets
-                    )
+                    value = statistics.mean(case.value(vectors, rows) for rows in subsets)
                     record(case, mark, method, value)
                     seconds = time.perf_counter() - started
                     print(

@@ -16,14 +16,14 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 from joblib import Parallel, delayed, effective_n_jobs
 
 import medoid
 from bench import check, gaps, peers, suite
 from bench.suite import Case
-from medoid.jobs.request import DEFAULT_ROUTING
 
-ROUTINGS = sorted(("hash", "region"), key=lambda routing: routing != DEFAULT_ROUTING)
+ROUTINGS = ("region", "hash")  # the default first
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]
 # Mergers get their picks by hash, so their loads vary around the mean.
 CAPACITY_SLACK = 1.25
@@ -32,15 +32,17 @@ CAPACITY_SLACK = 1.25
 def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
     vectors = case.data.load()
     partitions = case.partitions(len(vectors))
-    points = medoid.Points(vectors, partitions=partitions, threads=cores)
+    attributes = {"w": case.weights(len(vectors))} if case.twist else {}
+    points = medoid.Points(vectors, attributes=attributes, partitions=partitions, threads=cores)
     runs = {}
     for variant in variants:
         routing, _, scaled = variant.partition("-")
         capacity = math.ceil(CAPACITY_SLACK * case.root_input(len(vectors))) if scaled else None
-        result = points.select(case.k, seed=seed, routing=routing, merge_capacity=capacity, **case.objective)
+        result = points.select(
+            case.k, seed=seed, routing=routing, merge_capacity=capacity, **case.request(len(vectors))
+        )
         if not runs:
-            checked = check.value(vectors, vectors[result.ids], workers=cores, **case.objective)
-            check.require(result, case.k, checked)
+            check.require(result, case.k, case.value(vectors, np.array(result.ids), cores))
         runs[variant] = {"value": result.value, "seconds": result.seconds, "rounds": result.rounds}
     return {
         "data": case.data.name,

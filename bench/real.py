@@ -4,7 +4,7 @@
 
 text384     670,000 dictionary phrases embedded by all-MiniLM-L6-v2 (float16, unit length, not centred)
 text64      the same on their 64 principal axes (float32, unit length)
-tokens384   2M tokens of those phrases in their context: the same model's last states (float16, not normalised)
+tokens384   2M tokens of those phrases in context: the same model's last states (float16, not normalised)
 tokens768   2M tokens of computing manuals: DistilBERT's states after four layers (float16, not normalised)
 pixels784   the 70,000 Fashion-MNIST images as raw pixels in [0, 1] (float32)
 images512   the same images embedded by ResNet-18 (float16, non-negative, not normalised)
@@ -120,7 +120,9 @@ def tokenize(texts: list[str], length: int) -> tuple[np.ndarray, np.ndarray]:
 
     tokenizer = Tokenizer.from_file(hf_hub_download(TEXT_MODEL, "tokenizer.json")).compile()
     encoded = tokenizer.encode_batch(texts, padding=Padding(length=length), truncation=Truncation(length))
-    return np.array([e.ids for e in encoded], np.int64), np.array([e.attention_mask for e in encoded], np.int64)
+    return np.array([e.ids for e in encoded], np.int64), np.array(
+        [e.attention_mask for e in encoded], np.int64
+    )
 
 
 def text384() -> np.ndarray:

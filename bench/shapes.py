@@ -69,3 +69,11 @@ class Sheets(Stream):
         sheet, axes = skewed(which, 16), self.direction("axis", np.arange(16 * len(terms)))
         vectors = sum(term[:, None] * axes[16 * i + sheet] for i, term in enumerate(terms))
         return unit(vectors + 0.1 * self.direction("noise", ids))
+
+
+class Cloud(Stream):
+    """No clusters either: one Gaussian, off the origin, whose axes shrink as those of embeddings do."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        spectrum = unit(1 / np.sqrt(1 + np.arange(self.dim, dtype=np.float32)))
+        return self.normal("row", ids) * spectrum + 0.4 * self.direction("offset", np.arange(1))

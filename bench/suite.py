@@ -1,7 +1,6 @@
 """The data sets and jobs on which quality is measured."""
 
 import argparse
-import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -9,23 +8,26 @@ from functools import cached_property
 
 import numpy as np
 
-from bench import real, shapes
+from bench import check, real, shapes
 from bench.corpus import Corpus
+from bench.stream import Stream
 
 OBJECTIVES = ("cosine", "rbf", "coverage")
 MOST_PARTITIONS, POINTS_PER_PICK = 1000, 4
+GIVEN = 200  # points, in a job that has any
 
 
 @dataclass(frozen=True)
 class DataSet:
     name: str
     source: Callable
-    ks: tuple[int, ...]
+    ks: tuple[int, ...]  # each is run with each objective
     # Chosen by the data's scale alone, so that a random subset scores neither near 0 nor near 1.
     gamma: float
     threshold: float
     held_out: bool = False  # never used for tuning
     step: int = 1  # between the source's rows that are used
+    more: tuple[str, ...] = ()  # further jobs, as "objective k [filter|weights|given]"
 
     @cached_property
     def shape(self) -> tuple[int, int]:
@@ -45,11 +47,15 @@ class DataSet:
         """Rounded to float16, which hides most last-bit differences between CPUs' embeddings."""
         return self.source()[:: self.step].astype(np.float16)
 
+    def cases(self) -> list["Case"]:
+        jobs = [(name, k) for name in OBJECTIVES for k in self.ks] + [job.split() for job in self.more]
+        cases = [Case(self, name, int(k), *twist) for name, k, *twist in jobs]
+        return sorted(cases, key=lambda case: (case.twist, OBJECTIVES.index(case.objective_name), case.k))
+
 
 FULL = (
     DataSet("text64", lambda: real.load("text64"), (10, 167, 2600, 20_000), 1.3, 0.63),
     DataSet("pixels784", lambda: real.load("pixels784"), (17, 270, 2000), 0.054, 0.955),
-    DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000), 1.1, 0.56),
     DataSet("blobs", lambda: shapes.Blobs(400_000, 64, 1), (10, 100, 1500), 1.6, 0.72),
     DataSet("rare", lambda: shapes.Rare(400_000, 64, 2), (10, 100, 1500), 2.5, 0.89),
     DataSet("duplicates", lambda: shapes.Duplicates(400_000, 96, 3), (10, 100, 1500), 1.5, 0.7),
@@ -65,7 +71,58 @@ FULL = (
         0.56,
         held_out=True,
     ),
+)
+
+# More rows than one task takes, so these go through the whole tree with the default settings.
+LARGE = (
+    DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000), 1.1, 0.56),
+    DataSet("corpus10m", lambda: Corpus(10_000_000), (), 1.1, 0.56, more=("cosine 500", "cosine 2500")),
+    DataSet(
+        "tokens384",
+        lambda: real.load("tokens384"),
+        (100, 500),
+        0.05,
+        0.5,
+        more=("cosine 1000", "cosine 2500", "cosine 300 weights"),
+    ),
+    DataSet("cloud24", lambda: shapes.Cloud(2_000_000, 24, 8), (100, 500), 1.8, 0.78),
+    DataSet(
+        "rare2m",
+        lambda: shapes.Rare(2_000_000, 64, 9),
+        (),
+        2.5,
+        0.89,
+        more=("cosine 500 given", "rbf 500 filter", "coverage 500 weights"),
+    ),
     DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500), 25, 0.984, held_out=True),
+    DataSet(
+        "tokens768",
+        lambda: real.load("tokens768"),
+        (100, 300),
+        0.005,
+        0.8,
+        held_out=True,
+        more=("cosine 1000", "cosine 300 filter"),
+    ),
+    DataSet("cloud48", lambda: shapes.Cloud(2_000_000, 48, 10), (100, 500), 1.35, 0.7, held_out=True),
+    DataSet(
+        "blobs2m",
+        lambda: shapes.Blobs(2_000_000, 32, 11),
+        (),
+        1.6,
+        0.76,
+        held_out=True,
+        more=("cosine 1000 weights", "rbf 1000 given", "coverage 1000 filter"),
+    ),
+    DataSet(
+        "duplicates2m",
+        lambda: shapes.Duplicates(2_000_000, 48, 12),
+        (),
+        1.3,
+        0.62,
+        held_out=True,
+        more=("cosine 1000 filter", "rbf 1000 weights", "coverage 1000 given"),
+    ),
 )
 
 # Thinned copies, (step, ks), for a quick run. Exact greedy on them takes only minutes on a CPU.
@@ -86,10 +143,11 @@ THINNED = {
 SMALL = tuple(
     replace(data, name=f"{data.name}/{step}", step=step, ks=ks)
     for name, (step, ks) in THINNED.items()
-    for data in FULL
+    for data in FULL + LARGE
     if data.name == name
 )
-DATA_SETS = SMALL + FULL
+DATA_SETS = SMALL + FULL + LARGE
+SIZES = {"small": SMALL, "full": FULL + LARGE, "large": LARGE}
 
 
 @dataclass(frozen=True)
@@ -97,6 +155,7 @@ class Case:
     data: DataSet
     objective_name: str
     k: int
+    twist: str = ""  # or "filter", "weights" or "given"
 
     @property
     def objective(self) -> dict:
@@ -105,7 +164,37 @@ class Case:
 
     @property
     def label(self) -> str:
-        return " ".join(map(str, self.objective.values())) + f" k={self.k}"
+        return " ".join(map(str, self.objective.values())) + f" k={self.k} {self.twist}".rstrip()
+
+    # Rows are often sorted by source, so leaving out the first third changes the distribution.
+    def eligible(self, points: int) -> np.ndarray:
+        return np.arange(points // 3 if self.twist == "filter" else 0, points)
+
+    def weights(self, points: int) -> np.ndarray:
+        """What each row counts for in the value."""
+        rows = np.arange(points)
+        counted = rows >= (points // 3 if self.twist in ("filter", "weights") else 0)
+        spread = Stream(points, 1, 0).normal("weight", rows)[:, 0] if self.twist == "weights" else 0
+        return counted * np.exp(spread, dtype=np.float64)
+
+    def given(self, points: int) -> np.ndarray:
+        return np.arange(GIVEN if self.twist == "given" else 0) * (points // GIVEN)
+
+    def request(self, points: int) -> dict:
+        """The job's options, on rows whose attribute `w` holds `weights`."""
+        twists = {
+            "filter": {"where": "w > 0"},
+            "weights": {"weight": "w"},
+            "given": {"given": self.given(points)},
+        }
+        return self.objective | twists.get(self.twist, {})
+
+    def value(self, vectors: np.ndarray, rows: np.ndarray, workers: int = -1) -> float:
+        """The value of the picked rows, computed without medoid."""
+        picks = vectors[np.append(self.given(len(vectors)), rows)]
+        return check.value(
+            vectors, picks, weights=self.weights(len(vectors)), workers=workers, **self.objective
+        )
 
     def partitions(self, points: int) -> int:
         """As at full size: 4 points for each pick in a partition, unless that takes over 1,000 of them."""
@@ -120,7 +209,7 @@ def add_filters(parser: argparse.ArgumentParser) -> None:
     names = [data.name for data in DATA_SETS]
     parser.add_argument("--data", nargs="+", choices=[*names, "tuning", "held-out"], default=names)
     parser.add_argument(
-        "--size", choices=("small", "full"), help="only the thinned data sets, or only the rest"
+        "--size", choices=SIZES, help="only the thinned data sets, the rest, or those of over a million rows"
     )
     parser.add_argument("--objective", nargs="+", choices=OBJECTIVES, default=OBJECTIVES)
     parser.add_argument("--min-k", type=int, default=1)
@@ -129,9 +218,9 @@ def add_filters(parser: argparse.ArgumentParser) -> None:
 
 def chosen(options: argparse.Namespace) -> dict[DataSet, list[Case]]:
     cases: dict[DataSet, list[Case]] = {}
-    for data in {"small": SMALL, "full": FULL, None: DATA_SETS}[options.size]:
+    for data in SIZES.get(options.size, DATA_SETS):
         if {data.name, "held-out" if data.held_out else "tuning"} & set(options.data):
-            for name, k in itertools.product(OBJECTIVES, data.ks):
-                if name in options.objective and options.min_k <= k <= options.max_k:
-                    cases.setdefault(data, []).append(Case(data, name, k))
+            for case in data.cases():
+                if case.objective_name in options.objective and options.min_k <= case.k <= options.max_k:
+                    cases.setdefault(data, []).append(case)
     return cases
