@@ -111,6 +111,15 @@ YARDSTICKS = ("random", "greedy", "screened")
 METHODS = (*YARDSTICKS, "sample", "papers", "kmeans")
 
 
+def mean_value(case: Case, vectors: np.ndarray, subsets: list[np.ndarray]) -> float:
+    """On large data each subset is scored on its own part of the rows, which takes one pass in all."""
+    if not case.data.large:
+        return statistics.mean(case.value(vectors, rows) for rows in subsets)
+    return sum(
+        case.value(vectors, rows, among=slice(i, None, len(subsets))) for i, rows in enumerate(subsets)
+    )
+
+
 def fingerprint(vectors: np.ndarray) -> list[float]:
     """Unlike a hash, this survives the last-bit differences between embeddings made on different CPUs."""
     rows = vectors[:: max(1, len(vectors) // 4096)].astype(np.float64)
@@ -171,7 +180,7 @@ def main() -> None:
                 if case.twist and method not in YARDSTICKS:
                     continue
                 if subsets := getattr(peers, method)(case):
-                    value = statistics.mean(case.value(vectors, rows) for rows in subsets)
+                    value = mean_value(case, vectors, subsets)
                     record(case, mark, method, value)
                     seconds = time.perf_counter() - started
                     print(

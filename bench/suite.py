@@ -15,6 +15,7 @@ from bench.stream import Stream
 OBJECTIVES = ("cosine", "rbf", "coverage")
 MOST_PARTITIONS, POINTS_PER_PICK = 1000, 4
 GIVEN = 200  # points, in a job that has any
+ALL_ROWS = slice(None)
 
 
 @dataclass(frozen=True)
@@ -189,12 +190,10 @@ class Case:
         }
         return self.objective | twists.get(self.twist, {})
 
-    def value(self, vectors: np.ndarray, rows: np.ndarray, workers: int = -1) -> float:
+    def value(self, vectors: np.ndarray, rows: np.ndarray, workers: int = -1, among=ALL_ROWS) -> float:
         """The value of the picked rows, computed without medoid."""
-        picks = vectors[np.append(self.given(len(vectors)), rows)]
-        return check.value(
-            vectors, picks, weights=self.weights(len(vectors)), workers=workers, **self.objective
-        )
+        picks, weights = vectors[np.append(self.given(len(vectors)), rows)], self.weights(len(vectors))
+        return check.value(vectors[among], picks, weights=weights[among], workers=workers, **self.objective)
 
     def partitions(self, points: int) -> int:
         """As at full size: 4 points for each pick in a partition, unless that takes over 1,000 of them."""

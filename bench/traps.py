@@ -3,7 +3,7 @@
     trap = Trap(draw(7, dim=256))            # or Trap(Recipe(star=3, k=2000))
     share, result = trap.run()
 
-The best picks are mostly the hubs of stars: a hub serves all its spokes, and a spoke serves few of the others.
+The best picks are mostly the hubs of stars: a hub serves all its spokes, which hardly serve each other.
 The groups lie far apart, so greedy takes the k that are worth most. Their value is the floor.
 Under cosine and rbf the groups also serve each other a little, so the floor is less exact.
 """

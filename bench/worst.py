@@ -43,8 +43,7 @@ def measure(recipe: Recipe, threads: int | None) -> dict[Recipe, float]:
         print(f"skipped, since {error}: {recipe}", flush=True)
         return {}
     share, result = trap.run(threads)
-    moved = sum(stage.bytes_moved for stage in result.trace) / 1e6
-    print(f"{share:.3f} {result.rounds}r {result.seconds:6.1f} s {moved:6.0f} MB  {recipe}", flush=True)
+    print(f"{share:.3f} {result.rounds}r {result.seconds:6.1f} s  {recipe}", flush=True)
     return {recipe: share}
 
 

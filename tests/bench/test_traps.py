@@ -1,4 +1,4 @@
-"""A trap's floor must be close to exact greedy's value, and a printed recipe must give the same trap again."""
+"""A trap's floor must be close to exact greedy's value, and a printed recipe must give the same trap."""
 
 from itertools import islice
 
