@@ -14,7 +14,8 @@ from typing import Any
 import click
 import uvloop
 
-from medoid.catalog.member.config import MEMBERS, QUOTA, MemberConfig, client_url, find_etcd, name_of
+from medoid.catalog.member.config import MEMBERS, QUOTA, MemberConfig, client_url, name_of
+from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import box
 from medoid.cli.launcher.files import make_private_folder
 from medoid.cli.launcher.forks import supervise

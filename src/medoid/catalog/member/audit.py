@@ -9,6 +9,7 @@ import msgspec
 
 from medoid.catalog import etcd
 from medoid.catalog.member.config import MemberConfig, client_url, raft_url
+from medoid.catalog.member.program import Version, parse_version
 from medoid.errors import Error
 from medoid.net.addresses import Address
 
@@ -26,6 +27,16 @@ class _Hash(msgspec.Struct):
     header: _Header
     hash: int = 0
     compact_revision: int = 0
+
+
+async def cluster_version(config: MemberConfig, session: aiohttp.ClientSession) -> Version:
+    """The series that the other members have agreed on; empty if they do not say."""
+    for other in config.others:
+        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+            async with asyncio.timeout(2), session.get(f"{client_url(other)}/version") as response:
+                agreed = parse_version(msgspec.json.decode(await response.read()).get("etcdcluster", ""))
+                return agreed if agreed > (3, 0, 0) else ()  # a new cluster says 3.0.0 until it knows
+    return ()
 
 
 async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) -> str:

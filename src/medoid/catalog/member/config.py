@@ -1,12 +1,8 @@
 """How an etcd member is set up."""
 
-import os
-import shutil
-import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from medoid.errors import BadRequest
 from medoid.net.addresses import Address
 
 MEMBERS = 3
@@ -48,16 +44,3 @@ def keeper_address(member: Address) -> Address:
 
 def name_of(member: Address) -> str:
     return f"etcd-{member.host}-{member.port}"
-
-
-def find_etcd() -> str:
-    if chosen := os.environ.get("MEDOID_ETCD"):
-        if found := shutil.which(chosen):
-            return os.path.abspath(found)
-        raise BadRequest(f"MEDOID_ETCD is {chosen}, which is not a program")
-    # `make setup` puts its copy beside the virtual environment.
-    if found := shutil.which("etcd") or shutil.which(Path(sys.prefix).parent / ".tools/bin/etcd"):
-        return os.path.abspath(found)
-    raise BadRequest(
-        "a cluster needs etcd 3.4 or later: install it (Debian: etcd-server), or name it in MEDOID_ETCD"
-    )

@@ -10,10 +10,11 @@ import aiohttp
 
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.admission import STANCE, Stance, next_step
-from medoid.catalog.member.audit import until_damaged, until_hung
+from medoid.catalog.member.audit import cluster_version, until_damaged, until_hung
 from medoid.catalog.member.config import PORTS, MemberConfig, client_url, keeper_address, name_of, raft_url
 from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
-from medoid.catalog.member.process import etcd_process
+from medoid.catalog.member.process import common_flags, etcd_process
+from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.seats import Seat
 from medoid.catalog.member.upkeep import Upkeep
 from medoid.errors import Error, Unavailable
@@ -133,6 +134,12 @@ class _Keeper:
     async def _run_etcd(self, way: Way) -> int:
         """Returns etcd's exit code."""
         cluster = {name_of(member): raft_url(member) for member in self._config.members}
+        # Look each time, since a package may have been upgraded, and before giving up the seat or the disk.
+        program = await asyncio.to_thread(find_etcd)
+        own_flags = program.own_flags(compare=way == "rejoin")
+        await asyncio.to_thread(program.try_flags, common_flags(self._config, cluster, False) | own_flags)
+        if way in ("rejoin", "learn") and (version := await cluster_version(self._config, self._session)):
+            program.check_can_join(version)
         learner = None
         if way == "learn":
             log.warning("the disk is empty, old or damaged: rejoining as a learner")
@@ -143,10 +150,9 @@ class _Keeper:
             self._stance = Stance(self._name, "voting")
         if way in ("found", "learn"):  # only once the others have committed the old seat's removal
             self._disk.erase(untrusted=way == "learn")
+        command = program.command(common_flags(self._config, cluster, way == "found") | own_flags)
         try:
-            async with etcd_process(
-                self._config, cluster, founding=way == "found", compare=way == "rejoin"
-            ) as process:
+            async with etcd_process(command) as process:
                 self._on_pid(process.pid)
                 return await first_of(process.wait(), self._tend(learner))
         finally:

@@ -7,7 +7,8 @@ import logging
 import os
 from collections.abc import AsyncIterator, Mapping
 
-from medoid.catalog.member.config import MemberConfig, client_url, find_etcd, name_of, raft_url
+from medoid.catalog.member.config import MemberConfig, client_url, name_of, raft_url
+from medoid.catalog.member.program import environment
 from medoid.net.children import die_with
 from medoid.net.loops import running
 from medoid.net.security import AUTHORITY, CERTIFICATE, KEY
@@ -16,22 +17,11 @@ log = logging.getLogger("etcd")
 
 
 @contextlib.asynccontextmanager
-async def etcd_process(
-    config: MemberConfig, cluster: Mapping[str, str], founding: bool, compare: bool
-) -> AsyncIterator[asyncio.subprocess.Process]:
-    """Run etcd for the length of a block. `cluster` maps names to Raft URLs, and matters on an empty disk.
-
-    With `compare`, etcd ends before it serves anyone if its records differ from a running member's.
-    """
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
-    # The cluster's own authority vouches for a peer, whichever of its addresses it calls from. These are
-    # variables because the flags' names depend on etcd's version, and an unknown flag is fatal.
-    environment["ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION"] = "true"
-    environment["ETCD_EXPERIMENTAL_INITIAL_CORRUPT_CHECK"] = str(compare).lower()
+async def etcd_process(command: list[str]) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Run etcd for the length of a block."""
     process = await asyncio.create_subprocess_exec(
-        find_etcd(),
-        *(f"--{name}={value}" for name, value in _flags(config, cluster, founding).items()),
-        env=environment,
+        *command,
+        env=environment(),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
@@ -58,7 +48,8 @@ async def _relay(process: asyncio.subprocess.Process) -> None:
         log.warning("%s", line.decode(errors="replace").rstrip())
 
 
-def _flags(config: MemberConfig, cluster: Mapping[str, str], founding: bool) -> dict[str, object]:
+def common_flags(config: MemberConfig, cluster: Mapping[str, str], founding: bool) -> dict[str, object]:
+    """`cluster` maps names to Raft URLs, and matters on an empty disk."""
     tls = {
         "cert-file": config.credentials / CERTIFICATE,
         "key-file": config.credentials / KEY,
@@ -79,7 +70,6 @@ def _flags(config: MemberConfig, cluster: Mapping[str, str], founding: bool) -> 
         "pre-vote": "true",  # a member that comes back does not unseat the leader
         # The check only adds a wait of 5 s: the keeper changes members when both others have just committed.
         "strict-reconfig-check": "false",
-        "snapshot-count": 10_000,  # bounds memory, and the replay at a start
         "quota-backend-bytes": config.quota,
         "logger": "zap",
         "log-level": "error",

@@ -8,7 +8,7 @@ import time
 from collections.abc import Sequence
 
 from medoid.api.operations import Status
-from medoid.catalog.member.config import find_etcd
+from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import pids
 from medoid.cli.launcher.files import locked, make_folder_for_secrets, make_private_folder
 from medoid.cli.launcher.planning import Wishes, plan, record
