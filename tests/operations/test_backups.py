@@ -1,11 +1,18 @@
 """The catalog is lost, and comes back from a backup."""
 
+import asyncio
+import shutil
+
 import numpy as np
 import pytest
 
-from medoid.errors import Unauthorized
+from medoid.catalog.backups import decode
+from medoid.catalog.data import BLOBS
+from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.operations.load import DIM, answer, fill, under_load
 from tests.support.cluster import eventually
+
+BACKUPS = "/v1/catalog/backups"
 
 
 def files(cluster):
@@ -88,3 +95,132 @@ def test_a_damaged_backup_or_missing_files_are_refused_and_nothing_is_written(st
         "Left out: broken" in cluster.run("catalog", "restore", backup, "--skip-lost", "--with-tokens").stdout
     )
     assert answer(cluster.client(token).collection("whole")) == expected
+
+
+def backups_held(cluster):
+    async def read():
+        async with cluster.etcd() as store:
+            return {stored.key.removeprefix("holds/") for stored in await BLOBS.scan(store, "holds/")}
+
+    return asyncio.run(read())
+
+
+def back_up(cluster, file, *options, code=0):
+    cluster.run("catalog", "backup", file, *options, code=code)
+    return decode(file.read_bytes()).id
+
+
+def ask_for_backup(cluster, keep=2):
+    return cluster.transport().call("POST", BACKUPS, message={"keep": keep})["record"]["backup"]["id"]
+
+
+def test_the_daily_backup_of_a_lost_catalog_harms_nothing(start_cluster, tmp_path):
+    cluster, file = start_cluster(nodes=3), tmp_path / "catalog.json"
+    expected = answer(fill(cluster.client(), "kept"))
+    back_up(cluster, file)
+    good, lost = file.read_bytes(), decode(file.read_bytes()).time.catalog
+    lose_catalog(cluster)
+
+    refusal = cluster.run("catalog", "backup", file, code=None)
+    assert file.read_bytes() == good
+    assert (refusal.returncode, "catalog restore" in refusal.stderr) == (2, True)
+    assert f"another catalog, {lost}" in cluster.run("status", code=3).stdout
+    # Nor does a script that names its files by date, or that uses curl, get a backup of nothing.
+    cluster.run("catalog", "backup", tmp_path / "tuesday.json", code=2)
+    with pytest.raises(Conflict, match=lost):
+        ask_for_backup(cluster)
+    assert list(tmp_path.iterdir()) == [file]
+
+    cluster.run("catalog", "restore", file)
+    assert answer(cluster.client().collection("kept")) == expected
+    cluster.wait_healthy()
+    # Revisions have started again, so the restored backup's ID sorts after this one's.
+    assert back_up(cluster, file, "--keep", 1) in backups_held(cluster)
+
+
+def test_a_file_is_replaced_only_by_a_backup_of_its_own_catalog(cluster, start_cluster, tmp_path):
+    file = tmp_path / "catalog.json"
+    back_up(start_cluster(nodes=3, coordinators=1), file)
+    for content in (file.read_bytes(), file.read_bytes()[:-1], b"my thesis"):
+        file.write_bytes(content)
+        assert "left as it is" in cluster.run("catalog", "backup", file, code=2).stderr
+        assert file.read_bytes() == content
+
+
+def test_every_usable_backup_keeps_a_file(cluster, tmp_path):
+    cluster.run("catalog", "release")
+    file, bystander = tmp_path / "catalog.json", tmp_path / "catalog.json.mine"
+    file.touch()
+    made = [back_up(cluster, file)]
+    shutil.copy(file, bystander)
+    made += [back_up(cluster, file) for _ in range(3)]
+    on_disk = {decode(path.read_bytes()).id for path in tmp_path.iterdir() if path != bystander}
+    assert on_disk == backups_held(cluster) == set(made[-2:])
+    assert bystander.exists()
+
+
+def test_only_a_later_backup_that_was_saved_releases_one(cluster, tmp_path):
+    cluster.run("catalog", "release")
+    weekly = back_up(cluster, tmp_path / "weekly.json", "--keep", 3)
+    daily = back_up(cluster, tmp_path / "daily.json")
+    for _ in range(3):  # requests that came late, or whose answers were lost
+        stale = ask_for_backup(cluster, keep=1)
+    assert {weekly, daily} <= backups_held(cluster)
+
+    once = back_up(cluster, tmp_path / "once.json", "--keep", 1)
+    assert backups_held(cluster) == {weekly, daily, once}
+    cluster.transport().call("POST", f"{BACKUPS}/{once}/saved")  # again
+    with pytest.raises(NotFound):
+        cluster.transport().call("POST", f"{BACKUPS}/{stale}/saved")
+    assert [each["id"] for each in cluster.json("catalog", "list")["backups"]] == [weekly, daily, once]
+
+    last = back_up(cluster, tmp_path / "daily.json")
+    cluster.transport().call("DELETE", BACKUPS, query={"through": once})  # a release that comes late
+    assert backups_held(cluster) == {last}
+
+
+def test_backups_that_nobody_saves_are_bounded(cluster, tmp_path):
+    cluster.run("catalog", "release")
+    saved = back_up(cluster, tmp_path / "catalog.json")
+    asked = [ask_for_backup(cluster) for _ in range(103)]
+    assert backups_held(cluster) == {saved, *asked[3:]}
+
+
+def test_a_backup_that_lacks_files_releases_none_that_is_whole(start_cluster, tmp_path):
+    cluster, file = start_cluster(nodes=3, coordinators=1), tmp_path / "catalog.json"
+    fill(cluster.client(), "old")
+    good, before = back_up(cluster, file, "--keep", 1), files(cluster)
+    fill(cluster.client(), "new", seed=1)
+    cluster.down()
+    lost = next(name for name in files(cluster) - before if "segment" in name)
+    for path in cluster.dir.glob(f"data/node-*/files/**/{lost}*"):
+        path.unlink()
+    cluster.up()
+    for _ in range(2):
+        failure = cluster.run("catalog", "backup", file, code=None)
+    assert good in backups_held(cluster)
+    assert (failure.returncode, "on no running node" in failure.stderr) == (3, True)
+    assert decode((tmp_path / f"catalog.json.{good}").read_bytes()).id == good
+
+
+def test_restoring_the_wrong_backup_spares_the_right_one_and_abandoning_does_not(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    fill(cluster.client(), "stranger")
+    strangers = files(cluster)
+    stranger = min(strangers).partition("-")[0]
+    lose_catalog(cluster)
+    fill(cluster.client(), "first")
+    cluster.run("catalog", "abandon", "abcdef", code=2)
+    cluster.run("catalog", "abandon", stranger)
+    back_up(cluster, tmp_path / "older.json")
+    expected = answer(fill(cluster.client(), "second", seed=1))
+    back_up(cluster, tmp_path / "newer.json")
+
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "older.json")
+    cluster.run("catalog", "abandon", stranger)
+    cluster.wait_healthy()
+    eventually(lambda: not strangers & files(cluster), timeout=180, what="garbage collection")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "newer.json")
+    assert answer(cluster.client().collection("second")) == expected

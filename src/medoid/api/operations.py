@@ -93,10 +93,43 @@ class NodeState(msgspec.Struct, kw_only=True):
     """Of a draining node: it may be removed at 0."""
 
 
+DEFAULT_KEEP, MOST_BACKUPS = 2, 100
+
+
 class MakeBackup(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    keep: Annotated[int, msgspec.Meta(ge=1, le=100)] = 2
-    """How many backups, this one included, the nodes go on keeping files for."""
+    keep: Annotated[int, msgspec.Meta(ge=1, le=MOST_BACKUPS)] = DEFAULT_KEEP
+    """The nodes keep this backup's files until this many later backups have been saved."""
     request_id: RequestId | None = None
+    """Becomes part of the backup's ID."""
+
+
+class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
+    """A backup that the nodes keep files for."""
+
+    id: str
+    left: int
+    """How many more backups must be saved before it is released."""
+    saved: bool = False
+    whole: bool = False
+    """Each of its files was on some node. Only such a backup counts against earlier ones."""
+    restored: bool = False
+    """The catalog came from it. All files that were then on the nodes are kept, so other backups' too."""
+
+
+class HeldBackups(msgspec.Struct, kw_only=True):
+    catalog: str
+    backups: list[HeldBackup]
+    """Oldest first."""
+
+
+class ReleaseQuery(msgspec.Struct, forbid_unknown_fields=True):
+    through: str | None = None
+    """The last backup to release, so that a request that arrives late spares those made since."""
+
+
+class Abandon(msgspec.Struct, forbid_unknown_fields=True):
+    catalog: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{6}\Z")]
+    """The name that the status gives."""
 
 
 class RestoreOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):

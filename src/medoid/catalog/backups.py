@@ -8,7 +8,7 @@ import asyncio
 
 import msgspec
 
-from medoid.api.operations import TokenInfo
+from medoid.api.operations import DEFAULT_KEEP, TokenInfo
 from medoid.catalog import records
 from medoid.catalog.clock import Time
 from medoid.catalog.data import (
@@ -51,6 +51,8 @@ class Backup(msgspec.Struct, kw_only=True):
     time: Time
     collections: list[Saved]
     tokens: dict[str, TokenInfo]
+    keep: int = DEFAULT_KEEP
+    """The most later backups that this one, or any before it, was to outlast."""
 
 
 class _Sealed(msgspec.Struct):

@@ -3,22 +3,19 @@
 import os
 import secrets
 import time
-from pathlib import Path
 from typing import get_args
 
 import click
-import msgspec
 
-from medoid.api.operations import NewToken, NodeState, Restored, Role, Status, TokenInfo
+from medoid.api.operations import NewToken, NodeState, Role, Status, TokenInfo
 from medoid.catalog.tokens import PREFIX, id_of
 from medoid.cli import options
 from medoid.cli.display import clock, note, print_json, print_table
 from medoid.cli.launcher import lifecycle
-from medoid.cli.launcher.files import write_private
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
 from medoid.client.transport import path_of
-from medoid.errors import BadRequest, NotFound, Unavailable
+from medoid.errors import NotFound, Unavailable
 
 _NAMES = click.argument("names", metavar="NODE_OR_MACHINE...", nargs=-1, required=True)
 
@@ -127,50 +124,6 @@ def remove(names: tuple[str, ...]) -> None:
     if not os.environ.get("MEDOID_URL"):
         lifecycle.retire(Home(), removed)
     click.echo(f"Removed {', '.join(removed) or 'nothing'}")
-
-
-@click.group()
-def catalog() -> None:
-    """Back up or restore the catalog, which says what the nodes' files are."""
-
-
-@catalog.command()
-@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-@click.option(
-    "--keep", type=click.IntRange(1, 100), default=2, show_default=True, help="How many backups stay usable."
-)
-def backup(file: Path, keep: int) -> None:
-    """Write the collections, snapshots and tokens to FILE. The nodes keep the files that it points to."""
-    if not os.access(file.parent, os.W_OK) or (file.exists() and not file.is_file()):
-        raise BadRequest(f"cannot write a backup to {file}")  # asking would release an older one for nothing
-    asked = msgspec.json.encode({"keep": keep, "request_id": secrets.token_hex(8)})
-    write_private(file, connect().request("POST", "/v1/catalog/backups", body=asked).data)
-    click.echo(f"Wrote {file}")
-
-
-@catalog.command()
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
-@click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
-@click.option(
-    "--skip-lost", is_flag=True, help="Leave out, and delete, collections whose files are not all there."
-)
-def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
-    """Fill a new, empty catalog from FILE. Whatever was written after the backup is deleted."""
-    query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
-    reply = connect().request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
-    done = msgspec.json.decode(reply.data, type=Restored)
-    click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
-    if done.lost:
-        click.echo(f"Left out: {', '.join(done.lost)}")
-    if not with_tokens:
-        click.echo("Teams need new tokens: medoid token create")
-
-
-@catalog.command()
-def release() -> None:
-    """Stop keeping files for backups. The backups made so far soon become unusable."""
-    connect().request("DELETE", "/v1/catalog/backups")
-    click.echo("No files are kept for backups now")
 
 
 def _state(node: NodeState) -> str:

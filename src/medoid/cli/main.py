@@ -29,7 +29,7 @@ OPERATOR_COMMANDS = {
     "status": ("status:status", "Show what is up, and name what is wrong."),
     "token": ("admin:token", "Create, list or revoke teams' tokens."),
     "nodes": ("admin:nodes", "List, drain or remove nodes."),
-    "catalog": ("admin:catalog", "Back up or restore the catalog."),
+    "catalog": ("backups:catalog", "Back up or restore the catalog."),
     "certs": ("foreground:certs", "Make credentials for a cluster of many machines."),
     "etcd": ("foreground:etcd", "Run an etcd member in the foreground."),
     "coordinator": ("foreground:coordinator", "Run a coordinator in the foreground."),

@@ -12,14 +12,16 @@ from collections import defaultdict
 
 import msgspec
 
-from medoid.api.operations import MakeBackup, Restored, RestoreOptions, some_of
-from medoid.catalog import backups
+from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup, Restored, RestoreOptions, some_of
+from medoid.catalog import backups, foreign
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
 from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import COLLECTIONS, File
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.holds import HOLDS, Holds
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.steward.garbage import GRACE, HOLDS
+from medoid.coordinator.steward.garbage import GRACE
 from medoid.errors import Conflict, Error, NotFound, Unavailable
 from medoid.node.config import NodeInfo
 from medoid.node.file_calls import INVENTORY
@@ -32,37 +34,61 @@ class Backups:
     def __init__(self, data: Data) -> None:
         self._data = data
         self._etcd = data.context.etcd
+        self._holds = Holds(self._etcd)
 
     async def make(self, asked: MakeBackup) -> bytes:
         """A backup that holds every write acknowledged before this call."""
+        # A backup of the empty catalog would look like a good one, to whatever rotates the files.
+        if others := await self._other_catalogs():
+            raise Conflict(f"no backup was made. {foreign.warning(min(others))}")
         for stored in await COLLECTIONS.scan(self._etcd):
             with contextlib.suppress(NotFound):
                 await self._data.sealer.seal(stored.record)
-        tokens, request = Tokens(self._etcd), asked.request_id or secrets.token_hex(8)
+        tokens = Tokens(self._etcd)
         await tokens.refresh()
+        keep = max([asked.keep, *(each.left for each in await self._holds.held())])
         for _ in range(_ATTEMPTS):
             began = time.monotonic()
             await self._data.clock.refresh()
             backup = Backup(
-                id=f"{self._etcd.revision:016}-{request}",
+                id=f"{self._etcd.revision:016}-{asked.request_id or ''}{secrets.token_hex(4)}",
                 created=time.time(),
                 time=self._data.clock.time,
                 collections=await backups.read_collections(self._etcd),
                 tokens=tokens.by_digest,
+                keep=keep,
             )
-            await self._hold(backup.id, backup.collections)
+            parts = await asyncio.gather(*map(self._files, backup.collections))
+            files = [file.name for part in parts for file in part]
+            await self._hold(HeldBackup(id=backup.id, left=asked.keep), files)
             if time.monotonic() - began < _HOLD_WITHIN:
-                await self._release_all_but(asked.keep)
+                if (await self._holders()).keys() >= set(files):
+                    await self._holds.mark_whole(backup.id)
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
 
-    async def release(self) -> None:
-        await self._data.blobs.drop(HOLDS)
+    async def held(self) -> HeldBackups:
+        return HeldBackups(catalog=await self._catalog(), backups=await self._holds.held())
+
+    async def mark_saved(self, backup: str) -> HeldBackups:
+        return HeldBackups(catalog=await self._catalog(), backups=await self._holds.mark_saved(backup))
+
+    async def release(self, through: str | None) -> None:
+        await self._holds.release(through)
+
+    async def abandon(self, catalog: str) -> None:
+        if catalog not in await self._other_catalogs() | await foreign.abandoned(self._etcd):
+            raise NotFound(f"no running node holds the files of another catalog called {catalog}")
+        await self._etcd.txn((), [ABANDONED.put(catalog, True)])
 
     async def restore(self, file: bytes, options: RestoreOptions) -> Restored:
         backup = backups.decode(file)
         request, clock = options.request_id or secrets.token_hex(8), self._data.clock
-        whole, lost = await self._locate(backup)
+        if backup.time.catalog in await foreign.abandoned(self._etcd):
+            raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
+        holders = await self._holders()
+        found = [name for name in holders if name.startswith(f"{backup.time.catalog}-")]
+        whole, lost = await self._locate(backup, holders)
         if lost and not options.skip_lost:
             raise Conflict(
                 f"no running node has all the files of {some_of(lost)}: start every node and try "
@@ -76,6 +102,9 @@ class Backups:
                 await backups.write_collection(self._etcd, saved, guard)
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info)
+            # This may be the wrong backup, so the others stay usable for a while.
+            hold = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
+            await self._hold(hold, found)
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
             now = int(backup.time.now) + LEAP
             finish = [
@@ -86,7 +115,6 @@ class Backups:
         elif progress.record.finished_by != request:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
-        await self._hold(backup.id, whole)
         return Restored(
             created=backup.created, collections=[each.collection.name for each in whole], lost=lost
         )
@@ -97,23 +125,20 @@ class Backups:
         segments = [segment.file for partition in layout.partitions for segment in partition.segments]
         return [*filter(None, [saved.head.layout]), *saved.blobs.values(), *segments]
 
-    async def _hold(self, name: str, collections: list[Saved]) -> None:
-        files = await asyncio.gather(*map(self._files, collections))
-        await self._data.blobs.put(
-            HOLDS + name, msgspec.json.encode([file.name for some in files for file in some])
-        )
+    async def _hold(self, backup: HeldBackup, files: list[str]) -> None:
+        await self._holds.add(backup)
+        await self._data.blobs.put(HOLDS + backup.id, msgspec.json.encode(files))
 
-    async def _release_all_but(self, keep: int) -> None:
-        # A request that ran twice left two holds, and its caller may have either backup.
-        holds = sorted(await self._data.blobs.names(HOLDS), reverse=True)
-        kept = list(dict.fromkeys(name.partition("-")[2] for name in holds))[:keep]
-        for name in holds:
-            if name.partition("-")[2] not in kept:
-                await self._data.blobs.drop(name)
+    async def _catalog(self) -> str:
+        await self._data.clock.refresh()
+        return self._data.clock.time.catalog
 
-    async def _locate(self, backup: Backup) -> tuple[list[Saved], list[str]]:
+    async def _other_catalogs(self) -> set[str]:
+        found = foreign.catalogs_with_rows(await self._holders())
+        return found - {await self._catalog()} - await foreign.abandoned(self._etcd)
+
+    async def _locate(self, backup: Backup, holders: dict[str, list[str]]) -> tuple[list[Saved], list[str]]:
         """The collections whose files all exist, pointing to where they are now; and the others' names."""
-        holders = await self._holders()
 
         def moved(file: File) -> File:
             return msgspec.structs.replace(file, holders=tuple(holders[file.name]))

@@ -3,7 +3,7 @@
 import msgspec
 from aiohttp import web
 
-from medoid.api.operations import MakeBackup, Restored, RestoreOptions
+from medoid.api.operations import Abandon, HeldBackups, MakeBackup, ReleaseQuery, Restored, RestoreOptions
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.http.routes import Call, Route
 
@@ -16,7 +16,10 @@ class BackupRoutes:
         path = "/v1/catalog/backups"
         return [
             Route("POST", path, self._make, "admin", body=MakeBackup),
-            Route("DELETE", path, self._release, "admin"),
+            Route("GET", path, self._list, "admin", reply=HeldBackups),
+            Route("POST", path + "/{backup}/saved", self._saved, "admin", reply=HeldBackups),
+            Route("DELETE", path, self._release, "admin", query=ReleaseQuery),
+            Route("POST", "/v1/catalog/abandon", self._abandon, "admin", body=Abandon),
             Route(
                 "POST",
                 "/v1/catalog/restore",
@@ -29,12 +32,27 @@ class BackupRoutes:
         ]
 
     async def _make(self, call: Call) -> web.Response:
-        """Return a backup of the catalog, and have the nodes keep the files that it needs."""
+        """Return a backup of the catalog, and have the nodes keep the files that it needs.
+
+        It releases no earlier backup. Once it is stored, say so at /v1/catalog/backups/{backup}/saved.
+        """
         return web.Response(body=await self._backups.make(call.body), content_type="application/json")
 
-    async def _release(self, _: Call) -> None:
-        """Stop keeping files for any backup."""
-        await self._backups.release()
+    async def _list(self, _: Call) -> HeldBackups:
+        """List the backups that the nodes keep files for."""
+        return await self._backups.held()
+
+    async def _saved(self, call: Call) -> HeldBackups:
+        """Say that a backup is safely stored, so that older ones may go. Its ID is at .record.backup.id."""
+        return await self._backups.mark_saved(call.path["backup"])
+
+    async def _release(self, call: Call) -> None:
+        """Stop keeping files for backups."""
+        await self._backups.release(call.query.through)
+
+    async def _abandon(self, call: Call) -> None:
+        """Have the nodes delete the files of another, lost catalog."""
+        await self._backups.abandon(call.body.catalog)
 
     async def _restore(self, call: Call) -> Restored:
         """Fill a new catalog from a backup, sent exactly as it was received."""

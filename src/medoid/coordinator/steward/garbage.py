@@ -9,6 +9,7 @@ import msgspec
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS
+from medoid.catalog.holds import HOLDS
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -18,8 +19,7 @@ from medoid.node.copies import COPIES
 from medoid.node.file_calls import REMOVE, Remove
 
 GRACE = 30.0  # seconds in which running jobs and backups can still use a file that has been replaced
-HOLDS = "holds/"
-"""Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+_ANY_STAMP = 1 << 62  # another catalog's clock says nothing about ours
 
 
 class Garbage:
@@ -46,6 +46,7 @@ class Garbage:
                 expected[holder].add(name)
         # Another catalog's files are not ours to judge, and nor are segments while a layout is unread.
         ours = self._clock.time.catalog + "-"
+        abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
         unknown = (ours + "segment",) if listing.unreadable else ()
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
         for node, held in survey.holdings.items():
@@ -53,7 +54,7 @@ class Garbage:
             since = self._unlisted_since[node] = {
                 name: before.get(node, {}).get(name, now)
                 for name in stray
-                if name.startswith(ours) and not name.startswith(unknown)
+                if name.startswith((ours, *abandoned)) and not name.startswith(unknown)
             }
             if held.answers and (names := [name for name, first in since.items() if now - first >= GRACE]):
                 due[node] = names
@@ -61,7 +62,11 @@ class Garbage:
         if due:
             spared = await self._held() - listed
             await asyncio.gather(
-                *(self._remove(node, set(names) - spared, listing.floor) for node, names in due.items())
+                *(
+                    self._remove(node, {name for name in names if name.startswith(prefix)} - spared, floor)
+                    for node, names in due.items()
+                    for prefix, floor in ((ours, listing.floor), (abandoned, _ANY_STAMP))
+                )
             )
 
     async def _held(self) -> set[str]:

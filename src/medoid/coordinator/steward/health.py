@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 from medoid.api.operations import Gauge, Health
+from medoid.catalog import foreign
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.net.loops import breathing
 from medoid.node.copies import COPIES
@@ -26,7 +27,7 @@ async def check_health(survey: Survey, now: int) -> Health:
     lag = max(0, now - min((batch.stamp for batch in listing.unsealed), default=now))
     full = [name for name, held in survey.holdings.items() if held.answers and held.full]
 
-    health = Health()
+    health = Health(problems=[foreign.warning(other) for other in await _other_catalogs(survey, listing)])
     if lost:
         health.problems.append(f"{lost:,} of {len(listing.files):,} files have no copy within reach.")
     if missing:
@@ -61,6 +62,14 @@ async def _short_of_copies(survey: Survey, listing: Listing) -> dict[str, int]:
         async for listed in breathing(listing.files)
         if (count := survey.copies(listed.file)) < COPIES
     }
+
+
+async def _other_catalogs(survey: Survey, listing: Listing) -> list[str]:
+    found: set[str] = set()
+    for held in list(survey.holdings.values()):
+        found |= foreign.catalogs_with_rows(held.names)
+        await asyncio.sleep(0)
+    return sorted(found - {listing.catalog} - listing.abandoned)
 
 
 def _some(names: list[str]) -> str:

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from medoid.catalog import foreign
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
 from medoid.catalog.layout import Layout
@@ -31,6 +32,9 @@ class Listed(NamedTuple):
 class Listing:
     floor: int
     """Read before the rest, so no file stamped below it can be missing here and committed later."""
+    catalog: str
+    abandoned: set[str]
+    """Other catalogs whose files may be deleted."""
     files: list[Listed] = field(default_factory=list)
     layouts: list[tuple[Collection, Layout]] = field(default_factory=list)
     unreadable: list[str] = field(default_factory=list)
@@ -92,7 +96,7 @@ class Survey:
     async def _list(self, exactly: bool) -> Listing:
         store = self._context.etcd
         await self._clock.refresh()
-        listing = Listing(self._clock.time.floor)
+        listing = Listing(self._clock.time.floor, self._clock.time.catalog, await foreign.abandoned(store))
         batches = await BATCHES.scan(store)
         heads = {head.key: head for head in await HEADS.scan(store)}
         for batch in batches:

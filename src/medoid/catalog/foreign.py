@@ -1,0 +1,24 @@
+"""Files that another catalog wrote. They wait for its backup to be restored, unless it is abandoned."""
+
+from collections.abc import Iterable
+
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Table
+
+ABANDONED = Table("abandoned-catalogs/", bool)  # the catalog's name
+
+
+async def abandoned(store: Etcd) -> set[str]:
+    return {stored.key for stored in await ABANDONED.scan(store)}
+
+
+def catalogs_with_rows(files: Iterable[str]) -> set[str]:
+    """The catalogs that wrote rows into any of the files with these names."""
+    return {name.partition("-")[0] for name in files if "-segment-" in name or "-batch-" in name}
+
+
+def warning(catalog: str) -> str:
+    return (
+        f"The nodes hold the files of another catalog, {catalog}, which may have been lost. Bring it back "
+        f"with `medoid catalog restore FILE`, or delete them with `medoid catalog abandon {catalog}`."
+    )

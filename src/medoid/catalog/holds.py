@@ -1,0 +1,96 @@
+"""Which backups the nodes keep files for, and when they stop.
+
+A hold is a blob that lists a backup's files. One record lists the holds, oldest first. Making a backup
+releases nothing: only word that a whole one is safely stored counts against those before it, and only once.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from medoid.api.operations import MOST_BACKUPS, HeldBackup
+from medoid.catalog.data import BLOBS
+from medoid.catalog.etcd import MAX_OPS, Etcd
+from medoid.catalog.tables import Table
+from medoid.errors import NotFound
+
+HOLDS = "holds/"
+"""Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+_LEDGER = Table("backups", list[HeldBackup])
+
+Ledger = list[HeldBackup]
+
+
+class Holds:
+    def __init__(self, store: Etcd) -> None:
+        self._etcd = store
+
+    async def held(self) -> Ledger:
+        return await self._change(lambda ledger: ledger)
+
+    async def add(self, new: HeldBackup) -> None:
+        """Call it before the blob is written."""
+
+        def append(ledger: Ledger) -> Ledger:
+            if any(each.id == new.id for each in ledger):
+                return ledger
+            surplus = [each for each in ledger if not (each.saved and each.whole)][: 1 - MOST_BACKUPS]
+            return [*(_released(each) if each in surplus else each for each in ledger), new]
+
+        await self._change(append)
+
+    async def mark_whole(self, backup: str) -> None:
+        await self._change(
+            lambda ledger: [replace(each, whole=True) if each.id == backup else each for each in ledger]
+        )
+
+    async def mark_saved(self, backup: str) -> Ledger:
+        def count(ledger: Ledger) -> Ledger:
+            if (at := _place(ledger, backup)) is None:
+                raise NotFound(f"no files are kept for the backup {backup[:200]!r}: make a new one")
+            earlier, (this, *later) = ledger[:at], ledger[at:]
+            if this.whole and not this.saved:
+                earlier = [replace(each, left=each.left - 1) for each in earlier]
+            return [*earlier, replace(this, saved=True), *later]
+
+        return await self._change(count)
+
+    async def release(self, through: str | None) -> None:
+        """This backup and those before it, or else all."""
+
+        def end(ledger: Ledger) -> Ledger:
+            if (at := len(ledger) if through is None else _place(ledger, through)) is None:
+                return ledger
+            return [*map(_released, ledger[: at + 1]), *ledger[at + 1 :]]
+
+        await self._change(end)
+
+    async def _change(self, change: Callable[[Ledger], Ledger]) -> Ledger:
+        """Returns the backups that are held afterwards."""
+        while True:
+            reads = (await self._etcd.txn((), [_LEDGER.read(""), BLOBS.read_under(HOLDS)])).reads
+            stored = _LEDGER.one(reads[0])
+            before = stored.record if stored else []
+            blobs = sorted(map(BLOBS.decode, reads[1]), key=lambda blob: blob.created)
+            written = [blob.key.removeprefix(HOLDS) for blob in blobs]
+            after = change([*_adopted(written, before), *before])
+            ended = [each for each in after if each.left <= 0][: MAX_OPS - 1]  # any others go next time
+            after = [each for each in after if each not in ended]
+            writes = [_LEDGER.put("", after), *(BLOBS.delete(HOLDS + each.id) for each in ended)]
+            unchanged = _LEDGER.unchanged(stored) if stored else _LEDGER.absent("")
+            if (after == before and not ended) or (await self._etcd.txn([unchanged], writes)).succeeded:
+                return [each for each in after if each.left > 0 and each.id in written]
+
+
+def _adopted(written: list[str], ledger: Ledger) -> Ledger:
+    """Holds with no entry, as release 0.1.0 left them. It kept as many as were asked for."""
+    unknown = [backup for backup in written if _place(ledger, backup) is None]
+    return [HeldBackup(id=backup, left=max(2, len(unknown)), saved=True, whole=True) for backup in unknown]
+
+
+def _place(ledger: Ledger, backup: str) -> int | None:
+    return next((at for at, each in enumerate(ledger) if each.id == backup), None)
+
+
+def _released(backup: HeldBackup) -> HeldBackup:
+    return replace(backup, left=0)

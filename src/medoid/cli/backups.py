@@ -1,0 +1,137 @@
+"""`medoid catalog`: backups, and the files that they are kept in."""
+
+import contextlib
+import os
+import secrets
+from pathlib import Path
+
+import click
+import msgspec
+
+from medoid.api.operations import DEFAULT_KEEP, MOST_BACKUPS, HeldBackups, Restored
+from medoid.catalog.backups import Backup, decode
+from medoid.cli import options
+from medoid.cli.display import clock, print_json, print_table
+from medoid.cli.launcher.files import locked, write_private
+from medoid.client.discovery import connect
+from medoid.client.transport import path_of
+from medoid.errors import BadRequest, Conflict, Unavailable
+
+_BACKUPS = "/v1/catalog/backups"
+
+
+@click.group()
+def catalog() -> None:
+    """Back up or restore the catalog, which says what the nodes' files are."""
+
+
+@catalog.command()
+@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@click.option(
+    "--keep",
+    type=click.IntRange(1, MOST_BACKUPS),
+    default=DEFAULT_KEEP,
+    show_default=True,
+    help="It stays usable until this many later backups have been saved.",
+)
+def backup(file: Path, keep: int) -> None:
+    """Write the collections, snapshots and tokens to FILE. The nodes keep the files that it points to.
+
+    An earlier backup in FILE moves to FILE.ID for as long as it is usable.
+    """
+    if not os.access(file.parent, os.W_OK) or (file.exists() and not file.is_file()):
+        raise BadRequest(f"cannot write a backup to {file}")
+    cluster = connect()
+    _earlier_backup(file, cluster.call("GET", _BACKUPS, HeldBackups).catalog)
+    content = cluster.request("POST", _BACKUPS, body=msgspec.json.encode({"keep": keep})).data
+    made = decode(content)
+    with locked(file.parent):
+        if earlier := _earlier_backup(file, made.time.catalog):
+            write_private(_aside(file, earlier), file.read_bytes())
+        write_private(file, content)
+        held = cluster.call("POST", path_of("catalog", "backups", made.id, "saved"), HeldBackups)
+        _remove_unusable(file, held)
+    if not any(each.whole for each in held.backups if each.id == made.id):
+        raise Unavailable(
+            f"wrote {file}, but some of its files are on no running node: see `medoid status`. "
+            "The earlier backups are all kept"
+        )
+    click.echo(f"Wrote {file}")
+
+
+@catalog.command("list")
+@options.as_json
+def list_backups(as_json: bool) -> None:
+    """List the backups that the nodes keep files for, oldest first."""
+    held = connect().call("GET", _BACKUPS, HeldBackups)
+    if as_json:
+        return print_json(held)
+    print_table(
+        ("backup", "saved", "whole", "later backups until released"),
+        ((b.id, "yes" if b.saved else "no", "yes" if b.whole else "no", b.left) for b in held.backups),
+    )
+
+
+@catalog.command()
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
+@click.option("--skip-lost", is_flag=True, help="Leave out collections whose files are not all there.")
+def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
+    """Fill a new, empty catalog from FILE. Whatever was written after the backup is left out."""
+    query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
+    reply = connect().request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
+    done = msgspec.json.decode(reply.data, type=Restored)
+    click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
+    if done.lost:
+        click.echo(f"Left out: {', '.join(done.lost)}")
+    if not with_tokens:
+        click.echo("Teams need new tokens: medoid token create")
+
+
+@catalog.command()
+def release() -> None:
+    """Stop keeping files for backups. The backups made so far soon become unusable."""
+    cluster = connect()
+    if held := cluster.call("GET", _BACKUPS, HeldBackups).backups:
+        cluster.request("DELETE", _BACKUPS, query={"through": held[-1].id})
+    click.echo("No files are kept for backups now")
+
+
+@catalog.command()
+@click.argument("name")
+def abandon(name: str) -> None:
+    """Delete the files of a lost catalog, which `status` names. Its backups become useless."""
+    connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
+    click.echo(f"The nodes will delete the files of catalog {name}")
+
+
+def _earlier_backup(file: Path, catalog: str) -> Backup | None:
+    """Refuses a file that holds anything but a backup of this catalog."""
+    if not file.exists() or not file.stat().st_size:
+        return None
+    try:
+        earlier = decode(file.read_bytes())
+    except BadRequest as error:
+        raise Conflict(f"{file} is left as it is, so move it or name another file: {error}") from None
+    if earlier.time.catalog != catalog:
+        raise Conflict(
+            f"{file} is a backup of another catalog, {earlier.time.catalog}, and is left as it is. If that "
+            f"one was lost, run `medoid catalog restore {file}`; if not, name another file"
+        )
+    return earlier
+
+
+def _aside(file: Path, earlier: Backup) -> Path:
+    return file.with_name(f"{file.name}.{earlier.id}")
+
+
+def _remove_unusable(file: Path, held: HeldBackups) -> None:
+    if any(each.restored for each in held.backups):
+        return  # the files of every backup from before the restore are still there
+    usable = {each.id for each in held.backups}
+    for path in file.parent.iterdir():
+        if path.name.startswith(f"{file.name}."):
+            with contextlib.suppress(Conflict, OSError):
+                earlier = _earlier_backup(path, held.catalog)
+                if earlier and earlier.id not in usable and path == _aside(file, earlier):
+                    path.unlink()
