@@ -4,6 +4,7 @@ Error
 ├── BadRequest          exit 2: asking again will not help
 │   ├── NotFound
 │   ├── Conflict
+│   │   └── Stale
 │   ├── TooLarge
 │   ├── Unauthorized
 │   └── Forbidden
@@ -37,6 +38,12 @@ class Conflict(BadRequest):
     """The request contradicts what is already there."""
 
     status = 409
+
+
+class Stale(Conflict):
+    """The request may have come late, so it was not carried out. A sender who still waits asks anew."""
+
+    status = 412
 
 
 class TooLarge(BadRequest):
@@ -82,6 +89,7 @@ _BY_STATUS = {
         BadRequest,
         NotFound,
         Conflict,
+        Stale,
         TooLarge,
         Unauthorized,
         Forbidden,

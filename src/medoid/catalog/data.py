@@ -100,6 +100,17 @@ LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry 
 IMPORTS = Table("imports/", Import)  # uid/import
 PARTS = Table("parts/", Receipt)  # uid/import/part
 FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
+IMPORT_ENDS = Table("import-ends/", str)  # uid/; the last to end, whose revision stops a late "begin"
 BLOBS = Table("blobs/", File)  # logical name
 
-BY_UID = (BATCHES, UNTIMED_RECEIPTS, SNAPSHOTS, LAST_JOBS, RETIRED, IMPORTS, PARTS, FINISHED_IMPORTS)
+BY_UID = (
+    BATCHES,
+    UNTIMED_RECEIPTS,
+    SNAPSHOTS,
+    LAST_JOBS,
+    RETIRED,
+    IMPORTS,
+    PARTS,
+    FINISHED_IMPORTS,
+    IMPORT_ENDS,
+)

@@ -10,7 +10,9 @@ member that returns a damaged one counts as not answering.
 import asyncio
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -22,7 +24,7 @@ from medoid.errors import Error, TooLarge, Unavailable
 Compare = dict[str, Any]
 Op = dict[str, Any]
 
-MAX_OPS = 127  # etcd allows 128 in each list of a transaction, and one is ours
+MAX_OPS = 120  # etcd allows 128 in a transaction and those nested in it, and a few are ours
 _ROOT = "/medoid/"
 _PAGE = 5000
 _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
@@ -41,6 +43,10 @@ class LeaseEnded(Unavailable):
     """A write named a lease that has run out. A new one is on its way."""
 
 
+class Fenced(Unavailable):
+    """A write was stopped by its task's `Fence`."""
+
+
 class Entry(NamedTuple):
     key: str
     value: bytes
@@ -55,6 +61,35 @@ class Outcome(NamedTuple):
     revision: int
     reads: list[list[Entry]]
     """One list for each `read` of the branch that ran."""
+
+
+@dataclass
+class Fence:
+    """Within `with fence:`, what every write of this task must pass as well as its own compares.
+
+    Tasks that it starts are not fenced: they do work that others share, such as a seal.
+    """
+
+    when: list[Compare]
+    also: list[Op]
+    as_of: int
+    meant: list[str] = field(default_factory=list)
+    """Prefixes under which nobody else may have written after the revision `as_of`."""
+    last_write: int = 0
+
+    def __enter__(self) -> None:
+        self._token = _FENCE.set((asyncio.current_task(), self))
+
+    def __exit__(self, *_: object) -> None:
+        _FENCE.reset(self._token)
+
+    def around(self, ops: Sequence[Op]) -> Op:
+        seen = max(self.as_of, self.last_write)
+        when = [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
+        return {"request_txn": {"compare": when, "success": [*ops, *self.also]}}
+
+
+_FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
 
 
 def _key(key: str) -> str:
@@ -133,6 +168,14 @@ def _entries(reply: dict[str, Any]) -> list[Entry]:
     return reply.get("kvs", [])
 
 
+def _ranges(reply: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """The answers to a transaction's reads."""
+    for part in reply.get("responses", ()):
+        if "response_range" in part:
+            yield part["response_range"]
+        yield from _ranges(part.get("response_txn", {}))
+
+
 class Etcd:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
         self.urls = list(urls)
@@ -145,7 +188,10 @@ class Etcd:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
         # etcd answers a transaction without a write from one member, which can be stale after a pause.
         through_log = delete("never-written")
-        floor = self.revision
+        task, fence = _FENCE.get()
+        if task is not asyncio.current_task() or all("request_range" in op for op in then):
+            fence = None
+        floor, then = self.revision, [fence.around(then)] if fence else then
         reply = await self.call(
             "kv/txn", {"compare": when, "success": [*then, through_log], "failure": otherwise}
         )
@@ -153,12 +199,12 @@ class Etcd:
         if revision < floor:
             raise Unavailable(f"etcd went back from revision {floor} to {revision}: it has lost writes")
         self.revision = max(self.revision, revision)
-        reads = [
-            _entries(part["response_range"])
-            for part in reply.get("responses", ())
-            if "response_range" in part
-        ]
-        return Outcome(reply.get("succeeded", False), revision, reads)
+        succeeded = reply.get("succeeded", False)
+        if fence and succeeded:
+            if not reply["responses"][0]["response_txn"].get("succeeded"):
+                raise Fenced("the request has been answered, or has come too late")
+            fence.last_write = revision
+        return Outcome(succeeded, revision, [_entries(found) for found in _ranges(reply)])
 
     async def get(self, key: str) -> Entry | None:
         """The key as it is now."""
@@ -226,7 +272,7 @@ class Etcd:
             # From 3.5 on a learner says "failed precondition", though any other member would answer.
             final = reply.get("code") in _FINAL_CODES and "not supported for learner" not in message
             raise (Refused if final else Unavailable)(message)
-        for found in reply, *(part.get("response_range", {}) for part in reply.get("responses", ())):
+        for found in reply, *_ranges(reply):
             if "kvs" in found:
                 found["kvs"] = [_entry(pair, url) for pair in found["kvs"]]
         return reply

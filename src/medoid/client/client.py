@@ -15,7 +15,7 @@ from medoid.client.discovery import connect
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
-from medoid.client.streams import PIECE_BYTES, download, regroup
+from medoid.client.streams import PIECE_BYTES, regroup
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import Conflict, NotFound
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
@@ -136,12 +136,11 @@ class Client:
             raise Conflict(f"collection {to!r} exists already")
         placing = {"partitions": partitions, "placement_key": original.info.placement_key}
         target = self._target(to, target, info.schema, info.rows, placing)
-        path = path_of("collections", name, "snapshots", info.name, "rows")
         rows = PIECE_BYTES // (4 * info.schema.dim + _ATTRIBUTE_BYTES * (1 + len(info.schema.attributes)))
 
         def feed(partition: int) -> Iterator[Part]:
             patience = self._transport.patience * PATIENCE_FACTOR
-            tables = download(self._transport, path, {"partition": partition}, patience)
+            tables = original.read_rows(info.name, partition, patience)
             return ((table, ()) for table in regroup(tables, rows))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]

@@ -4,7 +4,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Unpack
 
@@ -15,6 +15,7 @@ import pyarrow as pa
 from medoid.api.collections import (
     MAX_DELETE,
     NAME_PATTERN,
+    BeginImport,
     CollectionInfo,
     CreateSnapshot,
     Delete,
@@ -23,11 +24,12 @@ from medoid.api.collections import (
     SnapshotInfo,
     Written,
 )
+from medoid.api.headers import COLLECTION
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.client.job import Job
 from medoid.client.options import IdList, JobOptions, as_ids, check_names, is_table, plain, split_options
 from medoid.client.result import Result
-from medoid.client.streams import in_pieces
+from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.batches import from_arrays, from_table
@@ -56,7 +58,7 @@ def checked_name(name: str) -> str:
 
 
 class Collection:
-    """Safe to share between threads."""
+    """Safe to share between threads. It never stands for a later collection that is given the same name."""
 
     def __init__(self, transport: Transport, info: CollectionInfo) -> None:
         self._transport = transport
@@ -64,6 +66,7 @@ class Collection:
         self.info = info
         """As of the last `refresh`."""
         self._ticket = info.ticket, time.monotonic()
+        self._headers = {COLLECTION: info.uid}
 
     def __repr__(self) -> str:
         return f"<Collection {self.name}: {self.schema.dim} x {self.schema.vector_type}>"
@@ -159,6 +162,13 @@ class Collection:
                 return info
         raise NotFound(f"collection {self.name!r} has no snapshot {name!r}")
 
+    def read_rows(
+        self, snapshot: str, partition: int | None = None, patience: float | None = None
+    ) -> Iterator[pa.Table]:
+        """A snapshot's rows, or one partition's, a piece at a time."""
+        path = path_of("collections", self.name, "snapshots", snapshot, "rows")
+        return download(self._transport, path, {"partition": partition}, patience, self._headers)
+
     def delete_snapshot(self, name: str) -> None:
         self._call("DELETE", "snapshots", name)
 
@@ -170,6 +180,13 @@ class Collection:
     def imports(self) -> list[ImportInfo]:
         """The unfinished imports."""
         return self._call("GET", "imports", reply=list[ImportInfo])
+
+    def begin_import(self, begin: BeginImport) -> ImportInfo:
+        """For `send_rows` in parts. Most callers want `Client.import_files`."""
+        return self._call("POST", "imports", reply=ImportInfo, message=begin)
+
+    def finish_import(self, import_id: str) -> ImportInfo:
+        return self._call("POST", "imports", import_id, "finish", reply=ImportInfo)
 
     def abandon_import(self, import_id: str) -> None:
         """Let snapshots be taken again. The rows that the import wrote stay."""
@@ -213,9 +230,11 @@ class Collection:
             **{name: ids.to_numpy(zero_copy_only=False).tolist() for name, ids in lists.items()},
         )
         limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
-        return Job(self._transport, self._transport.call("POST", "/v1/jobs", JobInfo, message, limit=limit))
+        info = self._transport.call("POST", "/v1/jobs", JobInfo, message, limit=limit, headers=self._headers)
+        return Job(self._transport, info)
 
     def _call(self, method: str, *parts: str, **options: Any) -> Any:
+        options["headers"] = self._headers | options.get("headers", {})
         return self._transport.call(method, path_of("collections", self.name, *parts), **options)
 
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
-from medoid.client.transport import Transport, path_of
+from medoid.client.transport import Transport
 from medoid.errors import BadRequest
 from medoid.rows.checks import BadRow
 
@@ -53,8 +53,7 @@ class Import:
     def __init__(self, transport: Transport, collection: Collection, begin: BeginImport) -> None:
         self._transport = transport
         self._collection = collection
-        self._path = path_of("collections", collection.name, "imports")
-        self._info: ImportInfo = transport.call("POST", self._path, ImportInfo, begin)
+        self._info = collection.begin_import(begin)
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._slots = threading.Semaphore(self._senders)
@@ -68,8 +67,7 @@ class Import:
         self._send_all(feeds)
         if self._failures:
             raise self._explained(self._failures[0])
-        path = f"{self._path}/{self._info.import_id}/finish"
-        self._state.replaced = self._transport.call("POST", path, ImportInfo).replaced or 0
+        self._state.replaced = self._collection.finish_import(self._info.import_id).replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
             if self._supersedes(other):

@@ -15,7 +15,11 @@ _TRIES = 5
 
 
 def download(
-    transport: Transport, path: str, query: Mapping[str, Any] | None = None, patience: float | None = None
+    transport: Transport,
+    path: str,
+    query: Mapping[str, Any] | None = None,
+    patience: float | None = None,
+    headers: Mapping[str, str] | None = None,
 ) -> Iterator[pa.Table]:
     """An Arrow stream as tables. The first is empty, so that there is always one.
 
@@ -27,7 +31,12 @@ def download(
         position = 0
         try:
             with transport.request(
-                "GET", path, query=query, headers={"Accept": ARROW}, stream=True, patience=patience
+                "GET",
+                path,
+                query=query,
+                headers={"Accept": ARROW, **(headers or {})},
+                stream=True,
+                patience=patience,
             ) as reply:
                 reply.auto_close = False  # type: ignore[attr-defined]
                 reader = pa.ipc.open_stream(reply)

@@ -1,13 +1,15 @@
 """Requests to whichever coordinator answers.
 
-Every request of the API may safely run twice. So one that fails is sent again, and one whose coordinator has
-gone silent is also sent to the next: the first answer wins.
+A request that changes anything carries a name, under which it takes effect once. So one that fails is sent
+again, and one whose coordinator has gone silent is also sent to the next: the first answer wins.
 """
 
+import itertools
 import math
 import os
 import queue
 import random
+import secrets
 import socket
 import ssl
 import threading
@@ -22,7 +24,8 @@ import urllib3
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError
 
-from medoid.errors import BadRequest, Busy, Cancelled, Error, Unavailable, from_status
+from medoid.api.headers import LONG_AGO, NOW, REQUEST
+from medoid.errors import BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
 
 PATIENCE = 60.0  # seconds for which a request is tried again
 _FIRST_CONTACT = 2.0  # the same, if no coordinator has ever accepted a connection
@@ -77,6 +80,7 @@ class Transport:
         self._turn = random.randrange(len(self.urls))
         self._shunned_until = dict.fromkeys(self.urls, 0.0)
         self._contacted = False
+        self._now = LONG_AGO
 
     @property
     def _pool(self) -> urllib3.PoolManager:
@@ -97,7 +101,8 @@ class Transport:
     def call(self, method: str, path: str, reply: Any = Any, message: Any = None, **options: Any) -> Any:
         """Send `message` as JSON, and return the answer as the type `reply`. For options see `request`."""
         if message is not None:
-            options |= {"body": _encode(message), "headers": {"Content-Type": "application/json"}}
+            headers = {"Content-Type": "application/json", **options.get("headers", {})}
+            options |= {"body": _encode(message), "headers": headers}
         data = self.request(method, path, **options).data
         try:
             return msgspec.json.decode(data or b"null", type=reply)
@@ -124,8 +129,17 @@ class Transport:
         """
         fields = {name: _text(value) for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(fields, errors='replace')}" if fields else path
-        request = _Request(method, target, body, {**self._headers, **(headers or {})}, stream)
-        return self._race(request, self.patience if patience is None else patience, limit, expect)
+        patience, began = self.patience if patience is None else patience, time.monotonic()
+        for turn in itertools.count():
+            name = {} if method == "GET" else {REQUEST: f"{self._now}.{secrets.token_hex(12)}"}
+            request = _Request(method, target, body, {**self._headers, **name, **(headers or {})}, stream)
+            try:
+                return self._race(request, patience, limit, expect)
+            except Stale:  # only a sender who is still here can ask anew, so a late copy never does
+                if turn > 1 and time.monotonic() - began > patience:
+                    break
+                time.sleep(min(0.05 * turn, 1.0) * random.random())
+        raise Unavailable(f"what {method} {path} would change keeps changing: try again")
 
     def _race(self, request: _Request, patience: float, limit: float, expect: float) -> BaseHTTPResponse:
         outcomes: queue.SimpleQueue[tuple[str, BaseHTTPResponse | Exception]] = queue.SimpleQueue()
@@ -198,6 +212,7 @@ class Transport:
                 redirect=False,
                 preload_content=not request.stream,
             )
+            self._now = outcome.headers.get(NOW, self._now)
             if outcome.status >= 300:
                 outcome = _refusal(url, outcome)
             elif request.stream and (open_socket := getattr(outcome.connection, "sock", None)):

@@ -11,11 +11,14 @@ from medoid.catalog.etcd import Etcd
 from medoid.errors import Conflict, NotFound
 from medoid.net.peers import Peers
 from medoid.net.server import PING
-from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.nodes import Join, NodeInfo
 
 KEEP_CONNECTIONS = 600.0
 _NODES = "nodes/"
 _CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
+_REMOVED = "nodes-removed"  # written with every removal, which leaves no other trace
+RECORDS = "nodes"
+"""How all three kinds of key start."""
 
 
 class Members:
@@ -44,8 +47,12 @@ class Members:
                 pings = [self._peers.call(node.url, PING, None) for _ in range(2)]
                 await asyncio.gather(*pings, return_exceptions=True)
 
-    async def join(self, node: NodeInfo, _: memoryview) -> None:
-        """Record a node that has started. It stays draining if it was."""
+    async def join(self, join: Join, _: memoryview) -> int | None:
+        """Record a node that has started. It stays draining if it was.
+
+        A join that is older than the node's record, or than a removal, may be from a process that is gone.
+        """
+        node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
         while True:
             known, revision = await self._read(node.name)
             if known and known.machine != node.machine:
@@ -53,8 +60,16 @@ class Members:
                     f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
                 )
             node = msgspec.structs.replace(node, draining=bool(known and known.draining))
-            if node == known or await self._write(node.name, node, revision):
-                return
+            as_of, key = self._etcd.revision if join.as_of is None else join.as_of, _NODES + node.name
+            if revision > as_of:
+                return self._etcd.revision
+            # Written even if it is the same, so that the join of an earlier process cannot follow it.
+            writes = [etcd.put(key, records.encode(node)), *[etcd.put(_CHANGED, b"")] * (node != known)]
+            when = [etcd.at_revision(key, revision), etcd.none_written_after(_REMOVED, as_of)]
+            if (await self._etcd.txn(when, writes)).succeeded:
+                return None
+            if join.as_of is not None:
+                return self._etcd.revision
 
     async def set_draining(self, name: str, draining: bool) -> None:
         while True:
@@ -75,6 +90,8 @@ class Members:
 
     async def _write(self, name: str, node: NodeInfo | None, revision: int) -> bool:
         key = _NODES + name
-        change = etcd.put(key, records.encode(node)) if node else etcd.delete(key)
-        outcome = await self._etcd.txn([etcd.at_revision(key, revision)], [change, etcd.put(_CHANGED, b"")])
+        change = (
+            [etcd.put(key, records.encode(node))] if node else [etcd.delete(key), etcd.put(_REMOVED, b"")]
+        )
+        outcome = await self._etcd.txn([etcd.at_revision(key, revision)], [*change, etcd.put(_CHANGED, b"")])
         return outcome.succeeded

@@ -7,6 +7,8 @@ import random
 import socket
 import time
 
+import msgspec
+
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import running
@@ -15,7 +17,7 @@ from medoid.net.server import make_app, run_until_signalled
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.tasks.runner import Runner
-from medoid.protocol.nodes import JOIN, NodeInfo
+from medoid.protocol.nodes import JOIN, Join
 
 log = logging.getLogger(__name__)
 
@@ -33,19 +35,22 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
 
 async def _join(config: NodeConfig, peers: Peers) -> None:
     """Tell any one coordinator that this node is here."""
-    info = NodeInfo(
+    join = Join(
         name=config.name,
         machine=config.machine,
         box=f"{socket.gethostname()}:{config.box_dir}",
         cores=config.cores,
         url=config.url,
         algorithm=ALGORITHM_VERSION,
+        as_of=0,
     )
     shuffled = random.sample(config.coordinators, len(config.coordinators))
     for attempt, url in enumerate(itertools.cycle(shuffled)):
         began = time.monotonic()
         try:
-            return await peers.call(url, JOIN, info)
+            while revision := await peers.call(url, JOIN, join):
+                join = msgspec.structs.replace(join, as_of=revision)
+            return
         except Error as error:
             log.info("cannot join yet: %s", error)
             # A slow failure may mean that a thousand joining nodes swamp the coordinator: spread out.

@@ -18,4 +18,10 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Set by an operator: the node gets no new files, and its copies move away."""
 
 
-JOIN = Rpc("join", NodeInfo, type(None))
+class Join(NodeInfo, frozen=True, kw_only=True):
+    as_of: int | None = None
+    """A revision of the catalog that this process has been told. Nodes of release 0.1 send none."""
+
+
+JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]
+"""The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""

@@ -19,12 +19,17 @@ class Collections:
         self.recent: dict[str, Stored[Collection]] = {}
         """As last read, for a transaction that compares the revision anyway."""
 
-    async def get(self, name: str) -> Stored[Collection]:
+    async def get(self, name: str, uid: str | None = None) -> Stored[Collection]:
+        """With `uid`, only that collection, and never a later one of its name."""
         stored = await COLLECTIONS.get(self._etcd, name)
         if stored is None:
             self.recent.pop(name, None)
             raise NotFound(f"there is no collection {name[:200]!r}")
         self.recent[name] = stored
+        if uid not in (None, stored.record.uid):
+            raise NotFound(
+                f"collection {name!r} has been dropped, and the one that has its name now is another"
+            )
         return stored
 
     async def all(self) -> list[Collection]:

@@ -6,7 +6,8 @@ import time
 import msgspec
 
 from medoid.api.collections import BeginImport, ImportInfo
-from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS, PARTS, Collection, Import
+from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, PARTS, Collection, Import
+from medoid.catalog.etcd import Op
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import NotFound, TooLarge
@@ -77,7 +78,7 @@ class Imports:
             last = max((part.revision for part in parts), default=0)
             await self._etcd.txn(
                 [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],
-                [IMPORTS.delete(key), PARTS.delete_under(key + "/"), FINISHED_IMPORTS.put(key, done, lease)],
+                [*_ending(collection, key), FINISHED_IMPORTS.put(key, done, lease)],
             )
         if finished := await FINISHED_IMPORTS.get(self._etcd, key):
             return _info(collection, finished.record)
@@ -89,7 +90,7 @@ class Imports:
         if not 0 < number <= collection.imports:
             raise no_such_import(collection, import_id)
         key = _key(collection, number)
-        await self._etcd.txn((), [IMPORTS.delete(key), PARTS.delete_under(key + "/")])
+        await self._etcd.txn([IMPORTS.exists(key)], _ending(collection, key))
 
     async def _progress(self, collection: Collection, record: Import) -> ImportInfo:
         parts = await PARTS.scan(self._etcd, _key(collection, record.number) + "/")
@@ -102,6 +103,10 @@ class Imports:
 
 def _key(collection: Collection, number: int) -> str:
     return f"{collection.uid}/{import_id_of(collection, number)}"
+
+
+def _ending(collection: Collection, key: str) -> list[Op]:
+    return [IMPORTS.delete(key), PARTS.delete_under(key + "/"), IMPORT_ENDS.put(collection.uid + "/", key)]
 
 
 def _info(collection: Collection, record: Import) -> ImportInfo:

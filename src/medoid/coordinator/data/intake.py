@@ -61,6 +61,8 @@ class _Once(NamedTuple):
     guard: Compare
     lease: int = 0
     origin: int = 0
+    by_name: str | None = None
+    """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
 
 
 class Intake:
@@ -75,12 +77,21 @@ class Intake:
         self._backlog = backlog
 
     async def write(
-        self, stored: Stored[Collection], write: Write, check: Check, size: int, body: str
+        self,
+        stored: Stored[Collection],
+        write: Write,
+        check: Check,
+        size: int,
+        body: str,
+        by_name: bool = False,
     ) -> int:
-        """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes."""
+        """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
+
+        `by_name` is for a request that has not said which collection of this name it means.
+        """
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size)
-        once = await self._once(stored.record, write)
+        once = await self._once(stored.record, write, by_name)
         for _ in range(_ATTEMPTS):
             collection = stored.record
             if size <= _CHECKED_INLINE:
@@ -118,7 +129,8 @@ class Intake:
     ) -> tuple[Receipt | None, Stored[Collection] | None]:
         """The receipt that now stands for the write, if one does, and the collection."""
         collection = stored.record
-        ops = [once.table.put(once.key, receipt, once.lease)]
+        keys = [once.key, once.by_name] if once.by_name else [once.key]
+        ops = [once.table.put(key, receipt, once.lease) for key in keys]
         if file:
             batch = Batch(file=file, bulk=prepared.bulk, origin=once.origin, stamp=stamp)
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
@@ -129,16 +141,22 @@ class Intake:
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
         outcome = await self._etcd.txn(
-            [once.table.absent(once.key), once.guard, floor_allows(stamp), COLLECTIONS.unchanged(stored)],
+            [*map(once.table.absent, keys), once.guard, floor_allows(stamp), COLLECTIONS.unchanged(stored)],
             ops,
-            [once.table.read(once.key), COLLECTIONS.read(collection.name)],
+            [COLLECTIONS.read(collection.name), *map(once.table.read, keys)],
         )
         if outcome.succeeded:
             return receipt, stored
-        earlier = once.table.one(outcome.reads[0])
-        return earlier.record if earlier else None, COLLECTIONS.one(outcome.reads[1])
+        now, own, *by_name = outcome.reads
+        if any(by_name) and not own:
+            raise Conflict(
+                f"this request ID was used on an earlier collection named {collection.name!r}, so this may "
+                "be a late copy of that write, and was not made: use a new ID"
+            )
+        earlier = once.table.one(own)
+        return earlier.record if earlier else None, COLLECTIONS.one(now)
 
-    async def _once(self, collection: Collection, write: Write) -> _Once:
+    async def _once(self, collection: Collection, write: Write, by_name: bool) -> _Once:
         uid, now = collection.uid, await self._clock.now()
         if (write.import_id is None) != (write.part is None):
             raise BadRequest("import_id and part go together")
@@ -148,15 +166,22 @@ class Intake:
                 origin_of(import_number(collection, write.import_id), write.part),
             )
             return _Once(PARTS, f"{key}/{write.part}", IMPORTS.exists(key), origin=origin)
+        named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
             lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
-            return _Once(UNTIMED_RECEIPTS, f"{uid}/{write.request_id}", horizon_allows(now), int(lease["ID"]))
+            return _Once(
+                UNTIMED_RECEIPTS,
+                f"{uid}/{write.request_id}",
+                horizon_allows(now),
+                int(lease["ID"]),
+                by_name=named,
+            )
         # A write without a request ID gets one too: the commit itself may be sent twice.
         ticket = now if write.ticket is None else write.ticket
         if ticket > now + max(self._window, 60):
             raise BadRequest(f"ticket {ticket} was not issued by this cluster")
         key = f"{sortable(ticket)}/{uid}/{write.request_id or secrets.token_hex(12)}"
-        return _Once(RECEIPTS, key, horizon_allows(ticket))
+        return _Once(RECEIPTS, key, horizon_allows(ticket), by_name=named and f"{sortable(ticket)}/{named}")
 
     async def _check_guard(self, collection: Collection, write: Write) -> None:
         await self._clock.refresh()

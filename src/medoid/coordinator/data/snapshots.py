@@ -73,9 +73,11 @@ class Snapshots:
         self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
         self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
 
-    async def take(self, collection: str, name: str | None, partial: bool = False) -> Snapshot:
+    async def take(
+        self, collection: str, name: str | None, partial: bool = False, uid: str | None = None
+    ) -> Snapshot:
         """The named snapshot or, without a name, one that holds every write acknowledged so far."""
-        found = (await Collections(self._etcd).get(collection)).record
+        found = (await Collections(self._etcd).get(collection, uid)).record
         record = await self.create(found, None, partial) if name is None else await self.get(found, name)
         return await self.open(found, record)
 

@@ -27,7 +27,15 @@ class Access:
         self._read_at = float("-inf")
         self._reading = asyncio.Lock()
         self.routes = [
-            Route("POST", "/v1/tokens", self._create, "admin", body=CreateToken, reply=NewToken),
+            Route(
+                "POST",
+                "/v1/tokens",
+                self._create,
+                "admin",
+                body=CreateToken,
+                reply=NewToken,
+                own_receipt=True,
+            ),
             Route("GET", "/v1/tokens", self._list, "admin", reply=list[TokenInfo]),
             Route("DELETE", "/v1/tokens/{id}", self._revoke, "admin", reply=TokenInfo),
         ]

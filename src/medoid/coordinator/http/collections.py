@@ -10,7 +10,7 @@ from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
 from medoid.api.jobs import ARROW
-from medoid.catalog.data import Collection, SnapshotRecord
+from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
@@ -51,6 +51,7 @@ def collection_routes(data: Data) -> list[Route]:
             reply=api.Written,
             query=api.Write,
             bulk=True,
+            own_receipt=True,
         ),
         Route(
             "POST",
@@ -60,6 +61,7 @@ def collection_routes(data: Data) -> list[Route]:
             body=api.Delete,
             reply=api.Deleted,
             query=api.Write,
+            own_receipt=True,
         ),
         Route(
             "POST", snapshots, on.create_snapshot, "write", body=api.CreateSnapshot, reply=api.SnapshotInfo
@@ -81,6 +83,7 @@ class _Handlers:
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
+        call.means(f"{DROPPED.prefix}{call.body.name}/")
         return await self._info(await self._data.collections.create(call.body, call.caller.team))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
@@ -97,14 +100,14 @@ class _Handlers:
 
     async def drop_collection(self, call: Call) -> None:
         """Drop a collection with all its snapshots. This is refused while a job runs on it."""
+        uid = call.query.uid or call.uid
         try:
-            stored = await self._data.collections.get(call.path["collection"])
+            stored = await self._data.collections.get(call.path["collection"], uid)
         except NotFound:
-            if call.query.uid is None:
+            if uid is None:
                 raise
             return
-        if call.query.uid in (None, stored.record.uid):
-            await self._data.collections.drop(_owned(stored, call).record)
+        await self._data.collections.drop(_owned(stored, call).record)
 
     async def insert_rows(self, call: Call) -> api.Written:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""
@@ -128,16 +131,16 @@ class _Handlers:
 
         async def insert(stored: Stored[Collection]) -> api.Written:
             rows = await self._data.intake.write(
-                _owned(stored, call), write, check, len(body), xxh3_64_hexdigest(body)
+                _owned(stored, call), write, check, len(body), xxh3_64_hexdigest(body), by_name=not call.uid
             )
             return api.Written(rows=rows, ticket=await self._data.clock.now())
 
         # A small insert saves a trip to etcd. The collection that it remembers may have been replaced.
         recent = self._data.collections.recent.get(call.path["collection"])
-        if recent and len(body) <= _SMALL_INSERT:
+        if recent and call.uid in (None, recent.record.uid) and len(body) <= _SMALL_INSERT:
             with contextlib.suppress(BadRequest):
                 return await insert(recent)
-        return await insert(await self._data.collections.get(call.path["collection"]))
+        return await insert(await self._stored(call))
 
     async def delete_rows(self, call: Call) -> api.Deleted:
         """Delete rows by ID. Snapshots keep them, and the reply names those that do."""
@@ -146,7 +149,12 @@ class _Handlers:
             raise BadRequest("an import cannot delete rows")
         ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
         rows = await self._data.intake.write(
-            stored, call.query, lambda _: pa.table({ID: ids}), len(body), xxh3_64_hexdigest(body)
+            stored,
+            call.query,
+            lambda _: pa.table({ID: ids}),
+            len(body),
+            xxh3_64_hexdigest(body),
+            by_name=not call.uid,
         )
         deleted = api.Deleted(rows=rows, ticket=await self._data.clock.now())
         if not (call.body.find_snapshots and rows):
@@ -176,11 +184,15 @@ class _Handlers:
 
     async def delete_snapshot(self, call: Call) -> None:
         """Delete a snapshot. Its name is never used again. This is refused while a job runs on it."""
-        await self._data.snapshots.delete((await self._find_own(call)).record, call.path["snapshot"])
+        collection, name = (await self._find_own(call)).record, call.path["snapshot"]
+        call.means(f"{SNAPSHOTS.prefix}{collection.uid}/{name}")
+        await self._data.snapshots.delete(collection, name)
 
     async def export_snapshot(self, call: Call) -> web.StreamResponse:
         """Stream a snapshot's rows, or one partition's."""
-        snapshot = await self._data.snapshots.take(call.path["collection"], call.path["snapshot"])
+        snapshot = await self._data.snapshots.take(
+            call.path["collection"], call.path["snapshot"], uid=call.uid
+        )
         partitions, only = range(len(snapshot.rows)), call.query.partition
         if only is not None and only not in partitions:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
@@ -191,7 +203,9 @@ class _Handlers:
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""
-        return await self._data.imports.begin((await self._find_own(call)).record, call.body)
+        collection = (await self._find_own(call)).record
+        call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
+        return await self._data.imports.begin(collection, call.body)
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
         """List a collection's unfinished imports."""
@@ -205,11 +219,14 @@ class _Handlers:
         """Give up an import. The rows that it has written stay."""
         await self._data.imports.abandon((await self._find_own(call)).record, call.path["import_id"])
 
+    async def _stored(self, call: Call) -> Stored[Collection]:
+        return await self._data.collections.get(call.path["collection"], call.uid)
+
     async def _find(self, call: Call) -> Collection:
-        return (await self._data.collections.get(call.path["collection"])).record
+        return (await self._stored(call)).record
 
     async def _find_own(self, call: Call) -> Stored[Collection]:
-        return _owned(await self._data.collections.get(call.path["collection"]), call)
+        return _owned(await self._stored(call), call)
 
     async def _info(self, collection: Collection) -> api.CollectionInfo:
         return api.CollectionInfo(

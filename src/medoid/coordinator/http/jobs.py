@@ -10,7 +10,7 @@ from aiohttp import web
 
 from medoid.api.jobs import ARROW, JobInfo, Result, Submit
 from medoid.api.results import read_result, with_public_names
-from medoid.catalog.jobs import JobRecord, job_blob
+from medoid.catalog.jobs import OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
@@ -58,7 +58,7 @@ class JobRoutes:
 
     async def _submit(self, call: Call) -> JobInfo:
         """Start a job. Once this returns, the job survives any restart."""
-        return await self._jobs.submit(call.body, call.caller.team)
+        return await self._jobs.submit(call.body, call.caller.team, call.uid)
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
@@ -71,6 +71,7 @@ class JobRoutes:
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
+        call.means(OUTLINES.prefix + call.path["job"])
         return await self._jobs.cancel(await self._own(call))
 
     async def _result(self, call: Call) -> Result | web.Response:
@@ -101,7 +102,7 @@ class JobRoutes:
     async def _describe(self, call: Call) -> Description:
         """A snapshot's rows, attribute types, nulls and common values."""
         snapshot = await self._data.snapshots.take(
-            call.path["collection"], call.query.snapshot, call.query.partial
+            call.path["collection"], call.query.snapshot, call.query.partial, call.uid
         )
         return await self._queries.describe(call.caller.team, snapshot)
 

@@ -4,6 +4,7 @@ import asyncio
 
 from medoid.api.operations import NodeNames, NodeState
 from medoid.catalog import coordinators
+from medoid.coordinator import members
 from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
@@ -51,6 +52,7 @@ class NodeRoutes:
 
     async def _drain(self, call: Call) -> list[str]:
         """Start moving all copies off these nodes or machines. Returns the nodes' names."""
+        call.means(members.RECORDS)
         leaving = await self._named(call.body.names)
         staying = [
             node for node in self._members.nodes.values() if node.name not in leaving and not node.draining
@@ -63,6 +65,7 @@ class NodeRoutes:
 
     async def _undrain(self, call: Call) -> list[str]:
         """Let draining nodes or machines take copies again. Returns the nodes' names."""
+        call.means(members.RECORDS)
         returning = await self._named(call.body.names)
         for name in returning:
             await self._members.set_draining(name, False)
@@ -70,6 +73,7 @@ class NodeRoutes:
 
     async def _remove(self, call: Call) -> list[str]:
         """Forget nodes that are drained or dead, and dead coordinators. Returns their names."""
+        call.means(members.RECORDS)
         names = set(call.body.names)
         nodes = [node for node in await self._list() if names & {node.name, node.machine}]
         for node in nodes:

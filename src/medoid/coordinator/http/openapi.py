@@ -8,7 +8,8 @@ from typing import Any
 
 import msgspec
 
-from medoid.api.jobs import ARROW, Failure
+from medoid.api import headers
+from medoid.api.jobs import ARROW, Failure, Submit
 from medoid.coordinator.http.routes import Route
 
 _SCHEMAS = "#/components/schemas/"
@@ -46,6 +47,10 @@ def _operation(route: Route, schemas: dict[Any, Any], components: dict[str, Any]
             {"name": name, "in": "query", "required": name in query["required"], "schema": schema}
             for name, schema in query["properties"].items()
         ]
+    if route.fenced:
+        parameters.append(_header(headers.REQUEST, f"A recent reply's {headers.NOW}, a dot, and a new ID."))
+    if "{collection}" in route.path or route.body is Submit:
+        parameters.append(_header(headers.COLLECTION, "The collection's uid."))
     reply = {"content": {_JSON: {"schema": schemas[route.reply]}}} if route.reply else {}
     operation = {
         "operationId": "_".join([route.method.lower(), *re.findall(r"\w+", route.path.removeprefix("/v1"))]),
@@ -61,3 +66,7 @@ def _operation(route: Route, schemas: dict[Any, Any], components: dict[str, Any]
         content = {_JSON: {"schema": schemas[route.body]}, **({ARROW: {}} if route.bulk else {})}
         operation["requestBody"] = {"required": True, "content": content}
     return operation
+
+
+def _header(name: str, description: str) -> dict[str, Any]:
+    return {"name": name, "in": "header", "description": description, "schema": {"type": "string"}}

@@ -14,6 +14,7 @@ from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
 from medoid.coordinator.http.backups import BackupRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Surveyor
 from medoid.net.loops import every
@@ -29,7 +30,7 @@ class PublicApi:
         self._checks = checks
         self._surveyor = Surveyor(context)
         access = Access(context)
-        self._router = Router(app, access.authorize)
+        self._router = Router(app, access.authorize, Once(context, data.clock))
         self._router.add(
             *routes,
             *access.routes,

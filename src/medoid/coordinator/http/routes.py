@@ -10,10 +10,13 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from medoid.api import headers
 from medoid.api.operations import Role
+from medoid.catalog.etcd import Fence
 from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
-from medoid.errors import BadRequest, Error
+from medoid.coordinator.http.once import Once
+from medoid.errors import BadRequest, Error, Unauthorized
 
 _HUNG_UP = 499
 _LONGEST_CAUSE = 500
@@ -33,6 +36,17 @@ class Call:
     query: Any
     body: Any
     """The route's message, or the raw bytes if the route takes bulk bodies."""
+    fence: Fence | None = None
+
+    @property
+    def uid(self) -> str | None:
+        """Of the collection that the caller means, if it says."""
+        return self.request.headers.get(headers.COLLECTION)
+
+    def means(self, prefix: str) -> None:
+        """Change nothing if a record under `prefix` is newer than the request, which may then be late."""
+        if self.fence:
+            self.fence.meant.append(prefix)
 
 
 @dataclass(frozen=True)
@@ -47,6 +61,12 @@ class Route:
     body: Any = None
     bulk: bool = False
     """The body may be Arrow as well as JSON, so the handler decodes it."""
+    own_receipt: bool = False
+    """The handler itself makes a request take effect once, and no answer is kept."""
+
+    @property
+    def fenced(self) -> bool:
+        return self.method != "GET" and not self.own_receipt
 
 
 Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
@@ -55,16 +75,24 @@ Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
 class Router:
     """Every route goes through here: the token first, then the limits, then the checks of its messages."""
 
-    def __init__(self, app: web.Application, authorize: Authorize) -> None:
+    def __init__(self, app: web.Application, authorize: Authorize, once: Once) -> None:
         self.routes: list[Route] = []
         self._app = app
         self._authorize = authorize
+        self._once = once
+        self._added: set[web.AbstractRoute] = set()
         self._bodies = Bodies()
+        app.on_response_prepare.append(self._tell_time)
 
     def add(self, *routes: Route) -> None:
         self.routes += routes
         for route in routes:
-            self._app.router.add_route(route.method, route.path, functools.partial(self._count, route))
+            handler = functools.partial(self._count, route)
+            self._added.add(self._app.router.add_route(route.method, route.path, handler))
+
+    async def _tell_time(self, request: web.Request, response: web.StreamResponse) -> None:
+        if request.match_info.route in self._added and response.status != Unauthorized.status:
+            response.headers[headers.NOW] = self._once.now
 
     async def _count(self, route: Route, request: web.Request) -> web.StreamResponse:
         status, began = _HUNG_UP, time.monotonic()
@@ -84,14 +112,21 @@ class Router:
         if not request.raw_path.isascii():
             raise BadRequest("the URL must be ASCII: percent-encode the rest")
         receiving = self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext()
-        async with receiving as body:
+        async with receiving as raw:
             try:
                 query = route.query and msgspec.convert(dict(request.query), route.query, strict=False)
-                if body is not None and not route.bulk:
-                    body = msgspec.json.decode(body, type=route.body)
+                body = raw if raw is None or route.bulk else msgspec.json.decode(raw, type=route.body)
             except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
-            reply = await route.handler(Call(request, caller, dict(request.match_info), query, body))
-        if isinstance(reply, web.StreamResponse):
-            return reply
-        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+            async def handle(fence: Fence | None) -> web.StreamResponse:
+                reply = await route.handler(
+                    Call(request, caller, dict(request.match_info), query, body, fence)
+                )
+                if isinstance(reply, web.StreamResponse):
+                    return reply
+                return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+            if route.fenced and headers.REQUEST in request.headers:
+                return await self._once.serve(request, caller.team, raw, handle)
+            return await handle(None)

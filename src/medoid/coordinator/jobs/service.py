@@ -55,14 +55,15 @@ class Jobs:
         self._runs: dict[str, Run] = {}
         self._handed_over: dict[str, float] = {}
 
-    async def submit(self, asked: Submit, team: str) -> JobInfo:
+    async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
+        """With `uid`, only on that collection."""
         job, submitted = asked.job or secrets.token_hex(8), time.time()
         submission = digest_of(msgspec.structs.replace(asked, job=None), team)
         try:
             async with asyncio.timeout(asked.timeout):
                 while not (record := await self.catalog.get(job)):
                     await self._check_room(team)
-                    if record := await self._accept(asked, job, team, submitted, submission):
+                    if record := await self._accept(asked, uid, job, team, submitted, submission):
                         break
         except TimeoutError:
             raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
@@ -165,10 +166,10 @@ class Jobs:
             raise Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
 
     async def _accept(
-        self, asked: Submit, job: str, team: str, submitted: float, submission: str
+        self, asked: Submit, uid: str | None, job: str, team: str, submitted: float, submission: str
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
-        snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial)
+        snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid=uid)
         kind: Kind = "select" if asked.ids is None else "score"
         request = Request(**{name: getattr(asked, name) for name in Request.__struct_fields__})
         request = resolve(request, kind, snapshot.schema)

@@ -1,0 +1,13 @@
+"""The headers that keep a request from doing harm when it arrives late or twice. All are optional."""
+
+NOW = "Medoid-Now"
+"""In every reply: the cluster's clock and the catalog's revision, as TICKET.REVISION."""
+
+REQUEST = "Medoid-Request"
+"""TICKET.REVISION.ID: the last NOW that the sender saw, and an ID that every retry repeats."""
+REQUEST_PATTERN = r"^([0-9]{1,12})\.([0-9]{1,18})\.([A-Za-z0-9_-]{1,64})\Z"
+LONG_AGO = "0.0"
+"""Stands for NOW until a reply has come."""
+
+COLLECTION = "Medoid-Collection"
+"""The uid of the collection that the request means, whose name may have gone to another."""

@@ -1,0 +1,55 @@
+"""The first answer to each request. Once it is on record, no other copy of the request can write.
+
+receipts/TICKET/answers/REQUEST         the answer
+receipts/TICKET/answers/REQUEST/acted   put by each write that a copy makes before then
+
+Both go when the horizon passes the ticket, and from then on the horizon itself stops every copy.
+"""
+
+import msgspec
+
+from medoid.catalog import etcd
+from medoid.catalog.clock import horizon_allows, sortable
+from medoid.catalog.data import RECEIPTS
+from medoid.catalog.etcd import Etcd, Fence
+from medoid.catalog.tables import Table
+
+
+class Answer(msgspec.Struct, frozen=True):
+    status: int
+    text: str | None
+    """A reply's JSON or a refusal's message; None for a reply that is too large to keep."""
+
+
+_ANSWERS = Table(RECEIPTS.prefix, Answer)
+
+
+class Copy:
+    """One arrival of a request."""
+
+    def __init__(self, store: Etcd, ticket: int, revision: int, request: str) -> None:
+        self._etcd = store
+        self._key = f"{sortable(ticket)}/answers/{request}"
+        self._acted = f"{_ANSWERS.prefix}{self._key}/acted"
+        self._began = store.revision
+        self.fence = Fence(
+            when=[_ANSWERS.absent(self._key), horizon_allows(ticket)],
+            also=[etcd.put(self._acted, b"")],
+            as_of=revision,
+        )
+
+    async def settle(self, answer: Answer) -> Answer | None:
+        """Record `answer` unless there is one, and return the one that stands.
+
+        None if it is a refusal and another copy has written meanwhile: it may no longer be true.
+        """
+        when = [_ANSWERS.absent(self._key)]
+        if answer.status != 200:
+            when.append(etcd.none_written_after(self._acted, max(self._began, self.fence.last_write)))
+        outcome = await self._etcd.txn(
+            when, [_ANSWERS.put(self._key, answer), etcd.delete(self._acted)], [_ANSWERS.read(self._key)]
+        )
+        if outcome.succeeded:
+            return answer
+        first = _ANSWERS.one(outcome.reads[0])
+        return first.record if first else None
