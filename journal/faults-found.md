@@ -74,6 +74,34 @@ nothing about time: only the benchmark showed it.
 | before | 11.1 | 8.2 | 8.5 | 4.9 |
 | after (e5ae979) | 0.2 | 1.6 | 0.9 | 1.5 |
 
+## The daily backup destroyed the only good one
+
+At 05bc88b: back up, lose the catalog, start the cluster, and let the same command run again. It wrote the empty catalog over the file,
+and `status` said healthy. Five more of the kind turned up once the question was "what can cost us a backup?":
+
+| | What was lost |
+|---|---|
+| Holds were released when a backup was asked for | two runs whose answer or file was lost, or one late request, released every good backup |
+| The latest caller's `--keep` applied to all | one backup by hand released 28 of a schedule's 30 |
+| Holds were ordered by etcd's revision, which starts again after a restore | with `--keep 1` a new backup released itself |
+| A backup that lacked files counted like any other | two days after a loss of files, the last whole backup went |
+| A restore let all other files be collected | restoring the wrong backup ruined the right one in 30 s |
+
+The tests missed them because each made exactly one backup, and restored it at once. Nothing ran the command a second time, as a
+schedule does, and the fault workload has no backups. [operations.md](operations.md#backups) has the design.
+
+## A newer etcd lost a safety check without a word
+
+Found by reading etcd's source. The two settings whose names change between versions were passed as variables, on purpose, because an unknown
+flag is fatal. That turned a loud failure into a silent one: 3.7 only warns about a variable that it does not know. They are flags now, chosen by
+version and tried with `--version` before the member gives up anything.
+
+Running every build that Debian and conda-forge offer showed the same at the other end. 3.4.3 passed as "3.4 or later", but has no
+`/members/hashkv`, and the audit takes any failure there for a member that is away, so it would never have compared anything. And a program
+that would not start at all was blamed on the disk, so its member gave up its seat and erased a good copy.
+
+The tests missed these because they ran one etcd, and no test looked at what it was given.
+
 ## Runs that found nothing
 
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the

@@ -43,6 +43,18 @@ could drop their rows. It takes on the old catalog's name last, because that is 
 new catalog, which nodes join only by restarting: epoch numbers repeat after a restore, and a node's cache would answer for the wrong rows.
 Tokens stay out by default, since one may have been revoked after the backup.
 
+**When a backup may go.** The first design kept the last `--keep` holds and released the rest while making a new one, which lost good backups in
+[several ways](faults-found.md#the-daily-backup-destroyed-the-only-good-one). The options were weighed on paper:
+
+| Option | |
+|---|---|
+| Only the command line checks the file that it replaces | Misses curl, and scripts that rotate dated files. Kept, but as a second guard, for nodes that have not joined yet. |
+| Release by age | A schedule that has been failing for a week would then have nothing. |
+| Never release unless told | The disks fill with replaced files. |
+| **Each backup counts down as later, whole ones are reported saved** | Chosen. It costs curl users a second call. Late and repeated requests change nothing. |
+
+A restore cannot find other backups' holds, since the records that named them were lost with the catalog. So it holds every file that it finds.
+
 ## The cost of TLS
 
 The first comparison, at 0e75f12 on a quiet 32-core box, had the main job at 48.1 s with TLS against 43.2 s without (+11%), and
