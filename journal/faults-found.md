@@ -102,6 +102,20 @@ that would not start at all was blamed on the disk, so its member gave up its se
 
 The tests missed these because they ran one etcd, and no test looked at what it was given.
 
+## Filters passed the wrong rows, and options vanished
+
+[filters.md](filters.md) has the design. Why the tests missed each:
+
+| Fault | Why |
+|---|---|
+| float32 and decimals against a literal | The oracle was SQLite, which has one float type, and it was fed the rows *after* they were stored. A fault in storing was on both sides |
+| times in text, zones, a time of day against a date | SQLite has no dates, so the generator used only bare dates, where text order is right |
+| a backslash in `like`; a name in single quotes | No generated pattern had a backslash, and every generated condition had a column |
+| a second `--exclude`, `--given`, `--where` or any other option | click keeps the last. Each test gave each option once |
+| two equal JSON keys or query parameters; a query or body on a route that takes none | The fuzzer asked only that no request ends in a 500. A 200 passed |
+| `select(k, ids=...)` scored instead; `id_column` with an array; `--columns` with `--out ids.txt` | Names were checked against the known ones, not against the call |
+| `--exclude` from a pipe was empty for `--assignments` | Pipes and assignments were tested apart |
+
 ## Runs that found nothing
 
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the

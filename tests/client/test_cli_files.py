@@ -233,9 +233,11 @@ def test_npy_holds_integer_ids_or_a_datacomp_subset(rows, tmp_path):
 @pytest.mark.parametrize(
     "where", ["tag != 'caf\xe9'", "tag not in ('cafe\u0301', 'x')", "tag not like '%f\xe9'"]
 )
-def test_both_spellings_of_an_accent_match(tmp_path, where):
+def test_the_other_spelling_of_an_accent_is_never_passed_over(tmp_path, where):
     rows = write_parquet(tmp_path / "rows.parquet", DATA[:3], tag=["caf\xe9", "cafe\u0301", "cafe"])
-    assert cli_json("select", "--from", rows, "-k", 3, "--where", where)["ids"] == [2]
+    assert "both spellings" in refusal("select", "--from", rows, "-k", 3, "--where", where)
+    both = "tag not in ('caf\xe9', 'cafe\u0301')"
+    assert cli_json("select", "--from", rows, "-k", 3, "--where", both)["ids"] == [2]
 
 
 @pytest.mark.parametrize(("written", "read"), [(["7.0", "80.0"], [7, 80]), (["7", "7.0"], ["7", "7.0"])])

@@ -103,6 +103,14 @@ def test_stored_snapshots_give_the_same_subset_again(opened, answers):
     )
 
 
+def test_a_result_from_before_filters_followed_duckdb_answers_no_new_job(opened, answers):
+    recorded = answers["results"][0]
+    numbers = opened.client(answers["token"]).collection("numbers")
+    again = numbers.select(**recorded["request"], given=[10, 20], snapshot=recorded["snapshot"])
+    assert "score" in [stage.name for stage in again.trace]
+    assert again.points == recorded["points"]
+
+
 def test_an_unfinished_import_carries_on(opened):
     http, path = opened.transport(), "/v1/collections/arriving"
     resumed = http.call("POST", f"{path}/imports", message={"fingerprint": "two parts"})

@@ -21,10 +21,17 @@ VALUES = {
     "date": DAYS,
     "safe": [True, False],
 }
-NUMBERS = ["n", "x", '"odd ""name"""', "id"], ["0", "1", "-3", "1.5", "2.0", "1e30", "9007199254740992", ".5"]
+NUMBERS = (
+    ["n", "x", '"odd ""name"""', "id"],
+    ["0", "1", "-3", "1.5", "2.0", f"{10**30}", "9007199254740992", ".5"],
+)
 TEXTS = ["notes"], ["''", "'a'", "'it''s'", "'图像'", "'b'"]
 DATES = ["date"], ["'2024-01-02'", "'2023-12-31'", "'2024-01-31'"]
 FLAGS = ["safe"], ["true", "FALSE"]
+
+
+def mask(where, rows):
+    return filter_mask(where, rows, infer_schema(rows))
 
 
 @pytest.fixture(scope="module")
@@ -69,7 +76,7 @@ def test_filters_agree_with_sqlite(rows):
         for _ in range(3000):
             where = random_filter(generator)
             expected = [row for (row,) in database.execute(f"select id from t where {where} order by id")]
-            assert np.flatnonzero(filter_mask(where, rows)).tolist() == expected, where
+            assert np.flatnonzero(mask(where, rows)).tolist() == expected, where
 
 
 @pytest.mark.timeout(300)
@@ -87,7 +94,7 @@ def test_garbled_filters_are_refused_without_data_or_run(rows):
             check_filter(where, schema)
         except BadRequest:
             continue
-        assert filter_mask(where, rows).shape == (300,)
+        assert mask(where, rows).shape == (300,)
         accepted += 1
     assert accepted > 100
 
@@ -96,8 +103,8 @@ def test_timestamps():
     times = [datetime.datetime(2024, 1, 1, hour) for hour in (0, 9, 23)]
     batch = from_arrays(None, np.ones((3, 1)), {"at": times})
     rows = check_rows(batch, infer_schema(batch))
-    assert filter_mask("at > date '2024-01-01'", rows).tolist() == [False, True, True]
-    assert filter_mask("at in ('2024-01-01T10:00+01:00')", rows).tolist() == [False, True, False]
+    assert mask("at > date '2024-01-01'", rows).tolist() == [False, True, True]
+    assert mask("at in (timestamptz '2024-01-01T10:00+01:00')", rows).tolist() == [False, True, False]
 
 
 @pytest.mark.parametrize(
@@ -106,14 +113,28 @@ def test_timestamps():
         ("sorce = 'a'", "unknown column 'sorce'.*'notes'"),
         ('notes = "a"', "single quotes"),
         ('"$vector" is null', "unknown column"),
-        ("n = '1'", r"column 'n' \(int64\) with '1' \(string\)"),
-        ("notes in ('a', 1)", r"with 1 \(int64\)"),
+        ("n = '1'", r"column 'n' \(int64\) with '1' \(text\)"),
+        ("notes in ('a', 1)", r"1 \(number\)"),
         ("date > '01/02/2024'", "not a date"),
         ("n like 'a'", "needs text"),
         ("n", "not a condition"),
         ("n = 1; drop table t", "character 6"),
         ("n = 1 andsafe", "character 7"),
         ("n >", "ends before"),
+        ("date >= 2024-03-02", "single quotes: '2024-03-02'"),
+        ("'notes' != 'a'", "names no column"),
+        ("'notes' is not null", "names no column"),
+        ("'notes' not like 'a%'", "names no column"),
+        ("'safe'", "names no column"),
+        ("date >= '2024-01-02 12:00'", "time of day.*write timestamp"),
+        ("date < timestamp '2024-01-02 12:00:00+01:00'", "time zone.*write timestamptz"),
+        ("date < timestamp '2024-01-02 12:00:00.0000005'", "not a date"),
+        ("date = '20240102'", "not a date"),
+        (r"notes like 'a\_'", "two readings"),
+        ("notes like 'a!' escape '!'", "ends in its escape"),
+        ("notes like 'a' with '!'", "only `escape`"),
+        ("notes > date '2024-01-02'", "::timestamp"),
+        ("n::text = '1'", "cannot be cast"),
     ],
 )
 def test_errors_name_the_cause(rows, where, message):
@@ -124,15 +145,15 @@ def test_errors_name_the_cause(rows, where, message):
 def test_limits(rows):
     for where in ["not " * 10_000 + "safe", " or ".join(["safe"] * 257), "n = 1" + " " * 65_536]:
         with pytest.raises(TooLarge):
-            filter_mask(where, rows)
-    assert filter_mask("(" * 30_000 + "id < 5" + ")" * 30_000, rows).sum() == 5
-    assert filter_mask(f"id in {tuple(range(100, 9000))}", rows).sum() == 200
+            mask(where, rows)
+    assert mask("(" * 30_000 + "id < 5" + ")" * 30_000, rows).sum() == 5
+    assert mask(f"id in {tuple(range(100, 9000))}", rows).sum() == 200
 
 
 @pytest.mark.parametrize("spelling", ["31/01/2024", "1/31/24", "31.01.2024", "2024/01/31", "31 Jan 2024"])
 def test_text_that_does_not_sort_by_date_is_not_ordered_as_dates(spelling):
     batch = from_arrays(None, np.ones((3, 1)), {"day": ["2024-01-31", None, spelling]})
     rows = check_rows(batch, infer_schema(batch))
-    assert filter_mask("day >= '2024-01-15'", rows[:2]).tolist() == [True, False]
+    assert mask("day >= '2024-01-15'", rows[:2]).tolist() == [True, False]
     with pytest.raises(BadRequest, match=spelling):
-        filter_mask("day between '2024-01-15' and '2024-02-15'", rows)
+        mask("day between '2024-01-15' and '2024-02-15'", rows)

@@ -34,6 +34,8 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Take that fresh snapshot even while an import is unfinished."""
     job: JobId | None = None
     """An ID of the client's choosing makes a retry start the job only once."""
+    where: str | list[str] | None = None  # type: ignore[assignment]
+    """Several filters must all hold."""
     ids: Ids | None = None
     given: Ids | None = None
     exclude: Ids | None = None

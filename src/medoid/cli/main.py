@@ -8,6 +8,7 @@ import sys
 import click
 
 from medoid.cli.no_pandas import keep_pandas_out
+from medoid.cli.options import refuse_repeats
 from medoid.errors import BadRequest, Error, Unavailable
 
 # name: (where it is in medoid.cli, summary). Only the module of the command that runs is imported.
@@ -81,6 +82,7 @@ def main() -> None:
 def run(arguments: list[str]) -> int:
     """Run one command and return its exit code. Whatever goes wrong becomes one plain message."""
     try:
+        refuse_repeats(medoid, arguments)
         with medoid.make_context("medoid", arguments) as context:
             medoid.invoke(context)
         sys.stdout.flush()

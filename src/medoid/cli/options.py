@@ -1,5 +1,6 @@
 """Options that several commands share."""
 
+from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -51,10 +52,25 @@ request = together(
     click.option("--gamma", type=float, metavar="G", help="For rbf: exp(-G * squared distance)."),
     click.option("--threshold", type=float, metavar="T", help="For coverage: the least cosine that covers."),
     click.option("--seed", type=int, metavar="S", help="Default: 0."),
-    click.option("--where", metavar="EXPR", help="Only these rows: \"source in ('a', 'b') and day >= 270\"."),
+    click.option(
+        "--where",
+        metavar="EXPR",
+        multiple=True,
+        help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
+    ),
     click.option("--weight", metavar="COLUMN", help="Count each point this many times."),
-    click.option("--given", metavar="FILE", help="Points already chosen: they cover, and are not returned."),
-    click.option("--exclude", metavar="FILE", help="Points that are neither picked nor counted."),
+    click.option(
+        "--given",
+        metavar="FILE",
+        multiple=True,
+        help="Points already chosen: they cover, and are not returned. May be repeated.",
+    ),
+    click.option(
+        "--exclude",
+        metavar="FILE",
+        multiple=True,
+        help="Points that are neither picked nor counted. May be repeated.",
+    ),
     click.option("--allow-unmatched-exclude", is_flag=True, help="Go ahead if --exclude names no point."),
     click.option("--columns", metavar="A,B", callback=_names, help="Attributes to return with the picks."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
@@ -88,4 +104,19 @@ def split_target(target: str) -> tuple[str, str | None]:
 
 def chosen(values: dict[str, Any]) -> dict[str, Any]:
     """The options that the user gave, so that the others keep the library's defaults."""
-    return {name: value for name, value in values.items() if value is not None and value is not False}
+    return {name: value for name, value in values.items() if value not in (None, ()) and value is not False}
+
+
+def refuse_repeats(command: click.Command | None, arguments: list[str]) -> None:
+    """click keeps only the last value of an option that is given twice."""
+    while command is not None:
+        context = click.Context(command, resilient_parsing=True, **command.context_settings)
+        _, arguments, seen = command.make_parser(context).parse_args(list(arguments))
+        for option, count in Counter(seen).items():
+            is_switch = getattr(option, "is_flag", False) and not option.secondary_opts
+            if count > 1 and not (option.multiple or is_switch):
+                names = "/".join(option.opts + option.secondary_opts)
+                raise click.UsageError(f"{names} is given more than once, but takes one value")
+        if not (isinstance(command, click.Group) and arguments):
+            return
+        command, arguments = command.get_command(context, arguments[0]), arguments[1:]

@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from medoid.cli import options
-from medoid.cli.display import RoundProgress, list_skipped, print_json
+from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.results import Destinations
 from medoid.errors import Error
 
@@ -21,6 +21,8 @@ _FILE_OPTIONS = (
     "expected_rows",
     "placement_key",
 )
+_ID_LISTS = ("given", "exclude")
+_PICKING_OPTIONS = ("seed", "routing", "merge_capacity")
 _TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
 _FROM = click.option(
     "--from", "paths", multiple=True, metavar="PATH...", help="Read these files or folders; needs no cluster."
@@ -62,10 +64,15 @@ def score(**values: Any) -> None:
 
 def _run(values: dict[str, Any]) -> None:
     target, paths = values.pop("target"), values.pop("paths")
-    lists = [values[name] for name in ("ids", "given", "exclude", "metadata") if values.get(name)]
+    from medoid.client.options import IdFile
+
+    lists = [*filter(None, (values.get("ids"), values["metadata"])), *values["given"], *values["exclude"]]
     destinations = Destinations.take_from(values, inputs=[*paths, *target, *lists])
+    for name in _ID_LISTS:
+        values[name] = tuple(map(IdFile, values[name]))
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
     request = options.chosen(values)
+    _check_applies(request, destinations)
     if paths:
         _run_here([*paths, *target], reading, request, destinations)
     elif len(target) != 1:
@@ -76,10 +83,25 @@ def _run(values: dict[str, Any]) -> None:
         _run_on_cluster(target[0], request, destinations)
 
 
+def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
+    selecting, out = "k" in request, destinations.out
+    in_table = not out.lower().endswith((".txt", ".npy")) if out else selecting
+    if request.get("columns") and not (
+        in_table or destinations.as_json or destinations.report or "detach" in request
+    ):
+        raise click.UsageError(
+            "--columns would go nowhere: add --json, or --out with .parquet, .csv or .jsonl"
+        )
+    for name in _PICKING_OPTIONS:
+        if name in request and not selecting:  # accepted, so that a script can pass select's options on
+            note(f"--{name.replace('_', '-')} steers only the picking, so a score does not depend on it")
+
+
 def _run_here(
     paths: list[str], reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
 ) -> None:
     from medoid.client.local import Points
+    from medoid.client.options import union_of_ids
 
     if request.pop("detach", False):
         raise click.UsageError("--detach needs a cluster, so it does not go with --from")
@@ -87,6 +109,8 @@ def _run_here(
         request.pop(without_effect, None)
     points = Points.read(paths, **reading)
     list_skipped(points.skipped)
+    for name in request.keys() & _ID_LISTS:  # read once: a pipe would be empty for the assignments
+        request[name] = union_of_ids(request[name], points.schema.id_type)
     with RoundProgress() as progress:
         run = points.select if "k" in request else points.score
         result = run(**request, progress=progress.show_stages)

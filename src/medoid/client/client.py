@@ -6,8 +6,6 @@ from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Self, Unpack
 
-import msgspec
-
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
 from medoid.client.collection import Collection, checked_name, new_id
@@ -18,7 +16,7 @@ from medoid.client.options import FileOptions, Paths, open_files, path_list, pla
 from medoid.client.streams import PIECE_BYTES, regroup
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import Conflict, NotFound
-from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
 _ATTRIBUTE_BYTES = 64  # a guess, to size the parts of a copy
@@ -106,8 +104,9 @@ class Client:
         collection = self._find(name)
         source = open_files(paths, options, collection.schema if collection else None)
         placing = {key: options.get(key) for key in ("partitions", "placement_key")}
-        expected = options.get("expected_rows") or source.expected_rows
-        collection = self._target(name, collection, source.schema, expected, placing)
+        if expected := options.get("expected_rows"):
+            placing["partitions"] = default_partitions(expected)
+        collection = self._target(name, collection, source.schema, source.expected_rows, placing)
 
         def feed(index: int) -> Iterator[Part]:
             return ((batch.rows, batch.skipped) for batch in source.batches(index))
@@ -160,7 +159,13 @@ class Client:
         if found is None:
             try:
                 return self.create_collection(
-                    name, **msgspec.structs.asdict(schema), expected_rows=rows, **asked
+                    name,
+                    schema.dim,
+                    id_type=schema.id_type,
+                    vector_type=schema.vector_type,
+                    attributes=schema.attributes,
+                    expected_rows=rows,
+                    **asked,
                 )
             except Conflict:  # another import has just created it
                 found = self.collection(name)

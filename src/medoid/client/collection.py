@@ -27,7 +27,16 @@ from medoid.api.collections import (
 from medoid.api.headers import COLLECTION
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.client.job import Job
-from medoid.client.options import IdList, JobOptions, as_ids, check_names, is_table, plain, split_options
+from medoid.client.options import (
+    IdList,
+    JobOptions,
+    as_ids,
+    check_names,
+    is_table,
+    plain,
+    split_options,
+    with_subject,
+)
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
@@ -208,11 +217,11 @@ class Collection:
 
     def submit(self, k: int, **options: Unpack[JobOptions]) -> Job:
         """Start `select` without waiting for it."""
-        return self._submit({**options, "k": k})
+        return self._submit(with_subject(options, k=k))
 
     def submit_score(self, ids: IdList, **options: Unpack[JobOptions]) -> Job:
         """Start `score` without waiting for it."""
-        return self._submit({**options, "ids": ids})
+        return self._submit(with_subject(options, ids=ids))
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)

@@ -20,6 +20,8 @@ def connect(
         # The local cluster's secret is never sent to an address that came from elsewhere.
         urls = [part.strip() for part in (url.split(",") if isinstance(url, str) else url) if part.strip()]
         return Transport(urls, token, _trusting(ca_file or os.environ.get("MEDOID_CA")))
+    if ca_file:
+        raise BadRequest("ca_file goes with a URL; a local cluster has its own authority")
     home = Home()
     if (layout := home.read()) is None:
         raise Unavailable(

@@ -12,7 +12,16 @@ import pyarrow as pa
 
 from medoid.api.jobs import StageTrace
 from medoid.api.results import list_digest, result_table, with_public_names
-from medoid.client.options import FileOptions, IdList, Options, Paths, is_table, open_files, split_options
+from medoid.client.options import (
+    FileOptions,
+    IdList,
+    Options,
+    Paths,
+    is_table,
+    open_files,
+    split_options,
+    with_subject,
+)
 from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import local
@@ -23,6 +32,8 @@ from medoid.jobs.tasks import Job, Output, Stage
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.digest import checksums, rows_digest, total
+from medoid.rows.filters import filter_mask
+from medoid.rows.origins import after_write, origins_in, unwritten
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
 from medoid.rows.schema import ID, Schema
 
@@ -49,6 +60,8 @@ class Points:
         threads: int | None = None,
     ) -> None:
         if not is_table(vectors):
+            if id_column is not None or vector_column is not None:
+                raise BadRequest("id_column and vector_column name columns of a table, and this is an array")
             batch = from_arrays(ids, vectors, attributes)
         elif ids is None and attributes is None:
             batch = from_table(vectors, id_column, vector_column)
@@ -61,11 +74,12 @@ class Points:
         self.name = "memory"
         self.threads = threads
         self.skipped: list[BadRow] = []
-        self.schema: Schema = infer_schema(batch)
+        schema = infer_schema(batch)
         self.partitions = check_partitions(
             default_partitions(len(batch)) if partitions is None else partitions
         )
-        rows = with_attributes(check_rows(batch, self.schema), self.schema)
+        rows = with_attributes(check_rows(batch, schema), schema)
+        self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
 
     @classmethod
@@ -95,7 +109,7 @@ class Points:
         **options: Unpack[Options],
     ) -> Result:
         """The k points that best represent all."""
-        return self._result("select", {**options, "k": k}, _Trace(progress, timeout))
+        return self._result("select", with_subject(options, k=k), _Trace(progress, timeout))
 
     def score(
         self,
@@ -106,11 +120,11 @@ class Points:
         **options: Unpack[Options],
     ) -> Result:
         """The exact value of any subset, and each point's gain in the given order."""
-        return self._result("score", {**options, "ids": ids}, _Trace(progress, timeout))
+        return self._result("score", with_subject(options, ids=ids), _Trace(progress, timeout))
 
     def assignments(self, ids: IdList, **options: Unpack[Options]) -> pa.Table:
-        """Each point's representative among `ids`, and their similarity."""
-        _, _, output = self._run("assign", {**options, "ids": ids}, _Trace(None, None))
+        """Each point's representative among `ids`, and their similarity. The options are their job's."""
+        _, _, output = self._run("assign", with_subject(options, ids=ids), _Trace(None, None))
         return with_public_names(output.table).replace_schema_metadata(None)
 
     def _result(self, kind: Kind, options: Mapping[str, Any], trace: "_Trace") -> Result:
@@ -135,6 +149,8 @@ class Points:
         self, kind: Kind, options: Mapping[str, Any], trace: "_Trace"
     ) -> tuple[Job, dict[str, pa.Array], Output]:
         request, lists = split_options(options, self.schema.id_type)
+        if request.where is not None:  # with the rows at hand, a refusal can name the value at fault
+            filter_mask(request.where, self._rows, self.schema)
         rows = tuple(np.diff(self._offsets).tolist())
         job = Job(kind=kind, request=resolve(request, kind, self.schema), schema=self.schema, rows=rows)
 

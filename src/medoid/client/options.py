@@ -2,7 +2,8 @@
 
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Literal, TypeAlias, TypedDict
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias, TypedDict, cast
 
 import pyarrow as pa
 
@@ -11,12 +12,25 @@ from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.jobs.request import Request
+from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType, Schema
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
 IdList: TypeAlias = Result | PathLike | Iterable[Any]
 """An earlier result, a file of IDs, or any list, array or column of them."""
+IdLists: TypeAlias = IdList | Sequence[IdList]
+"""One list, or several for their union. Among several, text is an ID, so a file must be an os.PathLike."""
+
+
+@dataclass(frozen=True)
+class IdFile(os.PathLike[str]):
+    """A file's name or URL, as it was typed."""
+
+    path: str
+
+    def __fspath__(self) -> str:
+        return self.path
 
 
 class Options(TypedDict, total=False):
@@ -24,13 +38,13 @@ class Options(TypedDict, total=False):
     gamma: float | None
     threshold: float | None
     seed: int
-    where: str | None
+    where: str | Sequence[str] | None
     weight: str | None
     columns: Sequence[str]
     routing: Literal["hash", "region"] | None
     merge_capacity: int | None
-    given: IdList | None
-    exclude: IdList | None
+    given: IdLists | None
+    exclude: IdLists | None
     allow_unmatched_exclude: bool
 
 
@@ -59,6 +73,8 @@ def open_files(
     check_names(options, FileOptions.__annotations__)
     if (on_bad_row := options.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
         raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
+    if options.get("partitions") is not None and options.get("expected_rows") is not None:
+        raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
     metadata = options.get("metadata")
     reading = ReadOptions(
         id_column=options.get("id_column"),
@@ -81,14 +97,22 @@ def check_names(names: Iterable[str], known: Iterable[str]) -> None:
         raise BadRequest(f"there is no option {min(unknown)!r}; the options are {', '.join(known)}")
 
 
+def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
+    """A caller's options with the job's `k` or `ids`. The other of the two would turn it into another job."""
+    if clash := options.keys() & {"k", "ids"}:
+        raise BadRequest(f"{min(clash)!r} does not apply here: select takes k, and score takes ids")
+    return {**options, **subject}
+
+
 def split_options(options: Mapping[str, Any], id_type: IdType) -> tuple[Request, dict[str, pa.Array]]:
     """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
     columns = fields.get("columns") or ()
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
+    fields["where"] = all_of(fields.get("where"))
     lists = {
-        name: as_ids(options[name], id_type)
+        name: (as_ids if name == "ids" else union_of_ids)(options[name], id_type)
         for name in ("ids", "given", "exclude")
         if options.get(name) is not None
     }
@@ -99,6 +123,14 @@ def as_ids(ids: IdList, id_type: IdType) -> pa.Array:
     if isinstance(ids, str | os.PathLike):
         return read_ids(os.fspath(ids), id_type)
     return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, id_type)
+
+
+def union_of_ids(lists: IdLists, id_type: IdType) -> pa.Array:
+    first = lists[0] if isinstance(lists, list | tuple) and lists else None
+    if isinstance(first, str | bytes) or not isinstance(first, Result | os.PathLike | Iterable):
+        return as_ids(lists, id_type)
+    parts = [as_ids(part, id_type) for part in cast(Sequence[IdList], lists)]
+    return parts[0] if len(parts) == 1 else pa.concat_arrays(parts).unique()
 
 
 def plain(value: Any) -> Any:

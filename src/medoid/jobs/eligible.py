@@ -23,7 +23,7 @@ def counted(job: Job, inputs: Inputs) -> np.ndarray:
     assert inputs.share is not None
     keep = ~excluded(inputs)
     if job.request.where is not None:
-        keep &= filter_mask(job.request.where, inputs.share)
+        keep &= filter_mask(job.request.where, inputs.share, job.schema)
     return keep
 
 

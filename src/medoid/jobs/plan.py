@@ -12,7 +12,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import describe, lookup, picking, score
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 
-ALGORITHM_VERSION = 1
+ALGORITHM_VERSION = 2
 """Raised by any change that alters some task's output."""
 
 TASK_MEMORY = 16 * 2**30

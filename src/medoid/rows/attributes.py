@@ -102,7 +102,10 @@ def cast_attribute(name: str, column: Column, kind: AttributeType) -> Column:
         raise Conflict(clash)
     try:
         own_type = pc.CastOptions(ARROW_TYPES[sent], allow_time_truncate=True)
-        column = decoded(column).cast(options=own_type)
+        column = decoded(column)
+        if pa.types.is_decimal(column.type):  # Arrow's own cast often misses the nearest float
+            column = column.cast(pa.string())
+        column = column.cast(options=own_type)
         if sent == "float64" and pc.any(pc.is_nan(column)).as_py():
             column = pc.if_else(pc.is_nan(column), None, column)
         return column.cast(target)

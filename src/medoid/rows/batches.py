@@ -16,6 +16,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES
 from medoid.rows.ids import id_array
 from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
+from medoid.rows.origins import labelled, origins_in
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.rows.vectors import check_dim, is_vector_type
 
@@ -30,6 +31,9 @@ def from_table(table: Any, id_column: str | None = None, vector_column: str | No
     except _CONVERSION_ERRORS as error:
         raise BadRequest(f"the rows cannot be read as an Arrow table: {error}") from None
     check_distinct(table.column_names)
+    if VECTOR in table.column_names:  # checked before, perhaps by a release that kept no origins
+        known = origins_in(table)
+        table = labelled(table, {name: known.get(name, "unknown") for name in table.column_names})
     vector_column = find_vector_column(table.schema, vector_column)
     id_column = find_id_column(table.column_names, id_column)
     if id_column is None:

@@ -10,7 +10,8 @@ from medoid.errors import BadRequest
 from medoid.rows.attributes import attributes_of, cast_attribute, merge_attributes
 from medoid.rows.batches import check_distinct
 from medoid.rows.ids import id_fault, id_type_of, show_id, usable_ids
-from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, Schema, from_matrix
+from medoid.rows.origins import labelled, origin_of, origins_in
+from medoid.rows.schema import ARROW_TYPES, HAVE_ORIGINS, ID, VECTOR, Schema, from_matrix
 from medoid.rows.vectors import (
     Fault,
     check_dim,
@@ -84,6 +85,12 @@ def split_rows(batch: pa.Table, schema: Schema) -> tuple[pa.Table, Iterator[BadR
     kinds = {**attributes_of(batch.schema), **schema.attributes}
     names = sorted(kinds.keys() & set(batch.column_names))
     rows = pa.table({ID: ids} | {name: cast_attribute(name, batch[name], kinds[name]) for name in names})
+    origins = {
+        name: origin_of(batch.field(name), batch[name], rows[name], kinds[name])
+        for name in names
+        if kinds[name] in HAVE_ORIGINS
+    }
+    rows = labelled(rows, origins)
     sound = faults == Fault.NONE
     if ids.null_count:
         has_id = ids.is_valid().to_numpy(zero_copy_only=False)
@@ -109,7 +116,7 @@ def with_attributes(rows: pa.Table, schema: Schema) -> pa.Table:
     columns = {name: rows[name] for name in rows.column_names if name.startswith("$")}
     for name, kind in sorted(schema.attributes.items()):
         columns[name] = rows[name] if name in present else pa.nulls(rows.num_rows, ARROW_TYPES[kind])
-    return pa.table(columns)
+    return labelled(pa.table(columns), origins_in(rows))
 
 
 def _check_names(batch: pa.Table) -> None:

@@ -40,4 +40,5 @@ def total(sums: np.ndarray) -> int:
 
 def rows_digest(schema: Schema, partitions: int, rows: int, checksum: int) -> str:
     """`checksum` is the total of the rows' checksums."""
-    return xxh3_128_hexdigest(msgspec.json.encode([schema, partitions, rows, checksum], order="sorted"))
+    shape = {name: getattr(schema, name) for name in ("dim", "id_type", "vector_type", "attributes")}
+    return xxh3_128_hexdigest(msgspec.json.encode([shape, partitions, rows, checksum], order="sorted"))

@@ -18,6 +18,10 @@ VECTOR = "$vector"
 IdType = Literal["int64", "string"]
 VectorType = Literal["float16", "float32"]
 AttributeType = Literal["bool", "int64", "float64", "string", "date", "timestamp"]
+Origin = Literal["float32", "float64", "decimal", "zoned", "rounded", "unknown", "unwritten"]
+"""What a column's values were when they were written. `zoned`: timestamps with a zone. `rounded`: some lost
+digits. `unknown`: timestamps without a zone, a mixture, or written by a release that kept no origins."""
+HAVE_ORIGINS = ("float64", "timestamp")
 
 ARROW_TYPES: dict[str, pa.DataType] = {
     "bool": pa.bool_(),
@@ -38,6 +42,15 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     id_type: IdType = "int64"
     vector_type: VectorType = "float32"
     attributes: dict[str, AttributeType] = {}
+    origins: dict[str, Origin] = {}
+    """For filters: what the values of float64 and timestamp attributes were written as, where it is known."""
+
+    def origin(self, name: str) -> Origin | None:
+        """None for a column whose type has no origins."""
+        if self.attributes.get(name) not in HAVE_ORIGINS:
+            return None
+        origin = self.origins.get(name, "unknown")
+        return "unknown" if origin == "unwritten" else origin  # an earlier release may have written since
 
     def arrow(self) -> pa.Schema:
         """The schema of a share."""

@@ -9,6 +9,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
+from medoid.rows.origins import unwritten
 from medoid.rows.placement import check_partitions, default_partitions
 from medoid.rows.schema import Schema
 
@@ -38,18 +39,18 @@ class Collections:
     async def create(self, request: CreateCollection, owner: str) -> Collection:
         if request.placement_key >= 1 << 64:
             raise BadRequest("the placement key must be below 2**64")
-        schema = Schema(
+        shape = Schema(
             dim=request.dim,
             id_type=request.id_type,
             vector_type=request.vector_type,
             attributes=dict(sorted(request.attributes.items())),
         )
-        partitions = request.partitions
+        schema, partitions = unwritten(check_schema(shape)), request.partitions
         new = Collection(
             name=request.name,
             uid=secrets.token_hex(8),
             owner=owner,
-            schema=check_schema(schema),
+            schema=schema,
             partitions=check_partitions(
                 default_partitions(request.expected_rows or 0) if partitions is None else partitions
             ),

@@ -9,6 +9,7 @@ from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.protocol.fetching import fetch
+from medoid.rows.origins import labelled
 from medoid.rows.schema import ARROW_TYPES, HASH
 from medoid.storage.segment import read_segment, share_of
 
@@ -32,7 +33,7 @@ async def export_rows(
         partition = (await snapshots.partitions(snapshot))[index]  # a slow reader outlasts replaced files
         segments = [read_segment(read) for read in await all_of(fetch(peers, f) for f in partition.segments)]
         share = await asyncio.to_thread(share_of, segments, snapshot.epoch, snapshot.schema)
-        share = share.drop_columns(HASH)
+        share = labelled(share.drop_columns(HASH), snapshot.schema.origins)
         step = max(1, share.num_rows * _TABLE_BYTES // max(share.nbytes, 1))
         for start in range(0, max(share.num_rows, 1), step):
             yield share[start : start + step]

@@ -32,8 +32,9 @@ from medoid.coordinator.data.imports import import_number, no_such_import
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.attributes import attributes_of, merge_attributes
+from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import arrange
-from medoid.rows.schema import AttributeType, Schema
+from medoid.rows.schema import AttributeType, Origin, Schema
 from medoid.storage.batch import is_bulk, pack_batch
 from medoid.storage.container import Packed
 from medoid.storage.writes import origin_of
@@ -49,6 +50,7 @@ class _Prepared(NamedTuple):
     rows: int
     repeated: int
     attributes: dict[str, AttributeType]
+    origins: dict[str, Origin]
     bulk: bool
     file: Packed | None
 
@@ -135,8 +137,8 @@ class Intake:
             batch = Batch(file=file, bulk=prepared.bulk, origin=once.origin, stamp=stamp)
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
-            if attributes != collection.schema.attributes:
-                schema = msgspec.structs.replace(collection.schema, attributes=attributes)
+            schema = after_write(collection.schema, attributes, prepared.origins)
+            if schema != collection.schema:
                 ops.append(
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
@@ -200,12 +202,14 @@ def _prepare(collection: Collection, check: Check) -> _Prepared:
     attributes = attributes_of(rows.schema)
     merge_attributes(collection.schema.attributes, attributes)
     if not rows.num_rows:
-        return _Prepared(0, 0, {}, False, None)
+        return _Prepared(0, 0, {}, {}, False, None)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     arranged, offsets = arrange(rows.drop_columns(untyped), collection.partitions, collection.placement_key)
     bulk = is_bulk(arranged, collection.partitions)
     file = pack_batch(arranged, offsets if bulk else None)
-    return _Prepared(rows.num_rows, rows.num_rows - arranged.num_rows, attributes, bulk, file)
+    return _Prepared(
+        rows.num_rows, rows.num_rows - arranged.num_rows, attributes, origins_in(rows), bulk, file
+    )
 
 
 def _fits(prepared: _Prepared, schema: Schema) -> bool:

@@ -15,6 +15,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.allowance import Allowance
+from medoid.coordinator.http.messages import read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
@@ -113,6 +114,8 @@ class _Handlers:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""
         write, body = call.query, call.body
         is_arrow = call.request.content_type == ARROW
+        if not is_arrow:
+            _refuse_column_names(write)
         if not is_arrow and len(body) > MAX_JSON_ROWS:
             raise TooLarge(
                 f"JSON rows may take {MAX_JSON_ROWS:,} bytes: send fewer at a time, or send {ARROW}"
@@ -122,7 +125,7 @@ class _Handlers:
             if is_arrow:
                 return check_rows(from_table(from_ipc(body), write.id_column, write.vector_column), schema)
             try:
-                rows = msgspec.json.decode(body, type=api.Rows).rows
+                rows = read_json(body, api.Rows).rows
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise BadRequest(
                     f"the body is not valid JSON rows (nor marked as {ARROW}): {error}"
@@ -145,6 +148,7 @@ class _Handlers:
     async def delete_rows(self, call: Call) -> api.Deleted:
         """Delete rows by ID. Snapshots keep them, and the reply names those that do."""
         stored = await self._find_own(call)
+        _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
         ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
@@ -254,6 +258,13 @@ class _Handlers:
         holding = {record.name: count for record, count in zip(snapshots, counts, strict=True) if count}
         named = {name: holding[name] for name in _newest(list(holding))}
         return msgspec.structs.replace(deleted, snapshots=named, more_automatic=len(holding) - len(named))
+
+
+def _refuse_column_names(write: api.Write) -> None:
+    if write.id_column not in (None, "id") or write.vector_column not in (None, "vector"):
+        raise BadRequest(
+            'id_column and vector_column apply only to Arrow rows; JSON rows use "id" and "vector"'
+        )
 
 
 def _newest(names: list[str]) -> list[str]:

@@ -14,6 +14,7 @@ from medoid.api import headers
 from medoid.api.operations import Role
 from medoid.catalog.etcd import Fence
 from medoid.coordinator.http.bodies import Bodies
+from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
 from medoid.coordinator.http.once import Once
 from medoid.errors import BadRequest, Error, Unauthorized
@@ -111,11 +112,13 @@ class Router:
         caller = await self._authorize(request, route.role)
         if not request.raw_path.isascii():
             raise BadRequest("the URL must be ASCII: percent-encode the rest")
+        if not route.body:
+            await refuse_body(request)
         receiving = self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext()
         async with receiving as raw:
             try:
-                query = route.query and msgspec.convert(dict(request.query), route.query, strict=False)
-                body = raw if raw is None or route.bulk else msgspec.json.decode(raw, type=route.body)
+                query = read_query(request, route.query)
+                body = raw if raw is None or route.bulk else read_json(raw, route.body)
             except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 

@@ -21,11 +21,12 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import digest_of
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.errors import Busy, Cancelled, Conflict, NotFound, Unavailable
+from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Kind
 from medoid.net.wire import Rpc
+from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID
@@ -57,6 +58,8 @@ class Jobs:
 
     async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
         """With `uid`, only on that collection."""
+        if asked.k and asked.ids is not None:
+            raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
         submission = digest_of(msgspec.structs.replace(asked, job=None), team)
         try:
@@ -171,7 +174,9 @@ class Jobs:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid=uid)
         kind: Kind = "select" if asked.ids is None else "score"
-        request = Request(**{name: getattr(asked, name) for name in Request.__struct_fields__})
+        fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
+        fields["where"] = all_of(asked.where)
+        request = Request(**fields)
         request = resolve(request, kind, snapshot.schema)
         lists = await asyncio.to_thread(_lists, asked, snapshot)
         info = JobInfo(

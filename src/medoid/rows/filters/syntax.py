@@ -1,5 +1,7 @@
 """The text of a filter as a tree."""
 
+import re
+from collections.abc import Sequence
 from functools import cache, lru_cache
 from typing import TYPE_CHECKING
 
@@ -19,13 +21,17 @@ _GRAMMAR = r"""
      | "(" any ")"
      | operand OPERATOR operand -> comparison
      | operand "is"i [NOT] "null"i -> is_null
+     | operand "is"i [NOT] "true"i -> is_true
+     | operand "is"i [NOT] "false"i -> is_false
      | operand [NOT] "in"i "(" literal ("," literal)* ")" -> is_in
      | operand [NOT] "between"i operand "and"i operand -> between
-     | operand [NOT] "like"i TEXT -> like
+     | operand [NOT] "like"i TEXT [NAME TEXT] -> like
      | operand -> flag
-?operand: NAME -> column
-        | QUOTED_NAME -> quoted_column
+?operand: name
+        | name "::" NAME -> cast
         | literal
+?name: NAME -> column
+     | QUOTED_NAME -> quoted_column
 ?literal: NUMBER -> number
         | TEXT -> text
         | NAME TEXT -> typed_text
@@ -43,6 +49,7 @@ NUMBER: /[+-]?(?:[0-9]+(?:\.[0-9]*)?|\.[0-9]+)(?:[eE][+-]?[0-9]+)?(?![\w.])/
 """
 
 _CONNECTIVES = ("any", "all", "negation")
+_BARE_DATE = re.compile(r"(?<![\w'])[0-9]{4}-[0-9]{1,2}-[0-9]{1,2}")
 
 
 @lru_cache(maxsize=32)
@@ -61,11 +68,33 @@ def parse(text: str) -> "Tree[Token]":
         if isinstance(error, UnexpectedToken) and error.token.type == "$END":
             raise BadRequest("the filter ends before its last condition is complete") from None
         start = error.pos_in_stream or 0
+        date = _BARE_DATE.match(text, max(start - 4, 0))
+        hint = f"; a date goes in single quotes: '{date[0]}'" if date else ""
         raise BadRequest(
-            f"the filter cannot be read from character {start + 1}: {text[start : start + 30]!r}"
+            f"the filter cannot be read from character {start + 1}: {text[start : start + 30]!r}{hint}"
         ) from None
     _check_size(tree)
     return tree
+
+
+def all_of(filters: str | Sequence[str] | None) -> str | None:
+    """One filter that passes the rows that each of these passes."""
+    if filters is None or isinstance(filters, str):
+        return filters
+    if not isinstance(filters, list | tuple) or not all(isinstance(each, str) for each in filters):
+        raise BadRequest(f"where is a filter or a list of filters, not {filters!r:.100}")
+    if len(filters) < 2:
+        return next(iter(filters), None)
+    if len(filters) > MAX_CONDITIONS:
+        raise TooLarge(f"there are {len(filters):,} filters; the limit is {MAX_CONDITIONS}")
+    joined = " and ".join(f"({each})" for each in filters)
+    for text in (joined, *filters):  # each alone too: "a) or (b" would escape its brackets
+        parse(text)
+    return joined
+
+
+def unquote(quoted: str) -> str:
+    return quoted[1:-1].replace(quoted[0] * 2, quoted[0])
 
 
 @cache

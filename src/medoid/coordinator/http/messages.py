@@ -1,0 +1,68 @@
+"""A request's query and JSON body as messages. Nothing that the caller wrote is passed over."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from medoid.errors import BadRequest
+
+T = TypeVar("T")
+
+_EMPTY_BODIES = (b"", b"{}", b"null")
+_LONGEST_EMPTY = 64
+
+
+class _Key:
+    """Equal only to itself, so that a dict keeps both of two keys that are spelled alike."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+
+
+_OBJECT = msgspec.json.Decoder(dict[_Key, msgspec.Raw], dec_hook=lambda _, name: _Key(name))
+_ARRAY = msgspec.json.Decoder(list[msgspec.Raw])
+
+
+def read_query(request: web.Request, kind: Any) -> Any:
+    """`kind` is None for a route that takes no parameters."""
+    _check_distinct((name for name, _ in request.query.items()), "query parameter")
+    if kind is None and request.query:
+        raise BadRequest(f"this route takes no query parameter, but got {next(iter(request.query))[:100]!r}")
+    return kind and msgspec.convert(dict(request.query), kind, strict=False)
+
+
+async def refuse_body(request: web.Request) -> None:
+    """For a route that takes none."""
+    if request.can_read_body:
+        short = (request.content_length or _LONGEST_EMPTY) < _LONGEST_EMPTY
+        if not short or (await request.read()).strip() not in _EMPTY_BODIES:
+            raise BadRequest("this route takes no body; its options, if any, are query parameters")
+
+
+def read_json(body: bytes | memoryview, kind: type[T]) -> T:
+    message = msgspec.json.decode(body, type=kind)
+    if kind is not msgspec.Raw:  # a backup, which no person wrote
+        _check_keys(bytes(body).lstrip())
+    return message
+
+
+def _check_keys(value: bytes) -> None:
+    """A decoder keeps only the last of two equal keys. Lists of IDs and vectors are not decoded again."""
+    if value.startswith(b"{"):
+        members = _OBJECT.decode(value)
+        _check_distinct([key.name for key in members], "JSON key")
+        inner: Iterable[msgspec.Raw] = members.values()
+    else:
+        inner = _ARRAY.decode(value) if value.startswith(b"[") else ()
+    for raw in map(bytes, inner):
+        if b"{" in raw:
+            _check_keys(raw)
+
+
+def _check_distinct(names: Iterable[str], what: str) -> None:
+    names = list(names)
+    if len(set(names)) < len(names):
+        raise BadRequest(f"the {what} {Counter(names).most_common(1)[0][0][:100]!r} is given more than once")
