@@ -19,6 +19,7 @@ _SLOW_FILES = (
     "test_crashes",
     "test_disks",
     "test_cuts",
+    "test_held_requests",
     "test_rebalancing",
     "test_backups",
     "test_checker",

@@ -22,15 +22,19 @@ from tests.faults.check_results import TOLERANCE, check_result, in_process, plan
 from tests.faults.check_rows import check_rows
 from tests.faults.history import FORMAT, read_history, succeeded
 
-_CALLS = ("insert", "delete", "snapshot", "delete_snapshot", "export", "select", "score")
-_NOTES = ("history", "collection", "fault", "finished")
+_CALLS = (
+    *("create", "drop", "listing", "import", "insert", "delete"),
+    *("snapshot", "delete_snapshot", "export", "select", "score"),
+)
+_NOTES = ("history", "collection", "fault", "deliveries", "finished")
 
 
 @dataclass(frozen=True)
 class Violation:
     promise: str
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
-    one that is refused though only one machine failed; or "history"."""
+    one that is refused though only one machine failed; "late", for something that nobody has asked for;
+    or "history"."""
     op: int
     complaint: str
 
@@ -60,9 +64,12 @@ def check(ops, *, single_faults=False, workers=1):
     shapes = {op["shape"]["name"]: model.Shape(**op["shape"]) for op in ops if op["kind"] == "collection"}
     _check_history(ops, shapes, report)
     _check_errors(ops, single_faults, report)
-    work = []
+    work, by_collection = [], defaultdict(list)
+    for op in ops:
+        by_collection[op.get("collection")].append(op)
     for name, shape in shapes.items():
-        work += _check_collection(shape, [op for op in ops if op.get("collection") == name], report)
+        work += _check_collection(shape, by_collection[name], report)
+        _check_listings(by_collection[name], report)
     if workers > 1:
         with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
             found = list(pool.map(_check_snapshot, work, chunksize=4))
@@ -92,6 +99,8 @@ def _check_history(ops, shapes, report):
 
 def _check_errors(ops, single_faults, report):
     for op in ops:
+        if op["kind"] == "deliveries" and "500" in op["statuses"]:
+            report.add("errors", op, "a late request ended in an internal error")
         if "error" not in op:
             continue
         if op["error"] not in ("Unavailable", "Busy"):
@@ -142,6 +151,21 @@ def _check_collection(shape, ops, report):
     return [(shape, export, results[name]) for name, export in exports.items()]
 
 
+def _check_listings(ops, report):
+    """A collection with one user holds the snapshots which that user has made, and no unfinished import."""
+    certain, possible = set(), set()
+    for op in ops:
+        if op["kind"] == "snapshot":
+            possible.add(op["name"])
+            certain |= {op["name"]} if succeeded(op) else set()
+        elif op["kind"] == "delete_snapshot":
+            certain.discard(op["snapshot"])
+            possible -= {op["snapshot"]} if succeeded(op) else set()
+        elif "imports" in op and (op["imports"] or not certain <= set(op["snapshots"]) <= possible):
+            found = f"the imports {op['imports']} and the snapshots {op['snapshots']}"
+            report.add("late", op, f"it has {found}, and should have just {sorted(certain)}")
+
+
 def _check_snapshot(work):
     shape, export, results = work
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
@@ -189,6 +213,9 @@ def _figures(ops, shapes):
         "answered": dict(Counter(op["kind"] for op in ops if op["kind"] in _CALLS and succeeded(op))),
         "refused or unknown": dict(
             Counter(op["kind"] for op in ops if op["kind"] in _CALLS and not succeeded(op))
+        ),
+        "users' late requests, by status": next(
+            (op["statuses"] for op in ops if op["kind"] == "deliveries"), {}
         ),
         "selects by routing and rounds": dict(
             Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)

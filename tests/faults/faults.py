@@ -9,6 +9,7 @@ import subprocess
 import numpy as np
 
 from tests.faults import network
+from tests.faults.late import HOLD
 from tests.faults.rig import MACHINES
 
 _CALLS = "tcp dport 7400-7402"  # packets from a caller, as against replies to one
@@ -98,6 +99,17 @@ def full_disk(rig, seats, rng):
         yield
 
 
+@contextlib.contextmanager
+def late(rig, seats, rng):
+    """Many requests of the seats and of the users also, or only, arrive up to a minute later."""
+    switches = [rig.switch(seat.name) for seat in seats] + [rig.switch("users")]
+    for switch in switches:
+        switch.write_text(HOLD)
+    yield
+    for switch in switches:
+        switch.write_text("")
+
+
 def _cut(rig, seats, rng, *, out=None, back=None, link=False):
     """`out` and `back` match the packets to drop each way. Half the time, users still reach the seats."""
     inside = [seat.host for seat in seats]
@@ -136,7 +148,7 @@ CUTS = {
 }
 FAULTS = CUTS | {
     fault.__name__: fault
-    for fault in (kill, restart, pause, wipe, old_disk, flip, flip_offline, full_disk, replace_node)
+    for fault in (kill, restart, pause, wipe, old_disk, flip, flip_offline, full_disk, replace_node, late)
 }
 NEED_ISOLATION = {*CUTS, "full_disk"}
 LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline"}

@@ -54,6 +54,11 @@ class Shape:
     bulk: bool = False
     """Many of its writes are over 1 MiB, and those take another path."""
 
+    @property
+    def collection(self):
+        """Its name on the cluster. What follows a # tells apart the collections that had one name in turn."""
+        return self.name.partition("#")[0]
+
     def ids(self, numbers):
         if self.id_type == "string":
             return [f"é/{number}" for number in numbers]
@@ -105,6 +110,10 @@ def shapes(prefix, scale=1.0, extremes=False):
         Shape(f"{prefix}-wide", "vision", rows(4_000), 384, 2, traffic=4, bulk=True),
         Shape(f"{prefix}-shards", "speech", rows(1_500), 16, 150, traffic=2, id_type="string"),
     ]
+
+
+def reused_shape(name):
+    return Shape(name, "speech", 2 * PERMANENT, 8, 3, traffic=0)
 
 
 def planted_cluster(numbers):

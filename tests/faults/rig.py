@@ -5,6 +5,7 @@ import itertools
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -51,10 +52,13 @@ class Seat:
 
 
 class Rig:
-    """With `isolated`, each process has its own network namespace and tmpfs; see `network`."""
+    """With `isolated`, each process has its own network namespace and tmpfs; see `network`.
 
-    def __init__(self, folder, isolated):
-        self.folder, self._home = folder, Home(folder)
+    With `postal`, the requests of nodes and coordinators can be held back; see `late`.
+    """
+
+    def __init__(self, folder, isolated, postal=False):
+        self.folder, self._home, self._postal = folder, Home(folder), postal
         self._serials = itertools.count()
         (folder / "logs").mkdir(parents=True)
         places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[:3]]
@@ -92,6 +96,9 @@ class Rig:
         self._home.record.unlink(missing_ok=True)
         shutil.rmtree(self.folder / "disks", ignore_errors=True)
 
+    def switch(self, name):
+        return self.folder / "disks" / f"post-{name}"
+
     def new_name(self, machine):
         return f"node-{machine}-{next(self._serials)}"
 
@@ -123,7 +130,9 @@ class Rig:
             "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
         }[seat.role] + ["--cores", 1, "--memory", "2G"] * (seat.role == "node")
         place = ["--credentials", self.folder / "certs" / seat.host, "--host", seat.host, "--port", seat.port]
-        return list(map(str, [*seat.enter, *MEDOID, seat.role, *own, *place]))
+        postal = self._postal and seat.role != "etcd"
+        program = [sys.executable, "-m", "tests.faults.late", self.switch(seat.name)] if postal else MEDOID
+        return list(map(str, [*seat.enter, *program, seat.role, *own, *place]))
 
     def signal(self, seats, number):
         """Signal the seats' processes with their children, and return them all."""

@@ -14,12 +14,14 @@ import time
 from pathlib import Path
 
 from tests.faults import network
+from tests.faults.draws import tight_capacity
 from tests.faults.faults import FAULTS, NEED_ISOLATION, back_up
 from tests.faults.history import Recorder
+from tests.faults.late import FLUSH, users_post
 from tests.faults.rig import Rig
 from tests.faults.schedule import draw_schedule
 from tests.faults.user import Access
-from tests.faults.workload import Workload, tight_capacity
+from tests.faults.workload import Workload
 
 PROBE_K = 500
 
@@ -107,7 +109,8 @@ def take_step(rig, workload, step, rng):
 
 
 def run(folder, seed, steps, isolated, **sizes):
-    with Rig(folder, isolated) as rig:
+    postal = any(strike.kind == "late" for step in steps for strike in step.strikes)
+    with Rig(folder, isolated, postal) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
@@ -117,9 +120,12 @@ def run(folder, seed, steps, isolated, **sizes):
         rig.wait_healthy()
         workload.start()
         rng = random.Random(f"faults {seed}")
-        for step in steps:
-            print(f"{recorder.now():7.1f} {step.moment}: {', '.join(map(str, step.strikes))}", flush=True)
-            take_step(rig, workload, step, rng)
+        with users_post(rig.switch("users"), recorder):
+            for step in steps:
+                print(f"{recorder.now():7.1f} {step.moment}: {', '.join(map(str, step.strikes))}", flush=True)
+                take_step(rig, workload, step, rng)
+            for seat in rig.seats():
+                rig.switch(seat.name).write_text(FLUSH)
         workload.finish()
 
 

@@ -20,6 +20,9 @@ def record(toy, path):
         toy.armed = turn >= 5
         for act in (workload.write, workload.keep_snapshots) * 3 + (workload.read,):
             act(rng, changing)
+    tenant = workload.tenant(0)
+    for _ in range(2):
+        tenant.live(rng)
     workload.finish()
     workload.recorder.close()
     return read_history(path)
@@ -54,6 +57,9 @@ def test_a_correct_cluster_passes(good):
         ("repeated pick", "3"),
         ("poor subset", "5"),
         ("fourth round", "rounds"),
+        ("late delete in the next collection", "1"),
+        ("late snapshot of the next collection", "late"),
+        ("late begin of an import", "late"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, promise, tmp_path):

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 import medoid
 
@@ -31,13 +32,27 @@ class Toy:
         return self
 
     def create_collection(self, name, dim, partitions, **_):
-        self._collections[name] = _Collection(self, partitions)
+        earlier, new = self._collections.get(name), _Collection(self, partitions)
+        if earlier and self.strikes("late delete in the next collection"):
+            new.late_delete = list(earlier._rows)[:10]
+        if earlier and self.strikes("late snapshot of the next collection"):
+            new.taken["v9"] = {}
+        self._collections[name] = new
+        return new
+
+    def import_files(self, name, folder):
+        collection, columns = self._collections[name], pq.read_table(folder).to_pydict()
+        ids, vectors = columns.pop("id"), np.array(columns.pop("vector"), np.float32)
+        collection.insert(ids, vectors, **columns)
+        if self.strikes("late begin of an import"):
+            collection.unfinished.append(SimpleNamespace(import_id="late"))
+        return SimpleNamespace(rows=len(ids))
 
     def collection(self, name):
         return self._collections[name]
 
     def rows(self, collection, snapshot):
-        ids, vectors, attributes = _columns(self._collections[collection].snapshots[snapshot])
+        ids, vectors, attributes = _columns(self._collections[collection].taken[snapshot])
         lists = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
         return pa.table({"$id": ids, "$vector": lists, **attributes})
 
@@ -50,8 +65,9 @@ def _columns(rows):
 class _Collection:
     def __init__(self, toy, partitions):
         self._toy, self._partitions = toy, partitions
-        self._rows, self._late, self.snapshots = {}, {}, {}
+        self._rows, self._late, self.taken = {}, {}, {}
         self._serials = itertools.count()
+        self.late_delete, self.unfinished = [], []
 
     def insert(self, ids, vectors, **attributes):
         rows = dict(zip(ids, zip(vectors, pa.table(attributes).to_pylist(), strict=True), strict=True))
@@ -68,16 +84,25 @@ class _Collection:
             self._rows = {each: row for each, row in self._rows.items() if each not in set(ids)}
 
     def snapshot(self, name):
-        rows = dict(self._rows)
+        rows = {each: row for each, row in self._rows.items() if each not in self.late_delete}
         if self._stale(rows) != rows.keys() and self._toy.strikes("stale replica in a seal"):
             rows = self._with_stale_partition(rows)
-        self.snapshots[name] = rows
+        self.taken[name] = rows
         self._rows |= self._late
         self._late = {}
         return SimpleNamespace(name=name, rows=len(rows), digest=name)
 
+    def snapshots(self):
+        return [SimpleNamespace(name=name) for name in self.taken]
+
+    def imports(self):
+        return self.unfinished
+
+    def drop(self):
+        pass
+
     def delete_snapshot(self, name):
-        del self.snapshots[name]
+        del self.taken[name]
 
     def submit(self, k, **options):
         return self._job(lambda points, **more: points.select(k, **more), **options)
@@ -87,7 +112,7 @@ class _Collection:
 
     def _job(self, run, snapshot, recompute, timeout, **options):
         snapshot = snapshot or self.snapshot(f"auto-{next(self._serials)}").name
-        rows = self.snapshots[snapshot]
+        rows = self.taken[snapshot]
         result = run(self._points(rows), **options)
         if "routing" in options and not options.keys() & {"given", "exclude", "where"}:
             self._spoil(result, rows, options)
@@ -130,7 +155,7 @@ class _Collection:
         return {each: row for each, row in rows.items() if sum(str(each).encode()) % self._partitions == 1}
 
     def _with_stale_partition(self, rows):
-        current, oldest = self._first_partition(rows), next(iter(self.snapshots.values()), rows)
+        current, oldest = self._first_partition(rows), next(iter(self.taken.values()), rows)
         others = {each: row for each, row in rows.items() if each not in current}
         return others | self._first_partition(oldest)
 

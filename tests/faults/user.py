@@ -1,17 +1,20 @@
 """What a user of one collection does, through the real client, with every call recorded."""
 
+import contextlib
 import os
 import secrets
+import tempfile
 import time
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 import medoid
 from medoid.client.discovery import connect
 from medoid.client.streams import download
 from medoid.client.transport import path_of
-from tests.faults.model import PERMANENT, fingerprint
+from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
@@ -51,16 +54,57 @@ class User:
         self.recorder, self.shape = recorder, shape
         self.client = access.client(team, **({"patience": patience} if patience else {}))
         self._access = access
-        self._collection = None
+        self._collection, self._may_exist = None, False
         self._labels = {"collection": shape.name} | ({"impatient": True} if patience else {})
 
     @property
     def collection(self):
-        self._collection = self._collection or self.client.collection(self.shape.name)
+        self._collection = self._collection or self.client.collection(self.shape.collection)
         return self._collection
 
     def _operation(self, kind, **fields):
         return self.recorder.operation(kind, **self._labels, **fields)
+
+    def create(self):
+        shape, options = self.shape, ("id_type", "vector_type", "partitions")
+        # Only an earlier attempt of unknown outcome can excuse a name that is taken.
+        with self._operation("create") as reply, contextlib.suppress(*[medoid.Conflict] * self._may_exist):
+            self._may_exist = True
+            self._collection = self.client.create_collection(
+                shape.collection,
+                shape.dim,
+                attributes=ATTRIBUTES,
+                **{key: getattr(shape, key) for key in options},
+            )
+        return reply
+
+    def drop(self):
+        with self._operation("drop") as reply:
+            _once_idle(self.collection.drop)
+        return reply
+
+    def listing(self):
+        with self._operation("listing") as reply:
+            reply["snapshots"] = [info.name for info in self.collection.snapshots()]
+            reply["imports"] = [info.import_id for info in self.collection.imports()]
+        return reply
+
+    def import_files(self, files):
+        """Run an import until it is finished. Each list of numbers is a file, and one atomic write."""
+
+        def attempt():
+            with self._operation("import") as reply:
+                reply["rows"] = self.client.import_files(self.shape.collection, folder).rows
+            return reply
+
+        with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as writes:
+            for place, numbers in enumerate(files):
+                version = writes.enter_context(self._operation("insert", numbers=numbers, loading=True))["op"]
+                rows = self.shape.make(numbers, version)
+                vectors = pa.FixedSizeListArray.from_arrays(rows.vectors.ravel(), self.shape.dim)
+                table = pa.table({"id": self.shape.ids(numbers), "vector": vectors, **rows.attributes()})
+                pq.write_table(table, f"{folder}/{place}.parquet")
+            until_done(attempt)
 
     def insert(self, numbers, **labels):
         """The rows' version is the operation's number."""
@@ -74,20 +118,20 @@ class User:
             self.collection.delete(self.shape.ids(numbers), find_snapshots=find_snapshots)
         return reply
 
-    def snapshot(self):
-        with self._operation("snapshot") as reply:
-            info = self.collection.snapshot(f"s{reply['op']}")
+    def snapshot(self, name=None):
+        with self._operation("snapshot", name=name) as reply:
+            info = self.collection.snapshot(name or f"s{reply['op']}")
             reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
         return reply
 
     def delete_snapshot(self, name):
         with self._operation("delete_snapshot", snapshot=name) as reply:
-            self.collection.delete_snapshot(name)
+            _once_idle(lambda: self.collection.delete_snapshot(name))
         return reply
 
     def export(self, snapshot):
         with self._operation("export", snapshot=snapshot) as reply:
-            table = self._access.rows(self.shape.name, snapshot)
+            table = self._access.rows(self.shape.collection, snapshot)
             numbers = self.shape.numbers(table["$id"].to_pylist())
             order = np.argsort(numbers)
             table = table.take(order)
@@ -111,6 +155,27 @@ class User:
             reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
             reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
         return reply
+
+
+def until_done(call, deadline=None):
+    deadline = deadline or time.monotonic() + JOB_LIMIT
+    while "error" in (reply := call()):
+        if time.monotonic() > deadline or reply["error"] not in ("Unavailable", "Busy"):
+            raise RuntimeError(f"the cluster does not serve: {reply}")
+        time.sleep(1)
+    return reply
+
+
+def _once_idle(call):
+    """A submit that was given up may have started a job, which rightly holds this off."""
+    deadline = time.monotonic() + JOB_LIMIT
+    while True:
+        try:
+            return call()
+        except medoid.Conflict as error:
+            if "is running on" not in str(error) or time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
 
 
 def as_options(shape, request):

@@ -9,7 +9,6 @@ up, or on SIGTERM, it reads everything back, for which the cluster must become w
 
 import argparse
 import dataclasses
-import math
 import random
 import secrets
 import signal
@@ -17,8 +16,10 @@ import threading
 import time
 
 from tests.faults import model
+from tests.faults.draws import draw_numbers, draw_request
 from tests.faults.history import Recorder
-from tests.faults.user import Access, User
+from tests.faults.tenant import Tenant
+from tests.faults.user import Access, User, until_done
 
 _REREAD = 6  # old snapshots, and as many old jobs, that each collection answers for again at the end
 
@@ -26,7 +27,8 @@ _REREAD = 6  # old snapshots, and as many old jobs, that each collection answers
 class Workload:
     def __init__(self, recorder, access, *, seed=0, scale=1.0, pace=1.0, extremes=False):
         self.recorder, self.seed, self.pace = recorder, seed, pace
-        self.shapes = model.shapes(f"check-{secrets.token_hex(3)}", scale, extremes)
+        self._prefix = f"check-{secrets.token_hex(3)}"
+        self.shapes = model.shapes(self._prefix, scale, extremes)
         self._access = access
         self._stop = threading.Event()
         self._threads = []
@@ -36,24 +38,20 @@ class Workload:
     def user(self, shape, team=None, patience=None):
         return User(self.recorder, shape, self._access, team or shape.team, patience)
 
+    def tenant(self, number, patience=None):
+        return Tenant(self, model.reused_shape(f"{self._prefix}-reused-{number}"), patience)
+
     def prepare(self):
         for team, role in ({shape.team: "write" for shape in self.shapes} | {"guests": "read"}).items():
             self._access.admit(team, role)
         for shape in self.shapes:
             self.recorder.note("collection", shape=dataclasses.asdict(shape))
             user = self.user(shape)
-            user.client.create_collection(
-                shape.name,
-                shape.dim,
-                id_type=shape.id_type,
-                vector_type=shape.vector_type,
-                attributes=model.ATTRIBUTES,
-                partitions=shape.partitions,
-            )
+            until_done(user.create)
             for start in range(0, shape.rows, 5000):
                 numbers = list(range(start, min(start + 5000, shape.rows)))
-                _until_done(lambda: user.insert(numbers, loading=True), time.monotonic() + 300)  # noqa: B023
-            self.observe(user, _until_done(user.snapshot, time.monotonic() + 300))
+                until_done(lambda: user.insert(numbers, loading=True), time.monotonic() + 300)  # noqa: B023
+            self.observe(user, until_done(user.snapshot, time.monotonic() + 300))
 
     def start(self, writers=5, readers=3):
         # Writers who give up early leave writes whose outcome nobody knows.
@@ -62,7 +60,10 @@ class Workload:
         roles += [(self.keep_snapshots, None, None)]
         for number, role in enumerate(roles):
             self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
-            self._threads[-1].start()
+        for number, patience in enumerate([None, 0.3]):
+            self._threads.append(threading.Thread(target=self._reuse, args=(number, patience), daemon=True))
+        for thread in self._threads:
+            thread.start()
 
     def stop(self):
         self._stop.set()
@@ -80,14 +81,14 @@ class Workload:
     def _read_back(self, user, rng, deadline):
         seen, jobs = self._seen[user.shape.name], self._jobs[user.shape.name]
         if not user.shape.planted:
-            _until_done(lambda: user.insert([0]), deadline)
-        last = _until_done(user.snapshot, deadline)["snapshot"]
+            until_done(lambda: user.insert([0]), deadline)
+        last = until_done(user.snapshot, deadline)["snapshot"]
         old = [next(iter(seen)), *rng.sample(list(seen), min(_REREAD, len(seen)))]
         for name in [last, *old, *(name for name, recorded in seen.items() if not recorded)]:
-            _until_done(lambda name=name: user.export(name), deadline)
+            until_done(lambda name=name: user.export(name), deadline)
         again = [(draw_request(rng, user.shape), last)] * 2 + rng.sample(jobs, min(_REREAD, len(jobs)))
         for job in again:
-            _until_done(lambda job=job: user.job(*job, recompute=True), deadline)
+            until_done(lambda job=job: user.job(*job, recompute=True), deadline)
 
     def observe(self, user, reply):
         """Record the rows of the snapshot that a reply names, unless that is done."""
@@ -103,6 +104,11 @@ class Workload:
             rest = act(rng, user)
             # Bursts and lulls: most steps follow at once.
             self._stop.wait(rng.expovariate(self.pace / rest) * (0.2 if rng.random() < 0.7 else 2.9))
+
+    def _reuse(self, number, patience):
+        rng, tenant = random.Random(f"{self.seed}/tenant {number}"), self.tenant(number, patience)
+        while not self._stop.wait(rng.expovariate(self.pace)):
+            tenant.live(rng)
 
     def write(self, rng, user):
         """One step of a user, like the two below. Each returns the mean rest to take after it."""
@@ -137,64 +143,6 @@ class Workload:
             # Deleted snapshots give the garbage collector work, next to files that others still need.
             user.delete_snapshot(reply["snapshot"])
         return 1.0
-
-
-def draw_numbers(rng, shape):
-    """Rows that everyone fights over, a run of neighbours, or rows from anywhere."""
-    count, space, chance = min(int(rng.lognormvariate(2, 1.5)) + 1, 1000), 2 * shape.rows, rng.random()
-    if shape.bulk and rng.random() < 0.3:
-        count = rng.randint(700, 1000)
-    if chance < 0.3:
-        return rng.sample(range(model.PERMANENT - 15, model.PERMANENT + 25), min(count, 20))
-    if chance < 0.6:
-        first = rng.randrange(space - count)
-        return list(range(first, first + count))
-    return rng.sample(range(space), count)
-
-
-def draw_request(rng, shape):
-    if shape.planted:
-        request = {"objective": "coverage", "threshold": model.PLANTED_THRESHOLD}
-        return request | draw_picking(rng, shape, model.PLANTED_CLUSTERS)
-    request = rng.choice(
-        [
-            {"objective": "cosine"},
-            {"objective": "rbf", "gamma": rng.choice([0.3, 4.0])},
-            {"objective": "coverage", "threshold": rng.choice([0.7, 0.97])},
-        ]
-    )
-    extras = {
-        "where": (0.4, rng.choice(list(model.FILTERS))),
-        "weight": (0.15, "clicks"),
-        "given": (0.15, rng.sample(range(model.PERMANENT // 2), 10)),
-        "exclude": (0.15, rng.sample(range(2 * shape.rows), 50)),
-    }
-    request |= {name: value for name, (chance, value) in extras.items() if rng.random() < chance}
-    if rng.random() < 0.15:
-        return request | {"ids": rng.sample(range(model.PERMANENT // 2, model.PERMANENT), rng.randint(1, 40))}
-    if rng.random() < 0.3:
-        request["columns"] = ["version"]
-    return request | draw_picking(rng, shape, rng.choice([1, 5, 10, 10, 30, 30, 100, 300]))
-
-
-def draw_picking(rng, shape, k):
-    request = {"k": k, "seed": rng.randrange(1000), "routing": rng.choice(["hash", "region"])}
-    if k > 1 and rng.random() < 0.5:
-        request["merge_capacity"] = tight_capacity(shape, k)
-    return request
-
-
-def tight_capacity(shape, k):
-    """Too little for one merger, and enough for two levels."""
-    return k * (math.ceil(math.sqrt(1.25 * shape.partitions)) + 1)
-
-
-def _until_done(call, deadline):
-    while "error" in (reply := call()):
-        if time.monotonic() > deadline or reply["error"] not in ("Unavailable", "Busy"):
-            raise RuntimeError(f"the cluster does not serve: {reply}")
-        time.sleep(1)
-    return reply
 
 
 def main():

@@ -12,7 +12,7 @@ from medoid.catalog.answers import Answer, Copy
 from medoid.catalog.clock import Clock
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.coordinator.context import Context
-from medoid.errors import BadRequest, Busy, Conflict, Stale, from_status
+from medoid.errors import BadRequest, Busy, Stale, from_status
 
 _LARGEST_KEPT = 4096  # bytes of one answer
 _RECORD_BYTES = 200  # that an answer costs etcd beside its text
@@ -70,7 +70,7 @@ class Once:
         if standing.text is not None:
             return web.Response(body=standing.text.encode(), content_type="application/json")
         if reply is None:
-            raise Conflict("this request has been carried out, and its answer was too large to keep")
+            raise Stale(f"the answer to this request was too large to keep: use a new {headers.REQUEST}")
         return reply
 
     def _charge(self, team: str, answer: Answer) -> None:

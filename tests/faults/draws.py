@@ -1,0 +1,55 @@
+"""The random rows and requests of the workload's users."""
+
+import math
+
+from tests.faults import model
+
+
+def draw_numbers(rng, shape):
+    """Rows that everyone fights over, a run of neighbours, or rows from anywhere."""
+    count, space, chance = min(int(rng.lognormvariate(2, 1.5)) + 1, 1000), 2 * shape.rows, rng.random()
+    if shape.bulk and rng.random() < 0.3:
+        count = rng.randint(700, 1000)
+    if chance < 0.3:
+        return rng.sample(range(model.PERMANENT - 15, model.PERMANENT + 25), min(count, 20))
+    if chance < 0.6:
+        first = rng.randrange(space - count)
+        return list(range(first, first + count))
+    return rng.sample(range(space), count)
+
+
+def draw_request(rng, shape):
+    if shape.planted:
+        request = {"objective": "coverage", "threshold": model.PLANTED_THRESHOLD}
+        return request | draw_picking(rng, shape, model.PLANTED_CLUSTERS)
+    request = rng.choice(
+        [
+            {"objective": "cosine"},
+            {"objective": "rbf", "gamma": rng.choice([0.3, 4.0])},
+            {"objective": "coverage", "threshold": rng.choice([0.7, 0.97])},
+        ]
+    )
+    extras = {
+        "where": (0.4, rng.choice(list(model.FILTERS))),
+        "weight": (0.15, "clicks"),
+        "given": (0.15, rng.sample(range(model.PERMANENT // 2), 10)),
+        "exclude": (0.15, rng.sample(range(2 * shape.rows), 50)),
+    }
+    request |= {name: value for name, (chance, value) in extras.items() if rng.random() < chance}
+    if rng.random() < 0.15:
+        return request | {"ids": rng.sample(range(model.PERMANENT // 2, model.PERMANENT), rng.randint(1, 40))}
+    if rng.random() < 0.3:
+        request["columns"] = ["version"]
+    return request | draw_picking(rng, shape, rng.choice([1, 5, 10, 10, 30, 30, 100, 300]))
+
+
+def draw_picking(rng, shape, k):
+    request = {"k": k, "seed": rng.randrange(1000), "routing": rng.choice(["hash", "region"])}
+    if k > 1 and rng.random() < 0.5:
+        request["merge_capacity"] = tight_capacity(shape, k)
+    return request
+
+
+def tight_capacity(shape, k):
+    """Too little for one merger, and enough for two levels."""
+    return k * (math.ceil(math.sqrt(1.25 * shape.partitions)) + 1)

@@ -1,0 +1,41 @@
+"""A user who gives one name to one collection after another, and the same snapshot names to each."""
+
+import dataclasses
+import itertools
+
+from tests.faults.draws import draw_numbers, draw_request
+from tests.faults.user import until_done
+
+
+class Tenant:
+    """In the history each life of the name is a collection of its own, which starts empty."""
+
+    def __init__(self, workload, shape, patience=None):
+        self._workload, self._shape, self._patience = workload, shape, patience
+        self._lives = itertools.count()
+        self._user = None
+
+    def live(self, rng):
+        """Drop the last collection, then create, fill, change and read back the next."""
+        if self._user:
+            until_done(self._user.drop)
+        shape = dataclasses.replace(self._shape, name=f"{self._shape.name}#{next(self._lives)}")
+        self._workload.recorder.note("collection", shape=dataclasses.asdict(shape))
+        user = self._user = self._workload.user(shape, patience=self._patience)
+        names = (f"v{number}" for number in itertools.count())
+        until_done(user.create)
+        half = shape.rows // 2
+        user.import_files([list(range(half)), list(range(half, shape.rows))])
+        for _ in range(rng.choice([1, 2])):
+            for _ in range(rng.randint(1, 4)):
+                self._workload.write(rng, user)
+            if rng.random() < 0.4:
+                user.import_files([draw_numbers(rng, shape)])
+            name = until_done(lambda: user.snapshot(next(names)))["snapshot"]
+            until_done(lambda name=name: user.export(name))
+        request = draw_request(rng, shape)
+        for recompute in (False, True):
+            until_done(lambda recompute=recompute: user.job(request, name, recompute))
+        if rng.random() < 0.5:
+            user.delete_snapshot(name)
+        until_done(user.listing)
