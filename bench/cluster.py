@@ -12,7 +12,7 @@ from pathlib import Path
 from joblib import Parallel, delayed
 
 import medoid
-from bench.stream import Stream
+from bench.generators.stream import Stream
 
 BATCH_BYTES, BATCHES_A_TASK, WRITERS = 12 << 20, 2, min(8, os.cpu_count())
 

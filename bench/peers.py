@@ -7,24 +7,21 @@ so the whole suite needs about 100 core-hours.
 """
 
 import argparse
-import fcntl
-import json
 import math
 import statistics
 import time
 from itertools import islice
-from pathlib import Path
 
 import numpy as np
 from joblib import Parallel, delayed, effective_n_jobs
 from threadpoolctl import threadpool_limits
 
-from bench import check, suite
-from bench.greedy import Cover, greedy, picks
-from bench.screened import ScreenedCover
-from bench.suite import Case
+from bench.harness import suite
+from bench.harness.store import fingerprint, record, stored
+from bench.harness.suite import Case
+from bench.oracles.greedy import Cover, greedy, picks
+from bench.oracles.screened import ScreenedCover
 
-STORE = Path(__file__).with_name("peers.json")
 # The slow peers are left out beyond these sizes.
 PAPERS_MOST_K, KMEANS_MOST_PRODUCTS = 2600, 2e11
 
@@ -91,7 +88,7 @@ class Peers:
 
     def kmeans(self, case: Case) -> list[np.ndarray]:
         """FAISS k-means with its default settings, then the point nearest to each centre."""
-        from bench.blas import faiss
+        from bench.harness.blas import faiss
 
         points, dim = self.vectors.shape
         if min(points, 256 * case.k) * case.k * dim > KMEANS_MOST_PRODUCTS:
@@ -118,50 +115,6 @@ def mean_value(case: Case, vectors: np.ndarray, subsets: list[np.ndarray]) -> fl
     return sum(
         case.value(vectors, rows, among=slice(i, None, len(subsets))) for i, rows in enumerate(subsets)
     )
-
-
-def fingerprint(vectors: np.ndarray) -> list[float]:
-    """Unlike a hash, this survives the last-bit differences between embeddings made on different CPUs."""
-    rows = vectors[:: max(1, len(vectors) // 4096)].astype(np.float64)
-    return [*vectors.shape, float(np.abs(rows).mean()), check.value(rows, rows[::16])]
-
-
-def _entry(store: dict, name: str, mark: list[float]) -> dict:
-    """The data set's entry, emptied if it was made from other data."""
-    if name not in store or not np.allclose(store[name]["fingerprint"], mark, rtol=1e-5, atol=0):
-        store[name] = {"fingerprint": mark, "values": {}}
-    return store[name]["values"]
-
-
-def _read() -> dict:
-    with STORE.open() as file:
-        fcntl.flock(file, fcntl.LOCK_SH)
-        return json.load(file)
-
-
-def stored(name: str, mark: list[float]) -> dict[str, dict[str, float]]:
-    """Each method's value, by the case's label."""
-    return _entry(_read(), name, mark)
-
-
-def yardstick(values: dict[str, float]) -> float | None:
-    """Greedy's value among a case's stored ones, if a gap can be measured."""
-    return values.get("greedy", values.get("screened")) if "random" in values else None
-
-
-def has_yardstick(case: Case) -> bool:
-    values = _read().get(case.data.name, {}).get("values", {})
-    return yardstick(values.get(case.label, {})) is not None
-
-
-def record(case: Case, mark: list[float], method: str, value: float) -> None:
-    with STORE.open("r+") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        store = json.load(file)
-        _entry(store, case.data.name, mark).setdefault(case.label, {})[method] = round(value, 4)
-        file.seek(0)
-        file.write(json.dumps(store, indent=1, sort_keys=True) + "\n")
-        file.truncate()
 
 
 def main() -> None:

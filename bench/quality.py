@@ -20,8 +20,9 @@ import numpy as np
 from joblib import Parallel, delayed, effective_n_jobs
 
 import medoid
-from bench import check, gaps, peers, suite
-from bench.suite import Case
+from bench import check
+from bench.harness import gaps, store, suite
+from bench.harness.suite import Case
 
 ROUTINGS = ("region", "hash")  # the default first
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]
@@ -46,7 +47,7 @@ def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
         runs[variant] = {"value": result.value, "seconds": result.seconds, "rounds": result.rounds}
     return {
         "data": case.data.name,
-        "fingerprint": peers.fingerprint(vectors),
+        "fingerprint": store.fingerprint(vectors),
         "held_out": case.data.held_out,
         "objective": case.objective_name,
         "label": case.label,
@@ -98,7 +99,7 @@ def main() -> None:
     cases = [case for found in suite.chosen(options).values() for case in found]
     if options.part:
         cases = part_of(cases, options.part)
-    elif lacking := [case for case in cases if not peers.has_yardstick(case)]:
+    elif lacking := [case for case in cases if not store.has_yardstick(case)]:
         print(f"Left out: {len(lacking)} jobs with no stored greedy value (see bench.peers)")
         cases = [case for case in cases if case not in lacking]
     if options.merge:
@@ -115,7 +116,7 @@ def main() -> None:
             options.json.write_text(json.dumps(rows, indent=1))
     print("", *gaps.summary(rows, options.variant), sep="\n")
     if options.plot:
-        from bench.plot import plot_quality
+        from bench.harness.plot import plot_quality
 
         plot_quality(rows, options.variant, options.plot)
 

@@ -12,8 +12,9 @@ import sys
 import numpy as np
 
 import medoid
-from bench import peers, suite
-from bench.suite import Case
+from bench import peers
+from bench.harness import suite
+from bench.harness.suite import Case
 
 GOAL = 0.85
 HEADS = (10, 100, 1000, 10_000)

@@ -20,9 +20,9 @@ from threadpoolctl import threadpool_limits
 
 import medoid
 from bench import check
-from bench.blas import faiss, kernels
 from bench.cluster import load, local_cluster
 from bench.corpus import Corpus
+from bench.harness.blas import faiss, kernels
 from bench.job import print_trace
 from bench.scoring import faiss_maxima, numpy_maxima, timed
 

@@ -23,8 +23,8 @@ from joblib import Parallel, delayed
 import medoid
 from bench import check
 from bench.corpus import Corpus
+from bench.generators.stream import Stream
 from bench.planted import POINTS_PER_PICK, plant
-from bench.stream import Stream
 
 FILE_BYTES = 128 << 20
 

@@ -12,9 +12,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from bench import check
-from bench.blas import faiss
 from bench.corpus import Corpus
-from bench.stream import unit
+from bench.generators.stream import unit
+from bench.harness.blas import faiss
 from medoid.jobs.request import Request
 from medoid.kernels._native import KERNELS
 from medoid.kernels.exact import cover

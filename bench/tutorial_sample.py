@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from bench import real
+from bench.generators import real
 
 FOLDER = Path(__file__).parent.parent / "docs" / "sample"
 LABELS = np.array(

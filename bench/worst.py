@@ -1,4 +1,4 @@
-"""Search the planted instances of `bench.traps` for medoid's worst share of greedy.
+"""Search the planted instances of `bench.generators.traps` for medoid's worst share of greedy.
 
     python -m bench.worst --seeds 0 50              50 drawn instances
     python -m bench.worst --seeds 0 20 --climb 20   and then 20 variations on the worst so far
@@ -14,7 +14,7 @@ import statistics
 import sys
 from dataclasses import asdict, fields
 
-from bench.traps import Recipe, Trap, draw
+from bench.generators.traps import Recipe, Trap, draw
 
 GOAL = 0.55  # promise 5 says a half
 KEPT = 0.8  # of a recipe's fields, in a variation

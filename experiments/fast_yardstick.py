@@ -12,8 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
-from bench import peers, suite
-from bench.screened import ScreenedCover
+from bench import peers
+from bench.harness import suite
+from bench.oracles.screened import ScreenedCover
 
 LONGEST, BLOCK, PADDING, SPAN = 32_000, 64, 6, 1 << 15
 

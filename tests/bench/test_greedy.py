@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
-from bench import check, peers, suite
+from bench import check, peers
 from bench.corpus import Corpus
-from bench.greedy import greedy, picks
-from bench.screened import ScreenedCover
+from bench.harness import store, suite
+from bench.oracles.greedy import greedy, picks
+from bench.oracles.screened import ScreenedCover
 
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 2.0}, {"objective": "coverage", "threshold": 0.6}]
 
@@ -37,9 +38,9 @@ def test_screening_and_threads_change_no_pick(objective):
 def test_stored_values_match_the_generated_data():
     data = next(data for data in suite.DATA_SETS if data.name == "uniform/5")
     vectors, case = data.load(), suite.Case(data, "cosine", 2000)
-    values = peers.stored(data.name, peers.fingerprint(vectors))[case.label]
+    values = store.stored(data.name, store.fingerprint(vectors))[case.label]
     subsets = peers.Peers(vectors).random(case)
     again = np.mean([check.value(vectors, vectors[rows], **case.objective) for rows in subsets])
     assert values["random"] == pytest.approx(again)
     assert values["greedy"] > values["sample"] > values["random"]
-    assert peers.stored(data.name, peers.fingerprint(vectors[::-1])) == {}
+    assert store.stored(data.name, store.fingerprint(vectors[::-1])) == {}

@@ -5,7 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from bench import gaps, peers, quality, suite
+from bench import quality
+from bench.harness import gaps, store, suite
 
 DATA = next(data for data in suite.DATA_SETS if data.name == "uniform/5")
 CASES = [suite.Case(DATA, objective, k) for objective in suite.OBJECTIVES for k in DATA.ks]
@@ -24,10 +25,10 @@ def test_parts_merge_into_the_whole(tmp_path, capsys):
 
 
 def test_a_gap_is_measured_only_on_the_yardsticks_own_data():
-    mark, label = peers.fingerprint(DATA.load()), CASES[0].label
-    values = peers.stored(DATA.name, mark)[label]
+    mark, label = store.fingerprint(DATA.load()), CASES[0].label
+    values = store.stored(DATA.name, mark)[label]
     runs = {"region": {"value": (3 * values["greedy"] + values["random"]) / 4}}
     row = {"data": DATA.name, "fingerprint": mark, "label": label, "runs": runs}
     assert gaps.closed(row)["gap_closed"]["region"] == pytest.approx(0.75)
-    other = peers.fingerprint(replace(DATA, step=6).load())
+    other = store.fingerprint(replace(DATA, step=6).load())
     assert gaps.closed(row | {"fingerprint": other})["gap_closed"] == {}

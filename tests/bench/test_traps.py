@@ -7,8 +7,8 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from bench import check, worst
-from bench.greedy import Cover, picks
-from bench.traps import Recipe, Trap, draw
+from bench.generators.traps import Recipe, Trap, draw
+from bench.oracles.greedy import Cover, picks
 
 
 def floor_over_greedy(trap: Trap) -> float:

@@ -1,4 +1,4 @@
-"""FAISS with its best BLAS kernel: `from bench.blas import faiss`.
+"""FAISS with its best BLAS kernel: `from bench.harness.blas import faiss`.
 
 Its wheel holds an old OpenBLAS, which takes a newer CPU for a Pentium 4. The kernel is chosen as the library
 loads, so nothing may import FAISS before this module does.

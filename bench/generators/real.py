@@ -1,6 +1,6 @@
 """Real embeddings, built once from public sources and cached as .npy files.
 
-    python -m bench.real [NAME ...]
+    python -m bench.generators.real [NAME ...]
 
 text384     670,000 dictionary phrases embedded by all-MiniLM-L6-v2 (float16, unit length, not centred)
 text64      the same on their 64 principal axes (float32, unit length)
@@ -30,7 +30,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.stream import unit
+from bench.generators.stream import unit
 
 TEXT_MODEL = "Xenova/all-MiniLM-L6-v2"
 TOKENS = 16  # of a phrase
@@ -154,7 +154,7 @@ def tokens384() -> np.ndarray:
 def tokens768() -> np.ndarray:
     from threadpoolctl import threadpool_limits
 
-    from bench.distilbert import DistilBert
+    from bench.generators.distilbert import DistilBert
 
     with threadpool_limits(1):
         return token_states(DistilBert(layers=4).states, manuals())
@@ -178,7 +178,7 @@ def pixels784() -> np.ndarray:
 def images512() -> np.ndarray:
     from threadpoolctl import threadpool_limits
 
-    from bench.resnet import ResNet18
+    from bench.generators.resnet import ResNet18
 
     with threadpool_limits(1):
         return in_batches(ResNet18().embed, load("pixels784").reshape(-1, 28, 28), 64).astype(np.float16)

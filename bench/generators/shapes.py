@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from bench.corpus import Corpus
-from bench.stream import Stream, skewed, unit
+from bench.generators.corpus import Corpus
+from bench.generators.stream import Stream, skewed, unit
 
 
 class Blobs(Stream):

@@ -8,7 +8,7 @@ from collections import deque
 
 import numpy as np
 
-from bench.greedy import Cover
+from bench.oracles.greedy import Cover
 
 LOG_ODDS = 4.5  # about three standard deviations
 FIRST_SAMPLE, GROWTH = 512, 2

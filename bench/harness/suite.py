@@ -8,9 +8,10 @@ from functools import cached_property
 
 import numpy as np
 
-from bench import check, real, shapes
-from bench.corpus import Corpus
-from bench.stream import Stream
+from bench.generators import real, shapes
+from bench.generators.corpus import Corpus
+from bench.generators.stream import Stream
+from bench.oracles import check
 
 OBJECTIVES = ("cosine", "rbf", "coverage")
 MOST_PARTITIONS, POINTS_PER_PICK = 1000, 4

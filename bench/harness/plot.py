@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from bench.gaps import PEERS, method_name
-from bench.suite import OBJECTIVES
+from bench.harness.gaps import PEERS, method_name
+from bench.harness.suite import OBJECTIVES
 
 COLOURS = dict(zip(OBJECTIVES, ("#0072b2", "#e69f00", "#009e73"), strict=True))
 

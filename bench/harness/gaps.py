@@ -3,7 +3,7 @@
 import statistics
 from collections.abc import Iterator, Sequence
 
-from bench import peers
+from bench.harness import store
 
 PEERS = {"sample": "greedy on a sample", "kmeans": "FAISS k-means", "papers": "the papers' merge"}
 GOAL = 0.9  # for every job
@@ -15,8 +15,8 @@ def method_name(method: str) -> str:
 
 def closed(row: dict) -> dict:
     """Each method's gap closed in a job; none if the job's data has no stored yardstick."""
-    values = peers.stored(row["data"], row["fingerprint"]).get(row["label"], {})
-    if (greedy := peers.yardstick(values)) is None:
+    values = store.stored(row["data"], row["fingerprint"]).get(row["label"], {})
+    if (greedy := store.yardstick(values)) is None:
         return {"gap_closed": {}}
     random = values["random"]
     values |= {variant: run["value"] for variant, run in row["runs"].items()}

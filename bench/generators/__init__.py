@@ -1,0 +1,1 @@
+"""Data: seeded streams of any size, planted instances and real embeddings."""

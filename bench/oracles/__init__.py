@@ -1,0 +1,1 @@
+"""What medoid's answers are held against. Nothing here imports medoid."""
