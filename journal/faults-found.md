@@ -74,6 +74,18 @@ nothing about time: only the benchmark showed it.
 | before | 11.1 | 8.2 | 8.5 | 4.9 |
 | after (e5ae979) | 0.2 | 1.6 | 0.9 | 1.5 |
 
+## A late request hit the wrong thing
+
+At 05bc88b a coordinator that woke from a pause deleted rows from a later collection of the same name, and reopened a finished import.
+[late-requests.md](late-requests.md) has the rest of the kind, and the design. 241 faults had found none of them, for three reasons:
+
+- The workload never used a name twice, never imported, and made no request that could be refused. A late copy always met the very
+  thing that it meant, and its receipt.
+- Only a pause made requests late: once, by at most 12 s, and only those few that were in flight.
+- The tests of late requests held back commits inside a coordinator, after it had looked the name up. None sent a public request again.
+
+With reused names, imports and the fault `late`, five faults give eight violations at 05bc88b (seed 105, `--faults 5 --kinds late --scale 0.25`).
+
 ## The daily backup destroyed the only good one
 
 At 05bc88b: back up, lose the catalog, start the cluster, and let the same command run again. It wrote the empty catalog over the file,
