@@ -3,9 +3,12 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
-from medoid.catalog.member.admission import Stance, next_step
+from medoid.catalog.member.admission import Stance, latest_roster, may_found, next_step, step_among
 from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Disk, Position, _records
+from medoid.catalog.member.roster import Roster
+from medoid.net.addresses import Address
 
 NAMES = "abc"
 
@@ -58,6 +61,36 @@ def test_a_majority_always_forms_once_all_three_are_heard():
 )
 def test_two_empty_disks_do_not_found_a_new_catalog_beside_an_old_one(other):
     assert next_step(stance("a", 0), [stance("b", 0), other]) == "wait"
+
+
+A, B, C, D = (Address(name, 1) for name in "abcd")
+BEFORE, AFTER = Roster((A, B, C), 7), Roster((A, B, D), 8)
+
+
+def step_of_a(heard):
+    """The disk of A is from before D took the seat of C."""
+    return step_among(A, stance("a", 5), latest_roster(BEFORE, heard), heard)
+
+
+@pytest.mark.parametrize("phase", ["waiting", "voting"])
+def test_a_former_member_or_a_spare_is_no_evidence(phase):
+    former = replace(stance("c", 2), roster=BEFORE)
+    b = Stance("b", phase, Position(2, 6), AFTER)
+    assert step_of_a({C: former}) == "wait"
+    assert step_of_a({B: b, C: former}) == "wait"
+    assert step_of_a({B: b, D: replace(stance("d", 4), roster=AFTER)}) == "start"
+
+    b = replace(b, roster=BEFORE)
+    assert step_of_a({B: b, D: stance("d", 0)}) == "wait"
+    assert step_of_a({B: b, D: replace(stance("d", 0), replaces=C)}) == "start"
+
+
+def test_empty_founders_wait_for_every_spare_since_it_may_have_a_seat():
+    founders = Roster((A, B, C))
+    blank = replace(stance("b", 0), roster=founders)
+    assert may_found(founders, [blank, blank, blank])
+    for spare in (None, Stance("d", "voting"), stance("d", 3), replace(blank, roster=Roster((D, A, B)))):
+        assert not may_found(founders, [blank, blank, spare])
 
 
 def test_the_disk_is_read_as_etcd_wrote_it_and_a_torn_end_is_left_out(start_cluster):

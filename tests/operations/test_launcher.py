@@ -26,15 +26,19 @@ def is_alive(pid):
 def test_each_process_has_its_own_pid_port_and_folder_on_loopback(cluster):
     cluster.wait_healthy()
     processes = cluster.json("status")["processes"]
-    assert [each["role"] for each in processes] == ["etcd"] * 3 + ["coordinator"] * 3 + ["node"] * 4
+    assert [each["role"] for each in processes] == ["etcd"] * 3 + ["coordinator"] * 3 + ["node"] * 4 + [
+        "etcd"
+    ]
+    assert [each["name"] for each in processes if each["spare"]] == ["etcd-3"]
     for field in ("pid", "url", "data_dir"):
-        assert len({each[field] for each in processes}) == 10
-    for role in ("etcd", "coordinator"):
-        assert len({each["machine"] for each in processes if each["role"] == role}) == 3
+        assert len({each[field] for each in processes}) == 11
+    for role, count in (("etcd", 4), ("coordinator", 3)):
+        assert len({each["machine"] for each in processes if each["role"] == role}) == count
     for each in processes:
         listening = [c.laddr for c in psutil.Process(each["pid"]).net_connections() if c.status == "LISTEN"]
         assert {address.ip for address in listening} == {"127.0.0.1"}
-        assert int(each["url"].rpartition(":")[2]) in {address.port for address in listening}
+        keeper_only = 2 * each["spare"]
+        assert int(each["url"].rpartition(":")[2]) + keeper_only in {address.port for address in listening}
 
 
 def test_no_other_user_can_read_anything(cluster):

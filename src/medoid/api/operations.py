@@ -22,6 +22,8 @@ class Process(msgspec.Struct, kw_only=True):
     url: str
     up: bool
     draining: bool = False
+    spare: bool = False
+    """An etcd machine without a seat. It holds no data."""
     pid: int | None = None
     """Known, like `data_dir`, only to the command line of a local cluster."""
     data_dir: str | None = None

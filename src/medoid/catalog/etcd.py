@@ -179,10 +179,16 @@ def _ranges(reply: dict[str, Any]) -> Iterator[dict[str, Any]]:
 class Etcd:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
         self.urls = list(urls)
+        """The members, as far as is known."""
+        self.configured = tuple(urls)
         self.revision = 0
         """The highest revision seen."""
         self._session = session
-        self._current = 0
+        self._current = self.urls[0]
+
+    def prefer(self, members: Sequence[str]) -> None:
+        """From now on, try the other configured URLs only when all of these have failed."""
+        self.urls = list(members)
 
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
@@ -237,19 +243,21 @@ class Etcd:
 
     async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
         """Send a request to one member after another, until one answers or `patience` seconds pass."""
-        start = time.monotonic()
+        start, failures = time.monotonic(), 0
         while True:
-            member = self._current
+            known = list(dict.fromkeys([*self.urls, *self.configured]))
+            choices = known if failures > len(self.urls) else self.urls
+            member = self._current if self._current in known else choices[0]
             try:
                 # Leave a silent member quickly, but let a slow cluster finish in the end.
-                return await self.call_member(
-                    self.urls[member], path, body, max(1, (time.monotonic() - start) / 3)
-                )
+                return await self.call_member(member, path, body, max(1, (time.monotonic() - start) / 3))
             except LeaseEnded:
                 raise
             except Unavailable as error:
-                if self._current == member:
-                    self._current = (member + 1) % len(self.urls)
+                failures += 1
+                if self._current == member or self._current not in known:
+                    after = choices.index(member) + 1 if member in choices else 0
+                    self._current = choices[after % len(choices)]
                 if time.monotonic() - start > patience:
                     raise Unavailable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)

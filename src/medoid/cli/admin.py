@@ -12,6 +12,7 @@ from medoid.catalog.tokens import PREFIX, id_of
 from medoid.cli import options
 from medoid.cli.display import clock, note, print_json, print_table
 from medoid.cli.launcher import lifecycle
+from medoid.cli.status import look
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
 from medoid.client.transport import path_of
@@ -113,15 +114,20 @@ def undrain(names: tuple[str, ...]) -> None:
 def remove(names: tuple[str, ...]) -> None:
     """Forget nodes that are drained or dead, and dead coordinators.
 
-    Stop a removed node, or it joins again at its next start. In a local cluster this command does that.
+    Stop a removed node, or it joins again at its next start. In a local cluster this command does that, and
+    also removes etcd processes that have no seat.
     """
     cluster = connect()
     processes = cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes
     removable = [process for process in processes if process.role != "etcd"]
+    local = not os.environ.get("MEDOID_URL")
+    spares = [each for each in look().processes if each.spare] if local else []
+    removable += spares
     if unknown := set(names) - {each.name for each in removable} - {each.machine for each in removable}:
         raise NotFound(f"there is no node, coordinator or machine {min(unknown)!r}")
     removed = cluster.call("POST", "/v1/nodes/remove", list[str], {"names": names})
-    if not os.environ.get("MEDOID_URL"):
+    if local:
+        removed += [each.name for each in spares if {each.name, each.machine} & set(names)]
         lifecycle.retire(Home(), removed)
     click.echo(f"Removed {', '.join(removed) or 'nothing'}")
 

@@ -12,10 +12,10 @@ from medoid.api.operations import DEFAULT_KEEP, MOST_BACKUPS, HeldBackups, Resto
 from medoid.catalog.backups import Backup, decode
 from medoid.cli import options
 from medoid.cli.display import clock, print_json, print_table
-from medoid.cli.launcher.files import locked, write_private
 from medoid.client.discovery import connect
 from medoid.client.transport import path_of
 from medoid.errors import BadRequest, Conflict, Unavailable
+from medoid.storage.private import locked, write_private
 
 _BACKUPS = "/v1/catalog/backups"
 

@@ -14,10 +14,9 @@ from typing import Any
 import click
 import uvloop
 
-from medoid.catalog.member.config import MEMBERS, QUOTA, MemberConfig, client_url, name_of
+from medoid.catalog.member.config import MEMBERS, QUOTA, TAKEOVER_AFTER, MemberConfig, client_url, name_of
 from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import box
-from medoid.cli.launcher.files import make_private_folder
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
 from medoid.cli.options import F, together
@@ -25,6 +24,7 @@ from medoid.cli.settings import Size, box_options, retention_options, take_reten
 from medoid.errors import BadRequest
 from medoid.net.addresses import LOOPBACK, Address
 from medoid.net.security import AUTHORITY, load_security
+from medoid.storage.private import make_private_folder
 
 COORDINATOR_PORT, ETCD_PORT, NODE_PORT = 7400, 7410, 7500
 _FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
@@ -109,7 +109,10 @@ def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> Non
 
 @click.command()
 @click.option(
-    "--members", required=True, metavar="HOST[:PORT],...", help="All three members, this one included."
+    "--members",
+    required=True,
+    metavar="HOST[:PORT],...",
+    help="The three founders, then any spares. The same on all.",
 )
 @click.option("--data-dir", type=_FOLDER, required=True)
 @_place_options(ETCD_PORT)
@@ -124,11 +127,20 @@ def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> Non
     is_flag=True,
     help="Start without hearing from both others. An old disk then loses writes.",
 )
+@click.option(
+    "--takeover-after",
+    type=click.IntRange(min=3),
+    default=TAKEOVER_AFTER,
+    metavar="SECONDS",
+    show_default=True,
+    help="As a spare, take the seat of a member that has been gone this long.",
+)
 def etcd(members: str, replaces: str | None, **options: Any) -> None:
-    """Run one of the three etcd members, on --port and the two ports after it.
+    """Run one of the three etcd members, or a spare, on --port and the two ports after it.
 
     It is always encrypted, and admits only the cluster's certificates. A member whose disk is empty, old or
-    damaged rejoins by itself, and votes only when it has caught up.
+    damaged rejoins by itself, and votes only when it has caught up. A spare takes the seat of a member that
+    is gone, which is a spare itself if it comes back.
     """
     box.prepare_process()
     from medoid.catalog.member.keeper import run_member
@@ -141,8 +153,10 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
         replaces=Address.parse(replaces, ETCD_PORT) if replaces else None,
         **options,
     )
-    if len(config.members) != MEMBERS or len(set(config.members) - {config.address}) != MEMBERS - 1:
-        raise BadRequest(f"--members must list {MEMBERS} different members, {config.address} among them")
+    if len(set(config.members)) < max(MEMBERS, len(config.members)) or config.address not in config.members:
+        raise BadRequest(
+            f"--members must list {MEMBERS} different members and any spares, {config.address} among them"
+        )
     if config.replaces in config.members:
         raise BadRequest("--replaces must name a member that is no longer in --members")
     find_etcd()
@@ -152,7 +166,9 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
 
 
 @click.command()
-@click.option("--etcd", "members", required=True, metavar="HOST[:PORT],...", help="The etcd members.")
+@click.option(
+    "--etcd", "members", required=True, metavar="HOST[:PORT],...", help="The etcd members and spares."
+)
 @_place_options(COORDINATOR_PORT)
 @_tls_option
 @_machine_option

@@ -13,7 +13,7 @@ from medoid.client.discovery import connect
 from medoid.client.layout import Home, Layout
 from medoid.errors import Unavailable
 
-_PLURALS = {"etcd": "etcd members", "coordinator": "coordinators", "node": "nodes"}
+_PLURALS = {"etcd": "etcd members", "spare": "etcd spares", "coordinator": "coordinators", "node": "nodes"}
 
 
 @click.command()
@@ -45,6 +45,7 @@ def look() -> Status:
 def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Process]:
     """The processes as this box knows them, which it does even when the cluster cannot answer."""
     by_url = {process.url: process for process in seen}
+    seated = {process.url for process in seen if process.role == "etcd" and not process.spare}
     processes = []
     for slot in layout.slots:
         running, process = pids.pids_of(home, slot), by_url.pop(layout.url(slot), None)
@@ -57,6 +58,7 @@ def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Pr
                 url=layout.url(slot),
                 up=bool(running) and answers,
                 draining=bool(process and process.draining),
+                spare=slot.role == "etcd" and bool(seated) and layout.url(slot) not in seated,
                 pid=running[-1] if running else None,
                 data_dir=str(home.data_dir(slot)),
             )
@@ -67,7 +69,7 @@ def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Pr
 def describe(found: Status) -> str:
     lines = ["Healthy" if found.healthy else "NOT HEALTHY"]
     for role, plural in _PLURALS.items():
-        if of_role := [process for process in found.processes if process.role == role]:
+        if of_role := [each for each in found.processes if role == ("spare" if each.spare else each.role)]:
             lines.append(f"  {sum(process.up for process in of_role):,} of {len(of_role):,} {plural} up")
     draining = [process.name for process in found.processes if process.draining]
     sections = {

@@ -8,7 +8,8 @@ from typing import Any
 
 from medoid.api.operations import Gauge, Health, Process, Status, some_of
 from medoid.catalog import coordinators
-from medoid.catalog.member.config import name_of
+from medoid.catalog.member import roster
+from medoid.catalog.member.config import MEMBERS, client_url, name_of
 from medoid.coordinator.context import Context
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -95,8 +96,14 @@ class Surveyor:
         return time.monotonic() - began
 
     async def _etcd(self) -> tuple[list[Process], Health]:
-        urls = self._context.etcd.urls
-        members, health = [], Health()
+        store, members, health = self._context.etcd, [], Health()
+        try:
+            async with asyncio.timeout(_CATALOG_PATIENCE):
+                await roster.follow(store)
+                offered = [stored.record for stored in await roster.SPARES.scan(store)]
+        except (Error, TimeoutError):
+            offered = []
+        urls = store.urls
         for url, reply in zip(urls, await asyncio.gather(*map(self._ask_member, urls)), strict=True):
             address = Address.parse(url)
             name = name_of(address)
@@ -107,13 +114,25 @@ class Surveyor:
                 health.notes.append(f"{name} is catching up, and does not vote yet")
             if "dbSize" in reply:
                 health.gauges.append(Gauge("catalog_bytes", int(reply["dbSize"]), {"member": name}))
-        return members, health
+        waiting = [_spare(address) for address in offered if client_url(address) not in urls]
+        if not waiting and len(store.configured) > MEMBERS:
+            health.notes.append("no spare stands by to take the seat of an etcd member")
+        if unknown := [each.name for each in (*members, *waiting) if each.url not in store.configured]:
+            health.notes.append(f"not in --etcd of {self._context.config.name}: {some_of(unknown)}")
+        health.gauges.append(Gauge("etcd_spares", len(waiting)))
+        return [*members, *waiting], health
 
     async def _ask_member(self, url: str) -> dict[str, Any]:
         try:
             return await self._context.etcd.call_member(url, "maintenance/status", {}, _ETCD_PATIENCE)
         except Error:
             return {}
+
+
+def _spare(address: Address) -> Process:
+    """It is up, for its offer ends with its lease."""
+    url = client_url(address)
+    return Process(name=name_of(address), role="etcd", machine=address.host, url=url, up=True, spare=True)
 
 
 async def _run(check: Check) -> Health:

@@ -8,29 +8,62 @@ only on evidence that whatever it may have forgotten is safe elsewhere:
 - Or another member is waiting too, with a log that is behind. Whatever those two committed together is then
   on this disk. The member furthest behind never gets this evidence, and waits for the first kind.
 
+An old disk may also be wrong about who the other two are. So the second kind counts only when both have
+answered, and neither knows a later roster. A newcomer gets no vote until both have its roster on their disks.
+
 This holds as long as only one disk at a time is lost or old.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
 
 from medoid.catalog.member.disk import NOWHERE, Position
+from medoid.catalog.member.roster import Roster
+from medoid.net.addresses import Address
 from medoid.net.wire import Rpc
 
 
 class Stance(msgspec.Struct, frozen=True):
-    """What a keeper tells the other two."""
+    """What a keeper tells the others."""
 
     name: str
     phase: Literal["blank", "founding", "waiting", "voting"]
     position: Position = NOWHERE
+    roster: Roster | None = None
+    """The one on its disk. Release 0.1.0 has none."""
+    replaces: Address | None = None
+    """An operator's word that it stands for a member whose disk is gone."""
 
 
 STANCE = Rpc("stance", type(None), Stance)
 
 Step = Literal["wait", "agree to found", "found", "start"]
+
+
+def latest_roster(mine: Roster, heard: Mapping[Address, Stance]) -> Roster:
+    return max([mine, *(each.roster for each in heard.values() if each.roster)], key=lambda each: each.epoch)
+
+
+def step_among(address: Address, mine: Stance, roster: Roster, heard: Mapping[Address, Stance]) -> Step:
+    """`next_step`, given the latest roster and the other keepers that answered, spares included."""
+    seated = {each.replaces: each for each in heard.values()} | dict(heard)
+    others = [seated.get(member) for member in roster.others(address)]
+    if address not in roster.members or None in others:
+        return "wait"
+    return next_step(mine, others)
+
+
+def may_found(roster: Roster, rest: Sequence[Stance | None]) -> bool:
+    """Three empty disks are no new cluster if their seats have passed to others, so all must be heard."""
+    return all(
+        each
+        and each.phase != "voting"
+        and each.position == NOWHERE
+        and (roster.epoch or not each.roster or set(each.roster.members) == set(roster.members))
+        for each in rest
+    )
 
 
 def next_step(mine: Stance, others: Sequence[Stance | None]) -> Step:

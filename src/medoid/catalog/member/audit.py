@@ -10,6 +10,7 @@ import msgspec
 from medoid.catalog import etcd
 from medoid.catalog.member.config import MemberConfig, client_url, raft_url
 from medoid.catalog.member.program import Version, parse_version
+from medoid.catalog.member.seats import COMMIT, Seat
 from medoid.errors import Error
 from medoid.net.addresses import Address
 
@@ -29,9 +30,9 @@ class _Hash(msgspec.Struct):
     compact_revision: int = 0
 
 
-async def cluster_version(config: MemberConfig, session: aiohttp.ClientSession) -> Version:
+async def cluster_version(others: list[Address], session: aiohttp.ClientSession) -> Version:
     """The series that the other members have agreed on; empty if they do not say."""
-    for other in config.others:
+    for other in others:
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with asyncio.timeout(2), session.get(f"{client_url(other)}/version") as response:
                 agreed = parse_version(msgspec.json.decode(await response.read()).get("etcdcluster", ""))
@@ -39,7 +40,7 @@ async def cluster_version(config: MemberConfig, session: aiohttp.ClientSession) 
     return ()
 
 
-async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) -> str:
+async def until_damaged(config: MemberConfig, seat: Seat, session: aiohttp.ClientSession) -> str:
     """Return if this member's records differ from those on which the other two agree.
 
     etcd keeps no checksums of its database, and would serve a flipped bit for ever.
@@ -54,13 +55,11 @@ async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) ->
     while True:
         rest = _RETRY_AFTER
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-            began = time.monotonic()
+            began, others = time.monotonic(), seat.others[:2]
             revision = (await hash_of(config.address, 0)).header.revision
             rest = max(rest, _REST_FACTOR * min(time.monotonic() - began, 10))
             await asyncio.sleep(0.1)  # for the others to get that far
-            mine, one, other = [
-                await hash_of(member, revision) for member in (config.address, *config.others)
-            ]
+            mine, one, other = [await hash_of(member, revision) for member in (config.address, *others)]
             if mine.compact_revision == one.compact_revision == other.compact_revision:
                 if mine.hash != one.hash == other.hash:
                     return "this member's records differ from those of both others"
@@ -68,9 +67,8 @@ async def until_damaged(config: MemberConfig, session: aiohttp.ClientSession) ->
         await asyncio.sleep(rest)
 
 
-async def until_hung(config: MemberConfig, store: etcd.Etcd, learner: bool) -> str:
+async def until_hung(config: MemberConfig, seat: Seat, store: etcd.Etcd, learner: bool) -> str:
     """Return if this member has long been silent while both others commit writes."""
-    commit = "kv/txn", {"success": [etcd.delete("never-written")]}
 
     async def answers(member: Address, path: str, body: dict) -> bool:
         try:
@@ -81,9 +79,9 @@ async def until_hung(config: MemberConfig, store: etcd.Etcd, learner: bool) -> s
     silent = 0
     while silent < _HUNG_AFTER:
         await asyncio.sleep(1)
-        if await answers(config.address, *(("maintenance/status", {}) if learner else commit)):
+        if await answers(config.address, *(("maintenance/status", {}) if learner else COMMIT)):
             silent = 0
         else:
-            others = await asyncio.gather(*(answers(other, *commit) for other in config.others))
+            others = await asyncio.gather(*(answers(other, *COMMIT) for other in seat.others))
             silent = silent + 1 if all(others) else 0
     return "etcd hangs while the other two members work"

@@ -8,6 +8,7 @@ from medoid.net.addresses import Address
 MEMBERS = 3
 PORTS = 3  # from a member's address on: clients, Raft, the keeper
 QUOTA = 8 << 30
+TAKEOVER_AFTER = 30  # short, since little is lost if the member comes back: it is then a spare
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -16,7 +17,7 @@ class MemberConfig:
     """Where the other processes reach this member."""
     bind: Address
     members: tuple[Address, ...]
-    """All three, this one included."""
+    """The machines that may have a seat, this one included. The first three found a new catalog."""
     data_dir: Path
     credentials: Path
     quota: int = QUOTA
@@ -24,10 +25,8 @@ class MemberConfig:
     """A member that is gone for good, whose seat this one takes."""
     trust_disk: bool = False
     """An operator's word that the disk is current, so that the member need not wait for both others."""
-
-    @property
-    def others(self) -> list[Address]:
-        return [member for member in self.members if member != self.address]
+    takeover_after: int = TAKEOVER_AFTER
+    """As a spare: the seconds for which a member must be gone."""
 
 
 def client_url(member: Address) -> str:

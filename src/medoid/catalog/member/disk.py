@@ -4,6 +4,7 @@ etcd cannot be asked: it answers no one until it has taken part in a quorum, and
 A log file is a run of frames: 8 bytes of length and padding, then protobuf {1: type, 2: crc, 3: data}.
 """
 
+import contextlib
 import functools
 import os
 import shutil
@@ -12,9 +13,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from medoid.catalog import records
+from medoid.catalog.layout import digest_of
+from medoid.catalog.member.roster import Roster
+from medoid.errors import Error
+from medoid.storage.private import make_private_folder, write_private
+
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
-_UNTRUSTED = "untrusted"
+_UNTRUSTED, _ROSTER = "untrusted", "roster.json"
 _ONES = 0xFFFFFFFF
 _CRC_TABLE = [
     functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
@@ -55,9 +62,19 @@ class Disk:
             return UNUSABLE
         return UNUSABLE if (self._folder / "member/snap/db").exists() else None
 
+    def read_roster(self) -> Roster | None:
+        with contextlib.suppress(OSError, ValueError, Error):
+            roster, digest = records.decode((self._folder / _ROSTER).read_bytes(), tuple[Roster, str])
+            if digest == digest_of(roster):
+                return roster
+        return None
+
+    def write_roster(self, roster: Roster) -> None:
+        write_private(self._folder / _ROSTER, records.encode((roster, digest_of(roster))))
+
     def erase(self, untrusted: bool) -> None:
-        """Empty the disk. While it is marked as `untrusted`, it is never started from again."""
-        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        """Empty the disk, but for the roster. While marked `untrusted`, it is never started from again."""
+        make_private_folder(self._folder)
         self.mark(untrusted)
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
@@ -75,11 +92,11 @@ class Disk:
 
 
 def _read_log(log: bytes) -> Contents | None:
-    records = list(_records(log))
+    frames = list(_records(log))
 
     def last(kind: int) -> dict[int, int] | None:
-        for at in reversed(range(1, len(records))):
-            before, record = records[at - 1], records[at]
+        for at in reversed(range(1, len(frames))):
+            before, record = frames[at - 1], frames[at]
             if log[record.start + 1] == kind and (data := _checked(log[before], log[record])):
                 return _fields(data)[0]
         return None

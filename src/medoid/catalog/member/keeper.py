@@ -1,23 +1,37 @@
-"""The keeper's life: wait for admission, run etcd, and start over as a learner if the disk will not do."""
+"""The keeper's life: wait for admission, run etcd, and start over as a learner if the disk will not do.
+
+A machine without a seat stands by as a spare.
+"""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable
 from typing import Literal
 
 import aiohttp
+from msgspec.structs import replace
 
 from medoid.catalog.etcd import Etcd, Refused
-from medoid.catalog.member.admission import STANCE, Stance, next_step
+from medoid.catalog.member.admission import STANCE, Stance, latest_roster, may_found, step_among
 from medoid.catalog.member.audit import cluster_version, until_damaged, until_hung
-from medoid.catalog.member.config import PORTS, MemberConfig, client_url, keeper_address, name_of, raft_url
+from medoid.catalog.member.config import (
+    MEMBERS,
+    PORTS,
+    MemberConfig,
+    client_url,
+    keeper_address,
+    name_of,
+    raft_url,
+)
 from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import common_flags, etcd_process
 from medoid.catalog.member.program import find_etcd
-from medoid.catalog.member.seats import Seat
+from medoid.catalog.member.seats import Seat, Unseated
+from medoid.catalog.member.spare import Spare
 from medoid.catalog.member.upkeep import Upkeep
-from medoid.errors import Error, Unavailable
+from medoid.errors import Conflict, Error, Unavailable
 from medoid.net.addresses import Address
 from medoid.net.loops import every, first_of, running
 from medoid.net.peers import Peers, open_session
@@ -25,7 +39,7 @@ from medoid.net.security import load_security
 from medoid.net.server import make_app, run_until_signalled, serve
 
 log = logging.getLogger(__name__)
-Way = Literal["found", "start", "rejoin", "learn"]
+Way = Literal["found", "start", "rejoin", "learn", "stand by"]
 """Both "start" and "rejoin" run on the member's own disk: the first without a quorum, the second into one."""
 
 _LONGEST_REST = 30.0
@@ -59,19 +73,29 @@ class _Keeper:
         self._name = name_of(config.address)
         self._disk = Disk(config.data_dir)
         self._session = session
-        self._others = others = Etcd([client_url(other) for other in config.others], session)
-        self._seat = Seat(config, others)
+        self._rest = [member for member in config.members if member != config.address]
+        self._others = others = Etcd([client_url(each) for each in self._rest], session)
+        self._seat = Seat(config, others, self._disk)
+        # The option may outlive its purpose, and the machine that it names may have a seat again.
+        self._replaces = None if self._seat.saved.epoch else config.replaces
         self._upkeep = Upkeep(config, others, self._seat)
         self._wait_with(self._disk.read())
 
     async def tell_stance(self, _: None, __: memoryview) -> Stance:
-        return self._stance
+        return replace(self._stance, roster=self._seat.saved, replaces=self._replaces)
 
     async def run(self) -> None:
         way, rest = await self._admission(), 0.0
         while True:
+            if way == "stand by":
+                way = await self._stand_by()
             began = time.monotonic()
-            code = await self._run_etcd(way)
+            try:
+                code = await self._run_etcd(way)
+            except Unseated as error:
+                log.warning("%s", error)
+                way = "stand by"
+                continue
             lasted = time.monotonic() - began
             if code < 0:
                 raise Unavailable(f"etcd was ended by signal {-code}")
@@ -83,6 +107,20 @@ class _Keeper:
             await asyncio.sleep(rest)
             rest = min(2 * rest + 0.5, _LONGEST_REST)
             way = await self._readmission()
+
+    async def _stand_by(self) -> Way:
+        """Call it only on a quorum's word that the seat is another's. Returns when this machine has one."""
+        config = self._config
+        if len(config.members) == MEMBERS and not config.replaces:
+            raise Conflict(
+                f"{config.address} is not one of etcd's members: to take the seat of one that is gone, "
+                "name it with --replaces; to be a spare, list it in --members after the three that are"
+            )
+        self._wait_with(UNUSABLE)
+        self._disk.erase(untrusted=True)
+        log.info("standing by as a spare")
+        await Spare(config, self._others, self._seat, self._stance_of).until_seated(self._replaces)
+        return "learn"
 
     async def _readmission(self) -> Way:
         try:
@@ -107,21 +145,32 @@ class _Keeper:
     async def _say_why_waiting(self) -> None:
         while True:
             await asyncio.sleep(10)
-            log.warning("waiting for both %s and %s, since this disk may be old", *self._config.others)
+            if self._stance.phase == "blank":
+                everyone = ", ".join(map(str, self._rest))
+                log.warning("waiting for a running catalog, or for all of %s to found one", everyone)
+            else:
+                others = " and ".join(map(str, self._seat.others))
+                log.warning("waiting for %s, since this disk may be old", others)
 
     async def _ask_quorum(self) -> Way:
         while True:
             try:
+                if self._config.address not in (await self._seat.refresh()).members:
+                    return "stand by"
                 return "rejoin" if await self._seat.is_current(self._contents) else "learn"
             except (Unavailable, Refused):
                 await asyncio.sleep(0.1)
 
     async def _ask_keepers(self) -> Way:
         while True:
-            step = next_step(self._stance, await asyncio.gather(*map(self._stance_of, self._config.others)))
+            asked = list({*self._rest, *self._seat.others})
+            stances = await asyncio.gather(*map(self._stance_of, asked))
+            heard = {member: stance for member, stance in zip(asked, stances, strict=True) if stance}
+            self._seat.believe(roster := latest_roster(self._seat.roster, heard))
+            step = step_among(self._config.address, self._stance, roster, heard)
             if step in ("found", "start"):
                 return step
-            if step == "agree to found":
+            if step == "agree to found" and may_found(roster, stances):
                 self._stance = Stance(self._name, "founding")
             await asyncio.sleep(0.05)
 
@@ -133,12 +182,14 @@ class _Keeper:
 
     async def _run_etcd(self, way: Way) -> int:
         """Returns etcd's exit code."""
-        cluster = {name_of(member): raft_url(member) for member in self._config.members}
+        self._replaces = None
+        cluster = {name_of(member): raft_url(member) for member in {self._config.address, *self._seat.others}}
         # Look each time, since a package may have been upgraded, and before giving up the seat or the disk.
         program = await asyncio.to_thread(find_etcd)
         own_flags = program.own_flags(compare=way == "rejoin")
         await asyncio.to_thread(program.try_flags, common_flags(self._config, cluster, False) | own_flags)
-        if way in ("rejoin", "learn") and (version := await cluster_version(self._config, self._session)):
+        into_quorum = way in ("rejoin", "learn")
+        if into_quorum and (version := await cluster_version(self._seat.others, self._session)):
             program.check_can_join(version)
         learner = None
         if way == "learn":
@@ -169,8 +220,8 @@ class _Keeper:
     async def _tend(self, learner: str | None) -> int:
         """Returns only to give up on this etcd, as if it had failed."""
         if learner:
-            hung = until_hung(self._config, self._others, True)
-            if fault := await first_of(self._seat.promote(learner), hung):
+            hung = until_hung(self._config, self._seat, self._others, True)
+            if fault := await first_of(self._earn_vote(learner), hung):
                 log.error("%s", fault)
                 return 1
             self._disk.mark(untrusted=False)
@@ -178,11 +229,30 @@ class _Keeper:
             log.info("caught up, and voting again")
         async with running(self._keep_up()):
             fault = await first_of(
-                until_damaged(self._config, self._session), until_hung(self._config, self._others, False)
+                until_damaged(self._config, self._seat, self._session),
+                until_hung(self._config, self._seat, self._others, False),
+                self._keep_seated(),
             )
         log.error("%s", fault)
         self._disk.mark(untrusted=True)
         return 1
+
+    async def _earn_vote(self, learner: str) -> None:
+        def knows(stance: Stance | None) -> bool:
+            return bool(stance and (not stance.roster or stance.roster.epoch >= self._seat.roster.epoch))
+
+        while not all(map(knows, await asyncio.gather(*map(self._stance_of, self._seat.others)))):
+            with contextlib.suppress(Unavailable, Refused):
+                await self._seat.check_seated()
+            await asyncio.sleep(0.1)
+        await self._seat.promote(learner)
+
+    async def _keep_seated(self) -> str:
+        """Ends only by raising `Unseated`."""
+        while True:
+            with contextlib.suppress(Unavailable, Refused):
+                await self._seat.check_seated()
+            await asyncio.sleep(1)
 
     async def _keep_up(self) -> None:
         await asyncio.sleep(1)  # it is still starting

@@ -33,10 +33,10 @@ class Upkeep:
 
     async def _may_step_out(self) -> bool:
         """Defragmenting blocks a member, so members take turns, and only while both others answer."""
-        members = sorted(self._config.members)
+        members = sorted(self._seat.roster.members)
         if members[int(time.time() / _TURN) % len(members)] != self._config.address:
             return False
-        for other in self._config.others:
+        for other in self._seat.others:
             await self._etcd.call_member(client_url(other), "maintenance/status", {}, 1)
         return True
 

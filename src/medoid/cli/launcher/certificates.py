@@ -12,10 +12,10 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from medoid.cli.launcher.files import make_folder_for_secrets, make_private_folder, write_private
 from medoid.errors import BadRequest
 from medoid.net.addresses import LOOPBACK
 from medoid.net.security import AUTHORITY, CERTIFICATE, KEY, SECRET
+from medoid.storage.private import make_folder_for_secrets, make_private_folder, write_private
 
 AUTHORITY_KEY = "ca-key.pem"
 _LIFETIME = datetime.timedelta(days=3650)

@@ -10,13 +10,13 @@ from collections.abc import Sequence
 from medoid.api.operations import Status
 from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import pids
-from medoid.cli.launcher.files import locked, make_folder_for_secrets, make_private_folder
 from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home, Layout, Slot
 from medoid.errors import Conflict, Unavailable
 from medoid.net.addresses import LOOPBACK
 from medoid.net.security import CERTIFICATE
+from medoid.storage.private import locked, make_folder_for_secrets, make_private_folder
 
 _ROLES = ("etcd", "coordinator", "node")
 
@@ -55,7 +55,7 @@ def retire(home: Home, names: Sequence[str]) -> None:
     """Stop these processes for good. Their data folders stay."""
     with locked(home.folder):
         layout = home.read() or Layout()
-        leaving = [slot for slot in layout.slots if slot.name in names and slot.role != "etcd"]
+        leaving = [slot for slot in layout.slots if slot.name in names]
         layout.slots = [slot for slot in layout.slots if slot not in leaving]
         layout.retired += [slot.name for slot in leaving]
         pids.stop(home, leaving)

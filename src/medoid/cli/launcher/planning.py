@@ -1,20 +1,22 @@
 """Decide which processes a local cluster has, on which machine labels and ports."""
 
 import itertools
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
 
 from medoid.catalog.member.config import MEMBERS
-from medoid.cli.launcher.files import write_private
-from medoid.cli.launcher.ports import choosing_ports
+from medoid.cli.launcher.ports import Ports, choosing_ports
 from medoid.client.layout import Home, Layout, Slot
 from medoid.errors import BadRequest, Conflict
+from medoid.storage.private import write_private
 
 DEFAULT_NODES = 4  # the fewest that can get back to three copies after losing one
 DEFAULT_COORDINATORS = 3
 _FEWEST_MACHINES = 3
+_SPARES = 3  # enough to outlive every member
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,11 +47,11 @@ def plan(home: Home, wishes: Wishes) -> Layout:
     layout.cores, layout.memory = wishes.cores or layout.cores, wishes.memory or layout.memory
     layout.retention |= wishes.retention
     counts: dict[Literal["node", "coordinator", "etcd"], int] = {
-        "etcd": MEMBERS,
+        "etcd": len(layout.of("etcd")) or MEMBERS,
         "coordinator": wishes.coordinators or len(layout.of("coordinator")) or DEFAULT_COORDINATORS,
         "node": wishes.nodes or len(layout.of("node")) or max(DEFAULT_NODES, layout.machines or 0),
     }
-    machines = layout.machines or counts["node"] + len(layout.retired)
+    machines = layout.machines or counts["node"] + sum(not name.startswith("etcd") for name in layout.retired)
     with choosing_ports(home) as ports:
         for role, count in counts.items():
             if (missing := count - len(layout.of(role))) < 0:
@@ -57,12 +59,25 @@ def plan(home: Home, wishes: Wishes) -> Layout:
                     f"the cluster in {home.folder} has {len(layout.of(role))} {role}s, and `up` only adds: "
                     "see `medoid nodes --help`"
                 )
-            used = {*layout.retired, *(slot.name for slot in layout.slots)}
-            numbers = (number for number in itertools.count() if f"{role}-{number}" not in used)
-            for number in itertools.islice(numbers, missing):
+            for number in itertools.islice(_unused_numbers(layout, role), missing):
                 layout.slots.append(Slot(f"{role}-{number}", role, f"m{number % machines}", ports.take(role)))
+        _offer_spares(layout, ports)
         record(home, layout)
     return layout
+
+
+def _offer_spares(layout: Layout, ports: Ports) -> None:
+    """On machines that have nodes and no etcd."""
+    taken = {slot.machine for slot in layout.of("etcd")}
+    free = dict.fromkeys(slot.machine for slot in layout.of("node") if slot.machine not in taken)
+    missing = max(0, MEMBERS + _SPARES - len(layout.of("etcd")))
+    for machine, number in zip(list(free)[:missing], _unused_numbers(layout, "etcd"), strict=False):
+        layout.slots.append(Slot(f"etcd-{number}", "etcd", machine, ports.take("etcd")))
+
+
+def _unused_numbers(layout: Layout, role: str) -> Iterator[int]:
+    used = {*layout.retired, *(slot.name for slot in layout.slots)}
+    return (number for number in itertools.count() if f"{role}-{number}" not in used)
 
 
 def record(home: Home, layout: Layout) -> None:

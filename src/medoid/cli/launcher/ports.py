@@ -13,10 +13,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from medoid.catalog.member.config import PORTS
-from medoid.cli.launcher.files import locked, make_private_folder
 from medoid.client.layout import Home
 from medoid.errors import Error, Unavailable
 from medoid.net.addresses import LOOPBACK, Address
+from medoid.storage.private import locked, make_private_folder
 
 _LOWEST, _HIGHEST = 10_000, 32_767
 

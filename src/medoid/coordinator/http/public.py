@@ -8,6 +8,7 @@ from aiohttp import web
 
 from medoid.api.operations import Status, StatusQuery
 from medoid.catalog import coordinators
+from medoid.catalog.member import roster
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http import metrics, openapi
@@ -50,6 +51,7 @@ class PublicApi:
         config = self._context.config
         info = coordinators.CoordinatorInfo(config.name, config.machine, config.url)
         await coordinators.announce(self._context.etcd, info)
+        await roster.follow(self._context.etcd)
 
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""

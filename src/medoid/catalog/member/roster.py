@@ -1,0 +1,42 @@
+"""Which three machines have etcd's seats, and which stand by as spares.
+
+etcd's own list of members cannot be changed by compare-and-swap. So a change is first decided in this
+record, and then any keeper carries it out. The roster names a newcomer only once the old seat is gone.
+"""
+
+import msgspec
+
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.member.config import client_url
+from medoid.catalog.tables import Table
+from medoid.net.addresses import Address
+
+
+class Handover(msgspec.Struct, frozen=True):
+    leaving: Address
+    coming: Address
+
+
+class Roster(msgspec.Struct, frozen=True):
+    members: tuple[Address, ...]
+    epoch: int = 0
+    """Grows with each change of members. At 0, they are only what a machine's options say."""
+    cluster: str = ""
+    """etcd's ID for the cluster. A record that was copied in from another one does not count."""
+    handover: Handover | None = None
+
+    def others(self, member: Address) -> list[Address]:
+        return [each for each in self.members if each != member]
+
+    def after(self, handover: Handover) -> "Roster":
+        return Roster((*self.others(handover.leaving), handover.coming), self.epoch + 1, self.cluster)
+
+
+ROSTER = Table("etcd-roster", Roster)
+SPARES = Table("etcd-spares/", Address)  # name; leased to the spare
+
+
+async def follow(store: Etcd) -> None:
+    """Have a client call the members of the moment."""
+    if stored := await ROSTER.get(store, ""):
+        store.prefer([client_url(member) for member in stored.record.members])

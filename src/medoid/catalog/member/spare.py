@@ -1,0 +1,90 @@
+"""A spare machine: it holds no data, watches the members, and claims the seat of one that has gone."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable
+
+from medoid.catalog import etcd
+from medoid.catalog.etcd import Etcd, Refused
+from medoid.catalog.lease import Lease
+from medoid.catalog.member.config import MemberConfig, name_of
+from medoid.catalog.member.roster import SPARES, Roster
+from medoid.catalog.member.seats import PROGRESS, Seat
+from medoid.errors import Unavailable
+from medoid.net.addresses import Address
+
+log = logging.getLogger(__name__)
+
+_FRESH = 2  # looks within which a member that is well reports progress
+_MENDING = 10  # times the patience, for a member whose keeper answers: it may be catching up
+
+
+class Spare:
+    def __init__(
+        self, config: MemberConfig, store: Etcd, seat: Seat, answers: Callable[[Address], Awaitable[object]]
+    ) -> None:
+        self._config = config
+        self._etcd = store
+        self._seat = seat
+        self._keeper_answers = answers
+        self._lease = Lease(store)
+        self._epoch = 0
+        self._progress: dict[Address, bytes | None] = {}
+        # In looks, not seconds: time in which this machine was paused or cut off proves nothing.
+        self._still = Counter[Address]()
+
+    async def until_seated(self, replaces: Address | None) -> None:
+        while True:
+            try:
+                roster = await self._seat.refresh()
+                if self._config.address in roster.members:
+                    return
+                if replaces in roster.members and await self._seat.claim(roster, replaces):
+                    continue
+                await self._offer()
+                if (gone := await self._look(roster)) and await self._claim(roster, gone):
+                    continue
+            except (Unavailable, Refused) as error:
+                log.info("cannot watch the members just now: %s", error)
+                self._still.clear()
+            await asyncio.sleep(1)
+
+    async def _offer(self) -> None:
+        await self._lease.renew()
+        name = name_of(self._config.address)
+        offer = SPARES.put(name, self._config.address, self._lease.id)
+        await self._etcd.txn([SPARES.absent(name)], [offer])
+
+    async def _look(self, roster: Roster) -> Address | None:
+        """The member whose log has long stood still while both others' grew, by their own reports.
+
+        The reports come through the catalog, so a spare that is cut off from a member does not unseat it.
+        """
+        if roster.epoch != self._epoch:
+            self._epoch, self._still = roster.epoch, Counter()
+        outcome = await self._etcd.txn((), [etcd.read(PROGRESS + name_of(each)) for each in roster.members])
+        before = self._progress
+        self._progress = {
+            member: entries[0].value if entries else None
+            for member, entries in zip(roster.members, outcome.reads, strict=True)
+        }
+        for member, progress in self._progress.items():
+            self._still[member] = self._still[member] + 1 if progress == before.get(member) else 0
+        stalled = [member for member in roster.members if self._still[member] > _FRESH]
+        if len(stalled) > 1:
+            self._still = Counter(dict.fromkeys(stalled, _FRESH))
+        if len(stalled) != 1:
+            return None
+        (member,) = stalled
+        overdue = self._still[member] / self._config.takeover_after
+        is_gone = overdue >= _MENDING or (overdue >= 1 and not await self._keeper_answers(member))
+        return member if is_gone else None
+
+    async def _claim(self, roster: Roster, gone: Address) -> bool:
+        """A claim that arrives after the member has come back does nothing."""
+        key, progress = PROGRESS + name_of(gone), self._progress[gone]
+        unmoved = etcd.holds(key, progress) if progress else etcd.at_revision(key, 0)
+        if claimed := await self._seat.claim(roster, gone, unmoved):
+            log.warning("%s has made no progress for %d s: taking its seat", gone, self._still[gone])
+        return claimed
