@@ -3,12 +3,22 @@
 import asyncio
 import multiprocessing
 import os
+import random
 import signal
 
 import numpy as np
+import pytest
 
 from medoid.net.loops import running
-from medoid.node.tasks.board import ROW, RUNNING, WAITING, Board, admit
+from medoid.node.box import turns
+from medoid.node.box.board import Board, Need
+from medoid.node.box.turns import ROW, RUNNING, WAITING
+
+MIB = 1 << 20
+
+
+def admit(rows, cores, memory):
+    return turns.admit(rows, cores, memory).admitted
 
 
 def board(*tasks):
@@ -37,9 +47,76 @@ def test_a_task_waits_for_memory_but_an_idle_box_always_starts_one():
     assert admit(board({"memory": 90}, {"memory": 1}), cores=8, memory=100) == [0]
 
 
+def test_work_on_files_needs_memory_but_no_core():
+    rows = board(
+        {"state": RUNNING, "memory": 50}, {}, {"threads": 0, "memory": 20}, {"threads": 0, "memory": 20}
+    )
+    assert admit(rows, cores=1, memory=100) == [2]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_task_gets_its_turn_under_endless_streams_and_memory_is_never_exceeded(seed):
+    draw = random.Random(seed)
+    streams = [
+        {
+            "quick": draw.random() < 0.7,
+            "memory": draw.choice([5, 10, 20, 40, 70, 100]),
+            "team": draw.randrange(3),
+        }
+        for _ in range(12)
+    ]
+    tasks, ends = [stream | {"due": 0} for stream in streams], {}
+    for now in range(400):
+        for index in admit(board(*tasks), cores=4, memory=100):
+            tasks[index]["state"], ends[index] = RUNNING, now + draw.randint(1, 3)
+        assert sum(tasks[index]["memory"] for index in ends) <= 100
+        assert all(now - task["due"] < 100 for task in tasks)
+        for index in [index for index, end in ends.items() if end == now]:
+            tasks[index] = streams[index] | {"due": now}
+            del ends[index]
+
+
+def keep_spare_pages(folder, ready, leave):
+    async def idle():
+        async with running((mine := Board(folder, cores=2, memory=500 * MIB)).run()):
+            async with mine.turn(Need(300 * MIB, 1)):
+                pieces = [np.ones(1 << 13) for _ in range(4_000)]
+                del pieces[:-1]  # the last one keeps the allocator from giving the others back
+            ready.set()
+            await asyncio.to_thread(leave.wait)
+
+    asyncio._set_running_loop(None)
+    asyncio.run(idle())
+
+
+@pytest.mark.parametrize("dead", [False, True])
+async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dead):
+    context = multiprocessing.get_context("fork")
+    ready, leave = context.Event(), context.Event()
+    neighbour = context.Process(target=keep_spare_pages, args=(tmp_path, ready, leave))
+    neighbour.start()
+    try:
+        assert ready.wait(60)
+        if dead:
+            neighbour.kill()
+            neighbour.join()
+        mine = Board(tmp_path, cores=2, memory=500 * MIB)
+        before = mine._nodes["held"].sum()
+        async with (
+            running(mine.run()),
+            asyncio.timeout(60),
+            mine.turn(Need(MIB, 1)),
+            mine.turn(Need(250 * MIB, 1)),
+        ):
+            assert mine._nodes["held"].sum() < 150 * MIB < before
+    finally:
+        neighbour.kill()
+        neighbour.join()
+
+
 def hog(folder, started):
     async def hold():
-        async with Board(folder, cores=1, memory=100).turn("a", 1, 0, 5):
+        async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", 5)):
             started.set()
             os.kill(os.getpid(), signal.SIGSTOP)
 
@@ -54,7 +131,7 @@ async def test_a_paused_node_does_not_keep_the_cores(tmp_path):
     try:
         assert started.wait(60)
         mine = Board(tmp_path, cores=1, memory=100)
-        async with running(mine.run()), asyncio.timeout(60), mine.turn("b", 1, 0, 5):
+        async with running(mine.run()), asyncio.timeout(60), mine.turn(Need(0, 1, "b", 5)):
             assert paused.is_alive()
     finally:
         paused.kill()

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pyarrow as pa
 
 from medoid.jobs.tasks import Output
-from medoid.node.tasks.board import Board
+from medoid.node.box.board import Board
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol.tasks import Relayed, Slices
@@ -21,7 +21,7 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_pa
         return {"k": len(encoded := encode_table(TABLE))}, memoryview(encoded)
 
     cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-    exchange = Exchange("here", SimpleNamespace(fetch=fetch, just_failed=lambda _: False), None, cache)
+    exchange = Exchange("here", SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
     assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
     assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
     assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}
@@ -32,7 +32,7 @@ async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_l
     board = Board(tmp_path, cores=1, memory=1_000)
     cache = Cache(board, tmp_path)
     await cache.put("k", "first", Output(TABLE))
-    assert board.may_hold(500)
+    assert board.may_keep(100)
     assert cache.rows("k", "second") == TABLE
     cache.release("first")
     assert cache.rows("k", "second") == TABLE
@@ -50,7 +50,7 @@ async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
             return answer.reply, memoryview(b"".join(answer.bulk))
 
         cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, just_failed=lambda _: False), None, cache)
+        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
         return cache
 
     holders = {f"k{i}": f"{host}:{i}" for i, host in enumerate("aabbbc")}

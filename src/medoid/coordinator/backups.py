@@ -23,8 +23,8 @@ from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.garbage import GRACE
 from medoid.errors import Conflict, Error, NotFound, Unavailable
-from medoid.node.config import NodeInfo
-from medoid.node.file_calls import INVENTORY
+from medoid.protocol.files import INVENTORY
+from medoid.protocol.nodes import NodeInfo
 
 _HOLD_WITHIN = GRACE * 2 / 3
 _ATTEMPTS = 3

@@ -3,7 +3,7 @@
 import socket
 
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.lease import RENEW_EVERY, Lease
+from medoid.catalog.lease import Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import collection_routes
@@ -34,7 +34,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         routes = [*collection_routes(data), *JobRoutes(data, queries, jobs).routes()]
         api = PublicApi(app, data, routes=routes, checks=[data.health, jobs.health])
         async with running(
-            every(RENEW_EVERY, context.lease.renew),
+            context.lease.keep(config.security),
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),

@@ -1,7 +1,8 @@
 """The calling side of the transport, which tells a paused peer from a busy one.
 
 A call may rightly take minutes, so its deadline cannot find a dead peer. Instead a peer that has been
-silent during a call is pinged, and its calls fail as soon as a ping goes unanswered.
+silent during a call is pinged, and its calls fail as soon as a ping goes unanswered. Any byte of
+any reply counts as an answer.
 """
 
 import asyncio
@@ -38,6 +39,9 @@ class _Peer:
     answers: int = 0
     calls: set[asyncio.Timeout] = field(default_factory=set)
     probe: asyncio.Task[bool] | None = None
+
+    def heard(self) -> None:
+        self.up, self.quiet_since, self.answers = True, time.monotonic(), self.answers + 1
 
 
 def open_session(security: Security, keep_seconds: float = 30) -> aiohttp.ClientSession:
@@ -117,10 +121,6 @@ class Peers:
             self._start_probe(url)
         return peer.up
 
-    def just_failed(self, url: str) -> bool:
-        """Whether the peer was found silent so recently that calling it would only mean waiting again."""
-        return not self.is_up(url) and time.monotonic() - self._peers[url].quiet_since < 2 * PATIENCE
-
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""
         return await asyncio.shield(self._start_probe(url))
@@ -138,10 +138,10 @@ class Peers:
             response = await post()  # a pooled connection may have outlived the peer's last process
         async with response:
             peer = self._peers[url]
-            peer.up, peer.quiet_since, peer.answers = True, time.monotonic(), peer.answers + 1
+            peer.heard()
             if response.status != 200:
                 raise from_status(response.status, msgspec.json.decode(await response.read())["error"])
-            return await read_body(response.content, response.content_length, rpc.reply)
+            return await read_body(response.content, response.content_length, rpc.reply, peer.heard)
 
     async def _watch(self) -> None:
         while True:

@@ -1,6 +1,6 @@
 """Calls and their bodies: a length, a msgpack message, padding, then any bulk bytes."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeAlias, TypeVar
 
@@ -56,8 +56,13 @@ class Body:
                 yield part[start : start + SLICE]
 
 
-async def read_exactly(stream: StreamReader, size: int) -> memoryview:
-    """Receive into one buffer, which is several times faster than joining the chunks afterwards."""
+async def read_exactly(
+    stream: StreamReader, size: int, heard: Callable[[], None] | None = None
+) -> memoryview:
+    """Receive into one buffer, which is several times faster than joining the chunks afterwards.
+
+    `heard` is called whenever some bytes arrive.
+    """
     buffer = np.empty(size, np.uint8).data
     filled = 0
     while filled < size:
@@ -66,10 +71,14 @@ async def read_exactly(stream: StreamReader, size: int) -> memoryview:
             raise ConnectionResetError("the body ended early")
         buffer[filled : filled + len(chunk)] = chunk
         filled += len(chunk)
+        if heard:
+            heard()
     return buffer
 
 
-async def read_body(stream: StreamReader, size: int | None, kind: type[M]) -> tuple[M, memoryview]:
-    body = await read_exactly(stream, size or 0)
+async def read_body(
+    stream: StreamReader, size: int | None, kind: type[M], heard: Callable[[], None] | None = None
+) -> tuple[M, memoryview]:
+    body = await read_exactly(stream, size or 0, heard)
     end = 8 + int.from_bytes(body[:8], "little")
     return msgspec.msgpack.decode(body[8:end], type=kind), body[end + -end % _ALIGN :]

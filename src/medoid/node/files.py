@@ -16,8 +16,8 @@ from medoid.errors import Error, Unavailable
 from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
+from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
-from medoid.node.idle import shrink_when_idle
 from medoid.node.segments import Segments
 from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
@@ -36,14 +36,15 @@ _REMEMBERED = 4  # inventories, so that each coordinator gets only the changes s
 
 
 class Files:
-    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+    def __init__(self, config: NodeConfig, peers: Peers, board: Board) -> None:
         self._shelf = Shelf(config, peers)
+        self._board = board
         self._disk = self._shelf.disk
         self._next_rescan = 0.0
         self._inventories: dict[str, frozenset[str]] = {}
 
     def add_routes(self, app: web.Application) -> None:
-        segments = Segments(self._shelf)
+        segments = Segments(self._shelf, self._board)
         serve(app, calls.PUT, self._shelf.put)
         serve(app, calls.SPREAD, self._shelf.spread)
         serve(app, calls.READ, self._read)
@@ -54,10 +55,7 @@ class Files:
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
 
-    async def background(self) -> None:
-        await asyncio.gather(self._scrub(), shrink_when_idle())
-
-    async def _scrub(self) -> None:
+    async def scrub(self) -> None:
         """Read every file now and then, so that rot is found while other copies are sound."""
         total = 0
         while True:
@@ -109,8 +107,9 @@ class Files:
     async def _copy(self, copy: calls.Copy, _: memoryview) -> None:
         file = copy.file
         if not await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
-            packed = await self._shelf.work(pack, await fetch(self._shelf.peers, file))
-            await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
+            async with self._board.room(2 * file.size):
+                packed = await self._shelf.work(pack, await fetch(self._shelf.peers, file))
+                await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
 
     async def _remove(self, remove: calls.Remove, _: memoryview) -> None:
         await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)

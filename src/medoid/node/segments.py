@@ -4,6 +4,7 @@ import msgspec
 import pyarrow as pa
 
 from medoid.net.loops import all_of
+from medoid.node.box.board import Board
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, fetch_many
 from medoid.protocol.files import Built, Compact, FileRef, Put, Seal, Spread
@@ -11,12 +12,26 @@ from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all
 
+_COPIES_IN_MEMORY = 4  # the inputs, the merged rows, their encoding, and the file
+
 
 class Segments:
-    def __init__(self, shelf: Shelf) -> None:
+    def __init__(self, shelf: Shelf, board: Board) -> None:
         self._shelf = shelf
+        self._board = board
 
     async def seal(self, order: Seal, bulk: memoryview) -> Built:
+        folded = order.segments[len(order.segments) - order.fold :]
+        size = order.size + len(bulk) + sum(file.size for file in folded)
+        async with self._board.room(_COPIES_IN_MEMORY * size):
+            return await self._seal(order, bulk)
+
+    async def compact(self, order: Compact, _: memoryview) -> Built:
+        size = sum(file.size for file in order.segments)
+        async with self._board.room(_COPIES_IN_MEMORY * size, quick=False):
+            return await self._compact(order)
+
+    async def _seal(self, order: Seal, bulk: memoryview) -> Built:
         kept = len(order.segments) - order.fold
         files = [item.file for item in order.batches]
         pulled, older, folded = await all_of(
@@ -44,7 +59,7 @@ class Segments:
 
         return await self._write(order, *await self._shelf.work(build))
 
-    async def compact(self, order: Compact, _: memoryview) -> Built:
+    async def _compact(self, order: Compact) -> Built:
         sections, mapped = await self._shelf.map(order.segments)
 
         def build() -> tuple[Built, Packed | None]:

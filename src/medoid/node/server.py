@@ -5,6 +5,7 @@ import itertools
 import logging
 import random
 import socket
+import sys
 import time
 
 import msgspec
@@ -14,6 +15,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled
+from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.tasks.runner import Runner
@@ -23,13 +25,16 @@ log = logging.getLogger(__name__)
 
 
 async def run_node(config: NodeConfig, listener: socket.socket) -> None:
+    sys.setswitchinterval(0.001)  # after each system call the event loop must win the GIL back from a task
     async with Peers(config.security) as peers:
         app = make_app(config.security)
-        files = Files(config, peers)
-        runner = Runner(config, peers, files)
+        board = Board(config.box_dir, config.cores, config.memory)
+        files = Files(config, peers, board)
+        runner = Runner(config, peers, files, board)
+        app.on_response_prepare.append(board.notice)
         files.add_routes(app)
         runner.add_routes(app)
-        async with running(files.background(), runner.background(), _join(config, peers)):
+        async with running(board.run(), files.scrub(), runner.background(), _join(config, peers)):
             await run_until_signalled(app, listener)
 
 
@@ -40,6 +45,7 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
         machine=config.machine,
         box=f"{socket.gethostname()}:{config.box_dir}",
         cores=config.cores,
+        memory=config.memory,
         url=config.url,
         algorithm=ALGORITHM_VERSION,
         as_of=0,

@@ -12,6 +12,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     box: str
     """The unit of cores and memory. It differs from `machine` only where one box plays several machines."""
     cores: int
+    memory: int = 0
+    """The box's `--memory`; 0 in a record from release 0.1."""
     url: str
     algorithm: int
     draining: bool = False

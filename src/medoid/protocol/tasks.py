@@ -48,6 +48,8 @@ class RunTask(msgspec.Struct, frozen=True, kw_only=True):
     threads: int
     box_seconds: float
     """Estimated time that this stage needs on the node's box."""
+    spare: bool = False
+    """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
 
 
 class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True):

@@ -5,13 +5,13 @@ pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from medoid.api.jobs import StageTrace
-from medoid.coordinator.jobs.placement import Placement
-from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, Stop, World
+from medoid.coordinator.jobs.placement import Placement, with_room
+from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, State, Stop, Wanted, World
 from medoid.coordinator.jobs.stragglers import late_slots
-from medoid.errors import BadRequest, Error, Unavailable
+from medoid.errors import BadRequest, Busy, Error, Unavailable
 from medoid.jobs.tasks import Pull, Reports, Stage
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Done, Lost, Source
@@ -21,6 +21,8 @@ STUCK_SECONDS = 120.0
 _INTERNAL_ERRORS = 3
 _LAST_TRIES = 3
 _IN_FLIGHT_PER_CORE = 2
+_FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
+_WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
 _RELAY_FROM = 5  # tasks that pull one whole output
 
 
@@ -35,10 +37,10 @@ class Driver:
         self._seed = seed
         self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
-        self._wanted: set[Slot] = set()
-        self._unplaced: dict[Slot, None] = {}
+        self._wanted = Wanted()
         self._queues = defaultdict[str, deque[tuple[Slot, NodeInfo]]](deque)
         self._in_flight = Counter[str]()
+        self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
         self._next_review = self._last_success = 0.0
         self._plan_ended = False
@@ -75,25 +77,16 @@ class Driver:
         self._forget(slot, attempt)
         if isinstance(outcome, Done):
             return self._succeed(slot, attempt, outcome, now)
-        if isinstance(outcome, Lost):
-            for output in outcome.outputs:
-                self.lose(*output, now)
-            reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"
+        if isinstance(outcome, Busy) and attempt.spare:
+            slot.tries -= 1
+            slot.stage.trace.retries -= 1
+            self._full_until[attempt.node.box] = now + _FULL_FOR
+        elif isinstance(outcome, Lost) and self._doubts(slot, outcome):
+            slot.unreached.update(url for _, _, url in outcome.outputs)
         else:
-            slot.internal_errors += not isinstance(outcome, Unavailable)
-            if isinstance(outcome, BadRequest) or slot.internal_errors >= _INTERNAL_ERRORS:
-                raise outcome
-            reason = f"{attempt.node.name}: {outcome}"
-        # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
-        if not isinstance(outcome, Lost) or slot.trouble:
-            slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
-        since, reason = self._note_trouble(slot, reason, now)
-        # With many tasks or nodes some retry is always running, so `_review` alone would never give up.
-        slot.overdue += now - since > STUCK_SECONDS
-        if slot.overdue >= _LAST_TRIES and not slot.attempts:
-            raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+            self._fail(slot, attempt, outcome, now)
         if not slot.attempts:
-            self._unplaced[slot] = None
+            self._wanted.move(slot, State.UNPLACED)
 
     def lose(self, stage: str, index: int, url: str, now: float) -> None:
         """A node cannot give an output that it was thought to hold."""
@@ -105,6 +98,13 @@ class Driver:
         if self._plan_ended and slot.stage is self._current and not slot.holders:
             self._want(slot)
 
+    def lose_silent(self, first: int, now: float) -> None:
+        """Make again each result, from the `first` on, whose holder is down."""
+        names = self._names()
+        for slot in self._current.slots[first:]:
+            for url in [url for url in slot.holders if not self._world.is_up(names.get(url, ""))]:
+                self.lose(slot.stage.trace.name, slot.task.index, url, now)
+
     def step(self, now: float) -> list[Attempt | Stop]:
         """What to do next; or the error that refuses the job. Call it after events, and every so often."""
         if not self._wanted and not self._plan_ended:
@@ -114,11 +114,11 @@ class Driver:
         seen: set[Slot] = set()
         while True:
             inputs: dict[Pull, list[str] | None] = {}
-            for slot in [slot for slot in self._unplaced if slot not in seen]:
+            for slot in [slot for slot in self._wanted.slots(State.UNPLACED) if slot not in seen]:
                 seen.add(slot)
                 self._place(slot, inputs, now)
             commands += self._start_queued(inputs, now)
-            if seen.issuperset(self._unplaced):
+            if seen.issuperset(self._wanted.slots(State.UNPLACED)):
                 break
         if now >= self._next_review:
             self._next_review = now + 0.1
@@ -132,7 +132,7 @@ class Driver:
 
     def _worst_trouble(self) -> tuple[float, str] | None:
         """That of the earliest stage, for it is the cause of any in later ones."""
-        troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted if slot.trouble)
+        troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted.slots() if slot.trouble)
         return min(troubles, default=(0, None))[1]
 
     def _names(self) -> dict[str, str]:
@@ -147,10 +147,11 @@ class Driver:
         if planned is None:
             self._plan_ended = True
             return
+        nodes = with_room(self._world.nodes().values(), planned)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             trace=StageTrace(name=planned.name, round=planned.round, tasks=len(planned.tasks)),
-            placement=Placement(self._world.nodes().values(), self._world.is_up, self._seed + planned.name),
+            placement=Placement(nodes, self._world.is_up, self._seed + planned.name),
             started=now,
             shared={pull for pull, count in pulls.items() if count >= _RELAY_FROM},
         )
@@ -159,11 +160,8 @@ class Driver:
             self._want(slot)
 
     def _want(self, slot: Slot) -> None:
-        if not slot.wanted:
-            slot.wanted = True
-            slot.stage.wanted += 1
-            self._wanted.add(slot)
-            self._unplaced[slot] = None
+        if slot.state is State.IDLE:
+            self._wanted.move(slot, State.UNPLACED)
 
     def _holders(self, pull: Pull) -> list[str] | None:
         """A live holder of each of a pull's sources, or None: those without one are then wanted again."""
@@ -182,12 +180,12 @@ class Driver:
         found = [urls for span in spans if (urls := inputs[span]) is not None]
         return found if len(found) == len(spans) else None
 
-    def _choose(self, slot: Slot, now: float) -> NodeInfo | None:
+    def _choose(self, slot: Slot, now: float, full: Collection[str] = ()) -> NodeInfo | None:
         partition = slot.task.partition
         holders = () if partition is None else self._world.holders(partition)
         avoid = {name for name, until in slot.resting.items() if until > now}
         avoid.update(attempt.node.name for attempt in slot.attempts)
-        return slot.stage.placement.choose(slot.task, holders, avoid, again=slot.tries > 0)
+        return slot.stage.placement.choose(slot.task, holders, avoid, full, again=slot.tries > 0)
 
     def _place(self, slot: Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
         if self._sources(slot, inputs) is None:
@@ -197,7 +195,7 @@ class Driver:
             node, slot.moved = self._choose(slot, now), slot.tries > 0
         if node:
             slot.node = node
-            del self._unplaced[slot]
+            self._wanted.move(slot, State.QUEUED)
             queue = self._queues[node.box]
             queue.insert(0 if slot.tries else len(queue), (slot, node))
         elif not slot.trouble:
@@ -211,13 +209,14 @@ class Driver:
                 if not slot.moved and self._in_flight[box] >= _IN_FLIGHT_PER_CORE * node.cores:
                     break
                 queue.popleft()
-                if not slot.wanted or slot.attempts:
+                if slot.state is not State.QUEUED or slot.node is not node:
                     continue
                 sources = self._sources(slot, inputs)
                 if sources is not None and self._world.is_up(node.name):
+                    self._wanted.move(slot, State.RUNNING)
                     yield self._start(slot, node, sources, now)
                 else:
-                    self._unplaced[slot] = None
+                    self._wanted.move(slot, State.UNPLACED)
             if not queue:
                 del self._queues[box]
 
@@ -238,6 +237,8 @@ class Driver:
                 for pull, urls in zip(task.pulls, sources, strict=True)
             ],
             relays=relays,
+            spare=any(self._world.is_up(other.node.name) for other in slot.attempts)
+            and now - (slot.late_since or now) < _WEDGED_AFTER,
         )
         stage.trace.retries += slot.tries > 0
         slot.tries += 1
@@ -247,12 +248,14 @@ class Driver:
 
     def _review(self, now: float) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""
-        running = [slot for slot in self._wanted if slot.attempts]
+        running = self._wanted.slots(State.RUNNING)
         since, reason = self._worst_trouble() or (now, "")
         if now - since > STUCK_SECONDS and not running:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+        full = {box for box, until in self._full_until.items() if until > now}
         for slot in late_slots(running, now):
-            if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now)):
+            slot.late_since = slot.late_since or now
+            if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now, full)):
                 yield self._start(slot, node, sources, now)
 
     def _succeed(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
@@ -275,14 +278,39 @@ class Driver:
                 holders.append(url)
         self._drop(slot)
         if not self._current.wanted:
-            for needless in list(self._wanted):
+            for needless in self._wanted.slots():
                 self._drop(needless)
 
+    def _doubts(self, slot: Slot, lost: Lost) -> bool:
+        """Whether the holders may only have been busy: asking again is cheaper than running them again."""
+        names = self._names()
+        return all(
+            url not in slot.unreached and self._world.is_up(names.get(url, "")) for *_, url in lost.outputs
+        )
+
+    def _fail(self, slot: Slot, attempt: Attempt, outcome: Lost | Error, now: float) -> None:
+        if isinstance(outcome, Lost):
+            slot.unreached.update(url for _, _, url in outcome.outputs)
+            for output in outcome.outputs:
+                self.lose(*output, now)
+            reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"
+        else:
+            slot.internal_errors += not isinstance(outcome, Unavailable)
+            if isinstance(outcome, BadRequest) or slot.internal_errors >= _INTERNAL_ERRORS:
+                raise outcome
+            reason = f"{attempt.node.name}: {outcome}"
+        # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
+        if not isinstance(outcome, Lost) or slot.trouble:
+            slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
+        since, reason = self._note_trouble(slot, reason, now)
+        # With many tasks or nodes some retry is always running, so `_review` alone would never give up.
+        slot.overdue += now - since > STUCK_SECONDS
+        if slot.overdue >= _LAST_TRIES and not slot.attempts:
+            raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+
     def _drop(self, slot: Slot) -> None:
-        slot.wanted, slot.trouble, slot.node, slot.overdue = False, None, None, 0
-        slot.stage.wanted -= 1
-        self._wanted.remove(slot)
-        self._unplaced.pop(slot, None)
+        slot.trouble, slot.node, slot.late_since, slot.overdue = None, None, None, 0
+        self._wanted.move(slot, State.IDLE)
         for other in list(slot.attempts):
             self._forget(slot, other)
             self._stops.append(Stop(other))

@@ -17,10 +17,11 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
-from medoid.errors import Error, Unavailable
+from medoid.errors import Busy, Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.loops import every, running
+from medoid.net.peers import PING_AFTER
 from medoid.protocol import tasks as calls
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
@@ -89,10 +90,19 @@ class Execution:
     async def _fetch(self, index: int) -> Output | None:
         stage, url, report = self.driver.result(index)
         key = calls.output_key(self._work.digest, stage, index)
-        if found := await pull_slices(self._context.peers, url, Slices(self._work.id, {key: url})):
-            return Output(decode_table(found[key]), report)
+        async with running(self._probe_if_slow()):
+            found = await pull_slices(self._context.peers, url, Slices(self._work.id, {key: url}))
+            if found:
+                return Output(decode_table(found[key]), report)
+            await asyncio.sleep(0.2)  # for the probes that began with the failed call's own
         self.driver.lose(stage, index, url, time.monotonic())
+        self.driver.lose_silent(index, time.monotonic())
         return None
+
+    async def _probe_if_slow(self) -> None:
+        """A silent node's neighbours are likely silent too, and finding that out one by one takes long."""
+        await asyncio.sleep(PING_AFTER)
+        await asyncio.gather(*map(self._context.peers.probe, self._used))
 
     async def _drive(self) -> None:
         async with running(self._follow_files()):
@@ -127,11 +137,16 @@ class Execution:
             attachments={name: self._attachment(name, attempt) for name in task.attachments},
             threads=attempt.threads,
             box_seconds=attempt.box_seconds,
+            spare=attempt.spare,
         )
         self._used.add(attempt.node.url)
         outcome: Done | Lost | Error
         try:
             outcome = await self._context.peers.call(attempt.node.url, calls.RUN, call, timeout=None)
+            if isinstance(outcome, Lost):
+                await self._check_holders(outcome)
+        except Busy as error:
+            outcome = error
         except Error as error:
             log.info("%s task %d failed: %s", attempt.stage, task.index, error, extra={"job": work.id})
             outcome = error
@@ -141,6 +156,14 @@ class Execution:
         self._calls.pop(attempt, None)
         self._ended.append((attempt, outcome))
         self._wake.set()
+
+    async def _check_holders(self, lost: Lost) -> None:
+        """Give up the outputs whose holders do not answer this coordinator either."""
+        probes = {url: asyncio.ensure_future(self._context.peers.probe(url)) for *_, url in lost.outputs}
+        await asyncio.wait(probes.values(), timeout=PING_AFTER)
+        for stage, index, url in lost.outputs:
+            if not (probes[url].done() and probes[url].result()):
+                self.driver.lose(stage, index, url, time.monotonic())
 
     def _attachment(self, name: str, attempt: Attempt) -> Relayed:
         file = self._files[name]

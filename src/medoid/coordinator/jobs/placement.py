@@ -5,10 +5,20 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 
-from medoid.jobs.tasks import Task
+from medoid.jobs.tasks import Stage, Task
+from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
 _RELAY_FAN_OUT = 4
+
+
+def with_room(nodes: Collection[NodeInfo], stage: Stage) -> list[NodeInfo]:
+    """The nodes whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
+    need = max(task.memory for task in stage.tasks)
+    roomy = [node for node in nodes if not node.memory or fits(need, node.memory)]
+    if nodes and not roomy:
+        raise never_fits(stage.name, need, max(node.memory for node in nodes))
+    return roomy
 
 
 class Placement:
@@ -29,18 +39,19 @@ class Placement:
         self._relays: list[NodeInfo] = []
 
     def choose(
-        self, task: Task, holders: Sequence[str], avoid: Collection[str], again: bool
+        self, task: Task, holders: Sequence[str], avoid: Collection[str], full: Collection[str], again: bool
     ) -> NodeInfo | None:
-        """A node for the task, if there is one now. `holders` have its partition, first choice first."""
+        """A node for the task, if there is one now. `holders` have its partition, first choice first.
+        `avoid` names nodes, and `full` boxes."""
 
         def usable(node: NodeInfo) -> bool:
-            return node.name not in avoid and self._is_up(node.name)
+            return node.name not in avoid and node.box not in full and self._is_up(node.name)
 
         chosen = None
         if candidates := [node for name in holders if (node := self._nodes.get(name)) and usable(node)]:
             chosen = min(candidates, key=lambda node: self._load(node.box)) if again else candidates[0]
         elif not holders or any(name not in self._nodes and self._is_up(name) for name in holders):
-            # Any node can fetch a partition from holders that run another algorithm.
+            # Any node can fetch a partition from holders that run another algorithm, or lack the memory.
             for box in sorted(self._boxes, key=self._load):
                 if chosen := min(filter(usable, self._boxes[box]), key=self._busyness, default=None):
                     break

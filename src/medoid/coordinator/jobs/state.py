@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
@@ -21,6 +22,32 @@ class World:
     """The nodes that have a partition, first choice first."""
 
 
+class State(Enum):
+    """Where a task stands. In every state but IDLE it is *wanted*."""
+
+    IDLE = auto()
+    """Nothing waits for it: it has reported, though its output may since be lost."""
+    UNPLACED = auto()
+    """It lacks a node, or a live holder for one of its inputs."""
+    QUEUED = auto()
+    """It waits for room on its node's box."""
+    RUNNING = auto()
+    """One attempt or more is under way."""
+
+
+MOVES = {
+    (State.IDLE, State.UNPLACED): "its stage begins, or a wanted task needs its lost output",
+    (State.UNPLACED, State.QUEUED): "it has its inputs and a node",
+    (State.QUEUED, State.RUNNING): "the box has room",
+    (State.QUEUED, State.UNPLACED): "its node or an input went away meanwhile",
+    (State.RUNNING, State.UNPLACED): "its last attempt failed",
+    (State.RUNNING, State.IDLE): "an attempt succeeded, or its readers did without it",
+    (State.QUEUED, State.IDLE): "its readers did without it",
+    (State.UNPLACED, State.IDLE): "its readers did without it",
+}
+"""Every change of state that there is, and its cause."""
+
+
 @dataclass(eq=False)
 class Attempt:
     """One run of a task on a node. The driver starts it, and is told how it ended."""
@@ -33,6 +60,8 @@ class Attempt:
     box_seconds: float
     sources: list[Source]
     relays: list[str]
+    spare: bool
+    """It is only worth an idle core, since a live node has the task already."""
 
 
 @dataclass(frozen=True)
@@ -46,10 +75,10 @@ class Slot:
 
     stage: "StageRun"
     task: Task
+    state: State = State.IDLE
     report: bytes | None = None
     holders: list[str] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
-    wanted: bool = False
     tries: int = 0
     node: NodeInfo | None = None
     """Where it is to run next."""
@@ -57,6 +86,9 @@ class Slot:
     """It was started before, on another node."""
     resting: dict[str, float] = field(default_factory=dict)
     """Nodes that failed it, and until when each is avoided."""
+    unreached: set[str] = field(default_factory=set)
+    """The nodes that it has failed to pull from."""
+    late_since: float | None = None
     trouble: tuple[float, str] | None = None
     """Since when it has not been able to run, and why."""
     internal_errors: int = 0
@@ -73,3 +105,28 @@ class StageRun:
     slots: list[Slot] = field(default_factory=list)
     durations: list[float] = field(default_factory=list)
     wanted: int = 0
+
+
+class Wanted:
+    """The wanted tasks, by state, each in the order in which it got there."""
+
+    def __init__(self) -> None:
+        self._in: dict[State, dict[Slot, None]] = {state: {} for state in State if state is not State.IDLE}
+
+    def __bool__(self) -> bool:
+        return any(self._in.values())
+
+    def slots(self, *states: State) -> list[Slot]:
+        return [slot for state in states or self._in for slot in self._in[state]]
+
+    def move(self, slot: Slot, state: State) -> None:
+        assert (slot.state, state) in MOVES, f"a task cannot go from {slot.state} to {state}"
+        if slot.state is State.IDLE:
+            slot.stage.wanted += 1
+        else:
+            del self._in[slot.state][slot]
+        if state is State.IDLE:
+            slot.stage.wanted -= 1
+        else:
+            self._in[state][slot] = None
+        slot.state = state

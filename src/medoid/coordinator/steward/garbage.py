@@ -15,8 +15,8 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.node.copies import COPIES
-from medoid.node.file_calls import REMOVE, Remove
+from medoid.protocol.copies import COPIES
+from medoid.protocol.files import REMOVE, Remove
 
 GRACE = 30.0  # seconds in which running jobs and backups can still use a file that has been replaced
 _ANY_STAMP = 1 << 62  # another catalog's clock says nothing about ours

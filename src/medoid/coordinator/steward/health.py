@@ -7,7 +7,7 @@ from medoid.api.operations import Gauge, Health
 from medoid.catalog import foreign
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.net.loops import breathing
-from medoid.node.copies import COPIES
+from medoid.protocol.copies import COPIES
 
 _LAGGING = 120  # seconds
 _SECOND_LOOK = 0.2

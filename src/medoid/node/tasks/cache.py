@@ -9,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from medoid.jobs.tasks import Output
-from medoid.node.tasks.board import Board
+from medoid.node.box.board import Board
 from medoid.node.tasks.spill import Spilled
 
 log = logging.getLogger(__name__)
@@ -50,7 +50,7 @@ class Cache:
 
     async def put(self, key: str, job: str, output: Output, keep: float = KEEP_SECONDS) -> None:
         entry = _Entry(output, output.table.get_total_buffer_size())
-        if not self._board.may_hold(entry.memory):
+        if not self._board.may_keep(entry.memory):
             entry = _Entry(await asyncio.to_thread(Spilled, output, self._spill_dir), 0)
         self._entries.setdefault(key, entry)
         self._use(key, job, keep)
@@ -74,4 +74,4 @@ class Cache:
         return entry
 
     def _declare(self) -> None:
-        self._board.hold(sum(entry.memory for entry in self._entries.values()))
+        self._board.keep(sum(entry.memory for entry in self._entries.values()))

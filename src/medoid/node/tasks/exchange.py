@@ -35,7 +35,6 @@ class Exchange:
     async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[dict[str, int]]:
         """This node's own slices, and those that it is asked to fetch from its neighbours."""
         own, *others = self._by_holder(slices, self._url).items()
-        others = [other for other in others if not self._peers.just_failed(other[0])]
         parts: dict[str, Bytes] = {key: encode_table(table) for key, table in self._own(own[1]).items()}
         for found in await asyncio.gather(*(pull_slices(self._peers, *other) for other in others)):
             parts |= found
@@ -51,8 +50,7 @@ class Exchange:
         # A new encrypted connection costs more than a slice, so one node of each other host answers for it.
         hosts = defaultdict[str, list[str]](list)
         for url in direct:
-            if not self._peers.just_failed(url):
-                hosts[url if _host(url) == _host(self._url) else _host(url)].append(url)
+            hosts[url if _host(url) == _host(self._url) else _host(url)].append(url)
         # If every merger went through the hosts in one order, they would all wait on the same few.
         queue = random.sample(list(hosts.values()), len(hosts))
 
@@ -60,7 +58,7 @@ class Exchange:
             while queue:
                 urls = queue.pop()
                 holders = {key: url for url in urls for key in direct[url].holders}
-                asked = random.choice(sorted(urls)[:_GATEWAYS])
+                asked = random.choice(sorted(list(filter(self._peers.is_up, urls)) or urls)[:_GATEWAYS])
                 parts = await pull_slices(self._peers, asked, replace(slices, holders=holders))
                 found.update({key: decode_table(part) for key, part in parts.items()})
 

@@ -16,23 +16,26 @@ import psutil
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
 from medoid.jobs.tasks import Inputs, Job, Output, Pull
 from medoid.net.loops import SingleFlight, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
+from medoid.node.box.board import Board, Need
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
-from medoid.node.idle import shrink_if_crowded
-from medoid.node.tasks.board import QUICK_SECONDS, Board
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol import tasks as calls
+from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.tasks import Done, Lost, Relayed, RunTask, Slices, Source, output_key
 from medoid.rows.ipc import decode_table, encode_table
 
 log = logging.getLogger(__name__)
+
+# Answering peers comes first. A quick task gets twice a long one's part of a core: any more would starve it.
+_QUICK_NICENESS, _LONG_NICENESS = 6, 9
 
 
 @dataclass
@@ -44,10 +47,10 @@ class _Pulled:
 
 
 class Runner:
-    def __init__(self, config: NodeConfig, peers: Peers, files: Files) -> None:
+    def __init__(self, config: NodeConfig, peers: Peers, files: Files, board: Board) -> None:
         self._config = config
         self._files = files
-        self._board = Board(config.box_dir, config.cores, config.memory)
+        self._board = board
         self._cache = Cache(self._board, config.data_dir)
         self._exchange = Exchange(config.url, peers, files, self._cache)
         self._flights = SingleFlight[Done | Lost]()
@@ -61,28 +64,23 @@ class Runner:
         serve(app, calls.RELEASE, self._release)
 
     async def background(self) -> None:
-        await asyncio.gather(self._board.run(), every(10, self._cache.expire))
+        await every(10, self._cache.expire)
 
     async def _release(self, job: str, _: memoryview) -> None:
         self._cache.release(job)
-        self._shrink_soon()
-
-    def _shrink_soon(self) -> None:
-        asyncio.get_running_loop().call_later(0.05, lambda: None if self._computing else shrink_if_crowded())
 
     async def _run(self, call: RunTask, _: memoryview) -> Done | Lost:
         if call.algorithm != ALGORITHM_VERSION:
             raise Unavailable(f"{self._config.name} runs algorithm {ALGORITHM_VERSION}, not {call.algorithm}")
-        if call.task.memory > self._config.memory:
-            raise Unavailable(
-                f"a {call.stage} task needs {call.task.memory >> 20:,} MiB; "
-                f"the box of {self._config.name} allows {self._config.memory >> 20:,} MiB"
-            )
+        if not fits(call.task.memory, self._config.memory):
+            raise never_fits(call.stage, call.task.memory, self._config.memory)
         key = output_key(call.digest, call.stage, call.task.index)
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
         if (report := self._cache.report(key, call.job)) is not None:
             return Done(report=report, cached=True)
+        if call.spare and self._board.is_full():
+            raise Busy(f"the box of {self._config.name} has no core to spare")
         outcome = await self._flights.run(key, lambda: self._take_turn(key, call))
         self._cache.report(key, call.job)  # makes the output last
         return outcome
@@ -90,9 +88,7 @@ class Runner:
     async def _take_turn(self, key: str, call: RunTask) -> Done | Lost:
         asked = time.monotonic()
         async with contextlib.AsyncExitStack() as turn:
-            await turn.enter_async_context(
-                self._board.turn(call.team, call.threads, call.task.memory, call.box_seconds)
-            )
+            await turn.enter_async_context(self._board.turn(_need(call)))
             cpu_start, started = time.process_time(), time.monotonic()
             pulled = self._pulled.pop(key, _Pulled())
             inputs = await self._gather(call, pulled)
@@ -165,15 +161,13 @@ class Runner:
     ) -> Done:
         async with turn:
             job = msgspec.msgpack.decode(call.plan, type=Job)
-            # Heartbeats come first, then quick tasks.
-            niceness = 4 if call.box_seconds <= QUICK_SECONDS else 14
+            niceness = _QUICK_NICENESS if _need(call).quick else _LONG_NICENESS
             loading = self._files.share(call.partition) if call.partition else contextlib.nullcontext()
             async with loading as share:
                 work = partial(_run, job, call, replace(inputs, share=share))
                 output, peak = await _in_thread(work, niceness)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             await self._cache.put(key, call.job, output, keep=30)
-        self._shrink_soon()
         return Done(report=output.report, peak_memory=peak)
 
 
@@ -182,6 +176,10 @@ def _run(job: Job, call: RunTask, inputs: Inputs) -> Output:
     # A copy: the table may point into a share's file, which is checked only while the task runs,
     # or keep alive inputs that are far larger than itself.
     return replace(output, table=decode_table(encode_table(output.table)))
+
+
+def _need(call: RunTask) -> Need:
+    return Need(call.task.memory, call.threads, call.team, call.box_seconds)
 
 
 def _keys(call: RunTask, pull: Pull) -> list[str]:

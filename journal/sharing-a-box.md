@@ -1,0 +1,49 @@
+# Memory as a limit, and turns that always come
+
+`python -m bench.sharing`: 8 nodes on 8 shared cores with `--memory 4G`, 1.6M x 64, k = 50,000 beside four streams of k = 100.
+One run each, on a box that had other work, and with the first release's algorithm on both sides.
+
+| | most held, PSS (RSS) | large job alone | beside the streams |
+|---|---|---|---|
+| 05bc88b | 6.04 (6.91) GiB | 9.3 s | 41.8 s |
+| measured memory, lanes with shares | 2.57 (2.99) GiB | 8.0 s | 27.9 s |
+
+## Where the memory was
+
+The board added up the plan's estimates for running tasks, and those were not the fault. What no one counted was what a node
+holds *between* tasks: pages that the allocator keeps after a task frees them. They were given back only when the whole
+machine was short, which a 4G limit on a 128 GB machine never is.
+
+- *Give them back after every task.* Tried before: leaves cost 40% more CPU, since a page that is touched anew is dear.
+- *A cgroup for the box.* The kernel would kill a node, where we want a task to wait, and it needs privileges.
+- **Chosen:** each node reads its own anonymous memory (10 µs) and puts on the board what exceeds its running work's estimates.
+  That counts against waiting work. When work waits for memory, or the box is nine tenths full, nodes with spare pages are rung
+  and trim. A roomy box never trims, and a tight one always does.
+
+glibc cannot trim the top of a thread's own arena, so nodes use one arena.
+
+A first version measured only around tasks. With a 512M limit the nodes then held 825 MB, from taking inserts alone. Now a node
+also looks after answering any call. The libraries and the pages shared with the parent process count once, as 100 MB.
+
+Outputs could fill half of the memory, and a lone task all of it, which made one and a half. Moving outputs to disk on demand would
+have been one more state. A fixed tenth for outputs needs none, and holds the main job's on a 32 GB machine.
+
+## Why the large job starved
+
+1. Quick tasks ran at niceness 4 and long ones at 14, which is nine parts of a core to one. Now it is two to one.
+2. A long task waited until all the memory in use left room for it, and quick tasks kept taking what came free. Now a lane whose
+   first task is within the lane's share, or that runs nothing, has that memory set aside.
+
+*Aging*, where a task that has waited long enough stops all others, was the alternative. It would let one large job's queue
+hold up small ones for as long as that queue lasts.
+
+## Busy is not dead
+
+- The lease was renewed on the event loop that drives the jobs, so a loop that was 3 s behind lost them all, and their adoption
+  overloaded the next coordinator. A longer lease would slow every real failover. A thread with its own connection renews it now.
+- A reader that could not reach a holder made the driver run the holder's task again. Now the driver believes that only if it cannot
+  reach the holder either, or the same reader fails twice.
+- A task that waits for its turn looks late, and its backup then waited on another full box. The coordinator cannot know a box's
+  load in time, so the node decides: it turns down a backup unless it has an idle core.
+- An assignments download asked for each partition in turn, and each call to a paused machine took 2 s to fail. Now one failure
+  gives up every result whose holder is down.

@@ -1,0 +1,1 @@
+"""How the nodes of one box share its cores and memory."""

@@ -1,0 +1,234 @@
+"""Shares a box's cores and memory among its nodes, with no process in charge.
+
+Each node, and each piece of work, has a row in a file that all of the box's nodes map. A process writes only
+rows that it has locked, and no one ever waits for a lock, so a dead or paused node holds nobody up: the rows
+of its work just go stale. Two nodes may read the board at the same moment and both start a task. That costs
+a little time, nothing more.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import mmap
+import os
+import random
+import socket
+import time
+import zlib
+from collections.abc import AsyncIterator, Container
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from medoid.errors import Busy
+from medoid.node.box.memory import Heap
+from medoid.node.box.turns import FREE, ROW, RUNNING, WAITING, admit
+from medoid.protocol.memory import KEPT_SHARE
+
+QUICK_SECONDS = 1.0
+"""Stages that need no longer than this on a box have their own lane, and never wait for long ones."""
+
+_NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
+"""`held` is what a node holds beyond the memory of its running work. `kept` is the tables' part of that."""
+_SHARED = 100 << 20  # the libraries, and the pages that all nodes have from their parent
+_ROWS = 16_384
+_BEAT = 0.25
+_STALE = 1.5
+_AFTER_A_CALL = 0.02
+_FULL = 0.9  # past this part of the memory, nodes give their spare pages back
+_SPARE = 8 << 20  # less is not worth asking for, or giving back
+_LOOK_EVERY = 10.0
+_BUSY = 0.1  # CPU seconds in that time
+_SHRINKS = 5  # connections and cached tables outlast the work by half a minute
+
+
+@dataclass(frozen=True)
+class Need:
+    memory: int
+    threads: int = 0
+    """Work with none waits only for memory."""
+    team: str = ""
+    box_seconds: float = 0.0
+    """How long the box needs for this and the rest of its stage."""
+
+    @property
+    def quick(self) -> bool:
+        return self.box_seconds <= QUICK_SECONDS
+
+
+class Board:
+    def __init__(self, folder: Path, cores: int, memory: int) -> None:
+        self._cores = cores
+        self._memory = memory - _SHARED
+        self._most_kept = memory * KEPT_SHARE
+        self._heap = Heap()
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = os.open(folder / "board-2", os.O_RDWR | os.O_CREAT, 0o600)
+        size = _ROWS * (ROW.itemsize + _NODE.itemsize)
+        os.posix_fallocate(self._file, 0, size)  # a write to a hole would crash on a full disk
+        mapped = mmap.mmap(self._file, size)
+        self._rows = np.frombuffer(mapped, ROW, _ROWS)
+        self._nodes = np.frombuffer(mapped, _NODE, _ROWS, self._rows.nbytes)
+        self._mine: dict[int, tuple[Need, asyncio.Event]] = {}
+        self._in_use = asyncio.Event()
+        # An empty datagram tells a node that its turn may have come, or that memory is short.
+        self._bell = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._bell.bind(("127.0.0.1", 0))
+        self._bell.setblocking(False)
+        self._port = self._bell.getsockname()[1]
+        self._seat = self._lock_any(_ROWS, ()) - _ROWS
+        self._kept = self._needed = 0
+        self._next_sweep = 0.0
+        self._next_look: asyncio.TimerHandle | None = None
+        self._shrink()
+
+    @contextlib.asynccontextmanager
+    async def turn(self, need: Need) -> AsyncIterator[None]:
+        """Wait until the box has room for some work, and keep that room for the length of the block."""
+        index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
+        due = now + need.box_seconds
+        self._rows[index] = (now, due, need.memory, team, need.threads, self._port, need.quick, WAITING)
+        self._mine[index] = need, (started := asyncio.Event())
+        self._in_use.set()
+        try:
+            self._dispatch()
+            await started.wait()
+            yield
+        finally:
+            del self._mine[index]
+            self._declare()
+            self._rows["state"][index] = FREE
+            fcntl.lockf(self._file, fcntl.LOCK_UN, 1, index)
+            if not self._mine:
+                self._in_use.clear()
+            self._dispatch()
+
+    def room(self, memory: int, quick: bool = True) -> contextlib.AbstractAsyncContextManager[None]:
+        """A turn for work on files, which needs memory but is not worth a core."""
+        if memory < _SPARE:
+            return contextlib.nullcontext()
+        return self.turn(Need(memory, box_seconds=0 if quick else 2 * QUICK_SECONDS))
+
+    def is_full(self) -> bool:
+        """Whether every core has work, or is about to."""
+        return bool(self._rows["threads"][self._live()].sum() >= self._cores)
+
+    def keep(self, memory: int) -> None:
+        """Declare the bytes of the tables that this node keeps between tasks."""
+        self._kept = memory
+        self._declare()
+
+    def may_keep(self, memory: int) -> bool:
+        """Whether this much more may stay in memory between tasks."""
+        if (too_much := self._nodes["kept"].sum() + memory > self._most_kept) and memory > _SPARE:
+            self._sweep()
+        return not too_much
+
+    async def notice(self, *_: object) -> None:
+        """This node is answering a call, which may have taken memory without asking for a turn."""
+        if not self._next_look:
+            self._next_look = asyncio.get_running_loop().call_later(_AFTER_A_CALL, self._look)
+
+    async def run(self) -> None:
+        asyncio.get_running_loop().add_reader(self._bell, self._answer_bell)
+        await asyncio.gather(self._beat(), self._shrink_when_idle())
+
+    async def _beat(self) -> None:
+        """Keep this node's rows fresh, and notice when another's go stale."""
+        while True:
+            await self._in_use.wait()
+            await asyncio.sleep(_BEAT)
+            self._rows["beat"][list(self._mine)] = time.monotonic()
+            self._declare()
+            if not all(started.is_set() for _, started in self._mine.values()):
+                self._dispatch()
+
+    async def _shrink_when_idle(self) -> None:
+        """Spare pages make the next task faster, but a box may have a thousand nodes."""
+        shrinks_left = 0
+        while True:
+            before = time.process_time()
+            await asyncio.sleep(_LOOK_EVERY)
+            if time.process_time() - before > _BUSY:
+                shrinks_left = _SHRINKS
+            elif shrinks_left:
+                shrinks_left -= 1
+                self._shrink()
+
+    def _look(self) -> None:
+        self._next_look = None
+        self._declare()
+        if self._nodes["has_spare"][self._seat] and self._is_over(self._live()):
+            self._dispatch()
+
+    def _dispatch(self, ring: bool = True) -> None:
+        live = self._live()
+        admitted, short = admit(self._rows[live], self._cores, self._memory - int(self._nodes["held"].sum()))
+        ports = set[int]()
+        for index in live[admitted].tolist():
+            if index in self._mine:
+                self._rows["state"][index] = RUNNING
+                self._mine[index][1].set()
+            else:
+                ports.add(int(self._rows["port"][index]))
+        if short or self._is_over(live):
+            self._sweep()
+            ports.update(self._nodes["port"][self._nodes["has_spare"]].tolist())
+            if self._nodes["has_spare"][self._seat]:
+                self._shrink()
+                return self._dispatch()
+        for port in ports if ring else ():
+            with contextlib.suppress(OSError):
+                self._bell.sendto(b"", ("127.0.0.1", port))
+
+    def _is_over(self, live: np.ndarray) -> bool:
+        running = live[self._rows["state"][live] == RUNNING]
+        return bool(self._nodes["held"].sum() + self._rows["memory"][running].sum() > _FULL * self._memory)
+
+    def _answer_bell(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                self._bell.recv(1)
+        self._dispatch(ring=False)
+
+    def _held(self) -> int:
+        running = sum(need.memory for need, started in self._mine.values() if started.is_set())
+        return max(self._heap.size() - running, self._kept)
+
+    def _declare(self) -> None:
+        held = self._held()
+        self._needed = min(self._needed, held - self._kept)
+        self._nodes[self._seat] = held, self._kept, self._port, held - self._kept > self._needed + _SPARE
+
+    def _shrink(self) -> None:
+        self._heap.shrink()
+        self._needed = self._held() - self._kept
+        self._declare()
+
+    def _sweep(self) -> None:
+        """Clear the rows of dead nodes. A paused one keeps its lock, as it does its memory."""
+        if time.monotonic() < self._next_sweep:
+            return
+        self._next_sweep = time.monotonic() + 1
+        for seat in np.flatnonzero(self._nodes["held"] | self._nodes["kept"]).tolist():
+            if seat != self._seat and self._lock(_ROWS + seat):
+                self._nodes[seat] = 0
+                fcntl.lockf(self._file, fcntl.LOCK_UN, 1, _ROWS + seat)
+
+    def _live(self) -> np.ndarray:
+        taken = np.flatnonzero(self._rows["state"] != FREE)
+        return taken[abs(time.monotonic() - self._rows["beat"][taken]) < _STALE]
+
+    def _lock_any(self, first: int, mine: Container[int]) -> int:
+        for byte in (first + random.randrange(_ROWS) for _ in range(200)):
+            if byte not in mine and self._lock(byte):
+                return byte
+        raise Busy("too many tasks are waiting on this box")
+
+    def _lock(self, byte: int) -> bool:
+        try:
+            fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+        except OSError:
+            return False
+        return True

@@ -1,0 +1,90 @@
+"""Whose turn it is on a box: a pure function of the board's rows, so that every node gets the same answer.
+
+Work is in one of two lanes, quick or long. Each lane may use all the cores, so quick work never waits for
+a long task's core. Each also has a share of the memory, for which the other lane makes way, so neither can
+starve the other.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+FREE, WAITING, RUNNING = range(3)
+ROW = np.dtype(
+    [
+        ("beat", "f8"),
+        ("due", "f8"),
+        ("memory", "i8"),
+        ("team", "u4"),
+        ("threads", "u2"),
+        ("port", "u2"),
+        ("quick", "?"),
+        ("state", "u1"),
+    ],
+    align=True,
+)
+_QUICK_SHARE = 0.25
+
+
+class _Waiter(NamedTuple):
+    due: float
+    row: int
+    memory: int
+    team: int
+    threads: int
+
+
+@dataclass(eq=False)
+class _Lane:
+    share: float
+    most: float
+    """The memory that it may fill while the other lane asks for none."""
+    memory: int = 0
+    tasks: int = 0
+    cores: Counter[int] = field(default_factory=Counter)
+    """By team."""
+    waiting: list[_Waiter] = field(default_factory=list)
+
+    def add(self, task: _Waiter) -> None:
+        self.memory += task.memory
+        self.tasks += 1
+        self.cores[task.team] += task.threads
+
+    def head(self, cores: int) -> _Waiter | None:
+        """The team with the fewest cores goes first, and then the work that is due soonest."""
+        full = self.cores.total() >= cores
+        able = (task for task in self.waiting if not (full and task.threads))
+        return min(able, key=lambda task: (task.threads and self.cores[task.team], task), default=None)
+
+    def has_room(self, task: _Waiter, limit: float) -> bool:
+        return not self.tasks or self.memory + task.memory <= limit
+
+
+class Turns(NamedTuple):
+    admitted: list[int]
+    short_of_memory: bool
+    """Some task has a core, and waits only for memory."""
+
+
+def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
+    """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
+    long_share = memory * (1 - _QUICK_SHARE)
+    lanes = _Lane(long_share, most=long_share), _Lane(memory * _QUICK_SHARE, most=memory)
+    for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
+        task, lane = _Waiter(due, row, size, team, threads), lanes[quick]
+        lane.waiting.append(task) if state == WAITING else lane.add(task)
+
+    admitted, set_aside, blocked = [], 0, set[_Lane]()
+    while heads := [(lane, head) for lane in lanes if lane not in blocked and (head := lane.head(cores))]:
+        lane, task = min(heads, key=lambda pair: (not pair[0].has_room(pair[1], pair[0].share), pair[1]))
+        fits = sum(each.memory for each in lanes) + set_aside + task.memory <= memory
+        if (fits and lane.has_room(task, lane.most)) or not any(each.tasks for each in lanes):
+            lane.waiting.remove(task)
+            lane.add(task)
+            admitted.append(task.row)
+        else:
+            blocked.add(lane)
+            set_aside += task.memory * lane.has_room(task, lane.share)
+    return Turns(admitted, bool(blocked))

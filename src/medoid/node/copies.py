@@ -1,3 +1,0 @@
-"""Moved to `medoid.protocol.copies`."""
-
-from medoid.protocol.copies import *  # noqa: F403

@@ -1,0 +1,33 @@
+"""`--memory` as a limit, seen from outside the nodes."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from bench.corpus import Corpus
+from bench.sharing import repeated
+from medoid.errors import TooLarge
+
+
+def load(cluster, rows, partitions):
+    collection = cluster.client().create_collection("points", dim=64, partitions=partitions)
+    for ids, vectors, _ in Corpus(rows).batches(50_000):
+        collection.insert(ids, vectors)
+    return collection
+
+
+def test_a_job_that_can_never_fit_is_refused_with_the_memory_that_it_needs(start_cluster):
+    collection = load(start_cluster(nodes=3, memory="64M"), 100_000, partitions=1)
+    with pytest.raises(TooLarge, match=r"needs --memory \d"):
+        collection.select(5_000, timeout=60)
+
+
+def test_the_nodes_of_a_box_stay_within_its_memory(start_cluster):
+    cluster = start_cluster(nodes=8, cores=8, memory="768M")
+    nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
+    with repeated(lambda: sum(node.memory_full_info().pss for node in nodes)) as held:
+        collection = load(cluster, 800_000, partitions=8)
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda first: collection.score(range(first, first + 2_000)), range(3)))
+    assert max(held) <= 1.1 * (768 << 20)

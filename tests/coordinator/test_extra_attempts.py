@@ -1,0 +1,84 @@
+"""When the driver runs a task more than once, and when it does not."""
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.state import Attempt, World
+from medoid.errors import Busy, TooLarge
+from medoid.jobs.tasks import Pull, Stage, Task
+from medoid.protocol.tasks import Done, Lost
+from tests.support.simulation import make_nodes
+
+SCANS = Stage(name="scan", round=1, tasks=tuple(Task(index=p, partition=p, seconds=1) for p in range(8)))
+SUM = Stage(name="sum", round=2, tasks=(Task(index=0, pulls=(Pull("scan", (0, 8)),)),))
+
+
+class Job:
+    """Eight nodes on four boxes. Partition p is on node p, and on the node two further on."""
+
+    def __init__(self, *stages, nodes=None):
+        self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
+        world = World(
+            lambda: self.nodes, lambda name: name not in self.down, lambda p: [f"n{p}", f"n{(p + 2) % 8}"]
+        )
+        self.driver = Driver(lambda reports: (*stages, None)[len(reports)], world, "seed")
+
+    def step(self, seconds=0):
+        self.now += seconds
+        return [command for command in self.driver.step(self.now) if isinstance(command, Attempt)]
+
+    def end(self, attempts, outcome=None):
+        for attempt in attempts:
+            self.driver.ended(attempt, outcome or Done(report=b""), self.now)
+
+    def retries(self):
+        return sum(stage.retries for stage in self.driver.trace)
+
+
+def test_a_holder_that_was_only_slow_to_answer_is_asked_again_before_its_task_runs_again():
+    job = Job(SCANS, SUM)
+    job.end(job.step())
+    (first,) = job.step()
+    job.end([first], Lost([("scan", 3, "n3")]))
+    (second,) = job.step()
+    assert (second.stage, second.node) == ("sum", first.node)
+    job.end([second], Lost([("scan", 3, "n3")]))
+    assert [(again.stage, again.task.index) for again in job.step()] == [("scan", 3)]
+
+
+def test_a_late_task_is_only_worth_an_idle_core():
+    job = Job(SCANS)
+    late, *others = job.step()
+    job.end(others)
+    (spare,) = job.step(5)
+    assert spare.spare and spare.task == late.task
+    job.end([spare], Busy("no core to spare"))
+    assert (job.step(0.5), job.retries(), job.driver.waiting_for) == ([], 0, None)
+    (last_resort,) = job.step(60)
+    assert not last_resort.spare
+
+
+def test_all_results_on_a_silent_machine_are_made_again_at_once():
+    job = Job(SCANS)
+    job.end(job.step())
+    job.step()
+    job.down = {"n0", "n1", "n5"}
+    job.driver.lose_silent(1, job.now)
+    assert sorted(again.task.index for again in job.step()) == [1, 5]
+
+
+def test_a_task_goes_where_it_fits_and_one_that_fits_nowhere_refuses_the_job():
+    nodes = {
+        name: replace(node, memory=(4 if node.box == "m2" else 1) << 30)
+        for name, node in make_nodes(8, per_box=2).items()
+    }
+
+    def needing(memory):
+        return Job(
+            replace(SCANS, tasks=tuple(replace(task, memory=memory) for task in SCANS.tasks)), nodes=nodes
+        )
+
+    assert {attempt.node.box for attempt in needing(2 << 30).step()} == {"m2"}
+    with pytest.raises(TooLarge, match=r"needs --memory 5\.6G.*has 4\.0G"):
+        needing(5 << 30).step()
