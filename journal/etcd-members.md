@@ -44,6 +44,32 @@ ahead of a lagging member's.
 Two restarted members do not form a cluster while the third is unreachable, though plain etcd would. That is forced: their view
 is the same as in the example above. It takes two machines failing at once, and an empty replacement ends the wait.
 
+## A spare takes a dead member's seat
+
+With one machine gone for good the catalog ran on two members, and by the rule above the next restart stopped the cluster.
+
+| Option | Why not, or why |
+|---|---|
+| Five voters | Postpones the problem by one machine, and every write waits for three disks. |
+| A standing learner, promoted when a voter dies | etcd 3.4 and 3.5 allow one learner, and a member with a bad disk needs that place. |
+| The steward changes the members | It cannot start a process on another machine, and it may be paused between looking and acting. |
+| **An idle keeper claims the seat** | Chosen. It then rejoins as a learner, by the path that an emptied disk already takes. |
+
+Only the last was built. Three things made it harder than it looks.
+
+- **etcd's list of members has no compare-and-swap.** Two spares, or one that was paused, could each remove another member. So the change is first
+  decided in a record, the roster, in a transaction that also finds the member's progress mark unmoved. Any keeper then carries it out, by ID.
+- **A spare that cannot reach a member proves nothing.** It does not ping. It reads the marks that the keepers already write each second, and acts
+  when one stands still while both others move. It counts looks, not seconds.
+- **An old disk has an old idea of who the members are.** Let D take the seat of C, and A and D commit while B is down. Then D dies, A comes back
+  with a disk from before the change, and C comes back too. C's log is behind, so by the second kind of evidence A would start, and elect a leader with
+  B. Hence keepers hold the roster on disk and tell it to each other, a newcomer gets no vote until both others have stored it, and that evidence
+  counts only once both others of the latest roster have answered. For the same reason three empty founders do not found a catalog until every spare
+  has answered.
+
+A machine erases its disk only on a quorum's word that it has no seat, never on another keeper's. Between the removal and the promotion there are two
+voters, as there were in effect since the death. A second loss in that time stops the catalog, and loses nothing.
+
 ## What else we met
 
 - **Founding has a race.** If two empty members start as soon as they see three empty disks, the third may find a running cluster
