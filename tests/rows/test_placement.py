@@ -90,3 +90,29 @@ def test_arrange_keeps_the_last_write_of_each_id(ids, cut, id_type):
 def test_ids_with_one_hash_stay_distinct():
     hashes = np.array([7, 7, 3, 7, 7], np.uint64)
     assert placement.last_write_order(hashes, pa.array(["b", "a", "z", "b", "c"])).tolist() == [2, 1, 3, 4]
+
+
+@pytest.mark.parametrize("partitions", [1, 3, 7, 1000, 8191])
+def test_doubling_cuts_each_partition_exactly_in_two(partitions):
+    borders = -(-(np.arange(1, 2 * partitions) << 32) // (2 * partitions))
+    borders = borders.astype(np.uint64) << np.uint64(32)
+    ends = np.array([0, 2**64 - 1], np.uint64)
+    hashes = np.sort(np.concatenate([borders, borders - np.uint64(1), ends]))
+    parents = placement.partition_of(hashes, partitions)
+    assert (placement.partition_of(hashes, 2 * partitions) // 2 == parents).all()
+    table = pa.table({HASH: hashes})
+    assert placement.Span().cut(table) == table
+    for index in {0, partitions // 2, partitions - 1}:
+        for span in (
+            placement.Span.of(index, partitions),
+            placement.Span(2 * index, 2 * index + 2, 2 * partitions),
+        ):
+            assert span.cut(table) == table.filter(parents == index)
+
+
+@pytest.mark.parametrize(
+    ("rows", "partitions", "split_at", "times"),
+    [(300, 3, 100, 0), (301, 3, 100, 1), (2401, 3, 100, 4), (10**9, 3, None, 0), (10**9, 5000, 100, 1)],
+)
+def test_partitions_double_until_they_are_small_enough(rows, partitions, split_at, times):
+    assert placement.splits_for(rows, partitions, split_at) == times

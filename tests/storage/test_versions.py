@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.rows.digest import MODULUS, checksums, total
-from medoid.rows.placement import last_writes
+from medoid.rows.placement import Span, hash_ids, last_writes
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
@@ -107,3 +107,19 @@ def test_a_bulk_batch_has_a_piece_for_each_partition():
     file = pack_batch(rows, np.array([0, 5, 5, 12]))
     pieces = [read_piece(Container.over(file.data, file.digest).sections(sections_for(p))) for p in range(3)]
     assert pieces == [rows[:5], None, rows[5:]]
+
+
+def test_the_parts_of_a_split_partition_read_and_count_only_their_own_rows():
+    segments = []
+    for epoch, (kind, ids) in enumerate(
+        [("insert", range(60)), ("delete", range(25)), ("tagged", [3, 40])], 1
+    ):
+        rows = batch_of(kind, ids, epoch)
+        rows = last_writes(rows.set_column(1, HASH, pa.array(hash_ids(rows[ID]))))
+        segments.append(
+            stored(writes.apply(writes.label([(rows, epoch, 0)]), segments, epoch, SCHEMA).versions)
+        )
+    for epoch in (1, 2, 3):
+        parts = [segment.share_of(segment.within(segments, Span.of(i, 24)), epoch, SCHEMA) for i in range(24)]
+        assert pa.concat_tables(parts) == segment.share_of(segments, epoch, SCHEMA)
+        assert segment.count_live(segments, epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))

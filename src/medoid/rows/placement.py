@@ -3,6 +3,8 @@
 Stored data depends on these functions, so they never change. The tests hold their golden values.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,6 +15,8 @@ from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
 
 DEFAULT_PLACEMENT_KEY = 0x6D65646F6964  # "medoid"
 ROWS_PER_PARTITION = 200_000
+SPLIT_AT = 250_000
+"""Rows a partition. Above ROWS_PER_PARTITION, so that a few more rows do not split what was just imported."""
 MAX_PARTITIONS = 16_384
 
 _WORD = (1 << 64) - 1
@@ -22,6 +26,14 @@ _BLOCK = 1 << 15  # words hashed at a time, so that every pass stays in the cach
 
 def default_partitions(expected_rows: int) -> int:
     return min(max(-(-expected_rows // ROWS_PER_PARTITION), 1), MAX_PARTITIONS)
+
+
+def splits_for(rows: int, partitions: int, split_at: int | None) -> int:
+    """How often the partitions must double to have at most `split_at` rows each, on average."""
+    times = 0
+    while split_at and rows > split_at * partitions << times and 2 * partitions << times <= MAX_PARTITIONS:
+        times += 1
+    return times
 
 
 def check_partitions(partitions: int) -> int:
@@ -67,8 +79,33 @@ def partition_of(hashes: np.ndarray, partitions: int) -> np.ndarray:
 
 def partition_offsets(sorted_hashes: np.ndarray, partitions: int) -> np.ndarray:
     """Partition p is rows offsets[p] to offsets[p + 1]."""
-    firsts = -(-(np.arange(partitions, dtype=np.int64) << 32) // partitions)
-    return np.append(np.searchsorted(sorted_hashes, firsts.astype(np.uint64) << 32), len(sorted_hashes))
+    return _rows_before(sorted_hashes, np.arange(partitions + 1), partitions)
+
+
+def _rows_before(sorted_hashes: np.ndarray, numbers: np.ndarray, partitions: int) -> np.ndarray:
+    firsts = -(-(numbers << 32) // partitions)
+    found = np.searchsorted(sorted_hashes, firsts.astype(np.uint64) << 32)
+    return np.where(numbers < partitions, found, len(sorted_hashes))
+
+
+class Span(NamedTuple):
+    """The hashes of partitions `first` to `stop` - 1, out of `partitions`; by default, all hashes.
+
+    Doubling the count cuts each partition exactly in two.
+    """
+
+    first: int = 0
+    stop: int = 1
+    partitions: int = 1
+
+    @classmethod
+    def of(cls, index: int, partitions: int) -> "Span":
+        return cls(index, index + 1, partitions)
+
+    def cut(self, table: pa.Table) -> pa.Table:
+        """The span's rows of a table that is sorted by HASH, without a copy."""
+        start, stop = _rows_before(table[HASH].to_numpy(), np.array(self[:2]), self.partitions).tolist()
+        return table[start:stop]
 
 
 def arrange(

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.placement import gather
+from medoid.rows.placement import Span, gather, partition_of
 from medoid.rows.schema import HASH, ID, Schema
 from medoid.storage.container import Packed, pack
 
@@ -38,6 +38,11 @@ def read_segment(sections: Sequence[memoryview]) -> pa.Table:
 def join(tables: Sequence[pa.Table]) -> pa.Table:
     """The tables end to end, without a copy. An attribute that one lacks is null there."""
     return tables[0] if len(tables) == 1 else pa.concat_tables(tables, promote_options="default")
+
+
+def within(tables: Sequence[pa.Table], span: Span) -> list[pa.Table]:
+    """The span's rows of each sorted table that has any. A file from before a split has other rows too."""
+    return [rows for rows in map(span.cut, tables) if rows.num_rows]
 
 
 def group_by_id(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
@@ -111,18 +116,33 @@ def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table) -> dict[int, int]:
     return dict(zip(epochs.tolist(), np.bincount(which, change).astype(np.int64).tolist(), strict=True))
 
 
+def _live(versions: pa.Table, epoch: int) -> np.ndarray:
+    """The places of the versions that were live at `epoch`, in the order of (HASH, ID)."""
+    order, followed = group_by_id(versions)
+    written = versions[EPOCH].to_numpy()[order] <= epoch
+    return order[written & ~(followed & np.roll(written, -1)) & ~versions[DELETED].to_numpy()[order]]
+
+
+def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
+    """The rows that were live at `epoch` in each of the span's partitions."""
+    counts = np.zeros(span.stop - span.first, np.int64)
+    if keys := within(keys, span):
+        versions = join(keys)
+        hashes = versions[HASH].to_numpy()[_live(versions, epoch)]
+        np.add.at(counts, partition_of(hashes, span.partitions) - span.first, 1)
+    return counts.tolist()
+
+
 def share_of(segments: Sequence[pa.Table], epoch: int, schema: Schema) -> pa.Table:
     """The rows that were live at `epoch`. One segment that holds just those is not copied."""
     columns = schema.arrow()
     if not segments:
         return pa.Table.from_arrays([pa.array([], field.type) for field in columns], schema=columns)
     versions = join(segments)
-    order, followed = group_by_id(versions)
-    written = versions[EPOCH].to_numpy()[order] <= epoch
-    live = order[written & ~(followed & np.roll(written, -1)) & ~versions[DELETED].to_numpy()[order]]
+    live = _live(versions, epoch)
     known = set(versions.column_names)
     share = versions.select([name for name in columns.names if name in known])
-    if len(segments) > 1 or len(live) < len(order):
+    if len(segments) > 1 or len(live) < len(versions):
         share = gather(share, live)
     arrays = [
         share[field.name] if field.name in known else pa.nulls(len(live), field.type) for field in columns
