@@ -2,6 +2,7 @@
 
     python -m bench.quality                                   the whole suite
     python -m bench.quality --size small --objective cosine   a quick part
+    python -m bench.quality --size large --data held-out --variant region   jobs through the whole tree
     python -m bench.quality --part 0/8 --json part0.json      one of eight machines' shares
     python -m bench.quality --merge part*.json --plot docs/quality.png
 
@@ -14,6 +15,7 @@ import json
 import math
 import sys
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -22,7 +24,7 @@ from joblib import Parallel, delayed, effective_n_jobs
 import medoid
 from bench import check
 from bench.harness import gaps, store, suite
-from bench.harness.suite import Case
+from bench.harness.suite import Case, DataSet
 
 ROUTINGS = ("region", "hash")  # the default first
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]
@@ -30,8 +32,12 @@ VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled
 CAPACITY_SLACK = 1.25
 
 
+# Making a large data set can take longer than its jobs, which follow each other.
+load_large = lru_cache(maxsize=1)(DataSet.load)
+
+
 def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
-    vectors = case.data.load()
+    vectors = load_large(case.data) if case.data.large else case.data.load()
     partitions = case.partitions(len(vectors))
     attributes = {"w": case.weights(len(vectors))} if case.twist else {}
     points = medoid.Points(vectors, attributes=attributes, partitions=partitions, threads=cores)
