@@ -102,6 +102,19 @@ and `status` said healthy. Five more of the kind turned up once the question was
 The tests missed them because each made exactly one backup, and restored it at once. Nothing ran the command a second time, as a
 schedule does, and the fault workload has no backups. [operations.md](operations.md#backups) has the design.
 
+## A snapshot expired under its result
+
+A job at 14 s had no assignments at 28 s, with both retention times at 20 s. Deleting a snapshot did the same, at once, to every team's results. Each test set
+one of the two times, or both to 1 s and looked only at the end, when everything was gone. None asked for assignments later than right after the job.
+
+The steward now reads which snapshots the stored jobs name. A key for each use would have been simpler, but the jobs that 0.1.0 stored have none. Refusing
+`snapshot delete` would have broken scripts that tidy up, and let any reader block an owner for a week; so the name goes at once and the rows follow the results.
+
+## One team could fill the catalog and the nodes
+
+[quotas.md](quotas.md) has the kind and the design. Each limit was tested for one request, and the test of growth used short retention times and small requests, so
+it showed that things go away, not how much can be there before they do. The manual even named the gap, under "What is not limited", and so it passed for a decision.
+
 ## A newer etcd lost a safety check without a word
 
 Found by reading etcd's source. The two settings whose names change between versions were passed as variables, on purpose, because an unknown

@@ -17,6 +17,7 @@ from medoid.catalog.data import (
     HEADS,
     IMPORTS,
     RETIRED,
+    SCHEMAS,
     SNAPSHOTS,
     Collection,
     File,
@@ -28,6 +29,7 @@ from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error
+from medoid.rows.schema import Schema
 
 LEAP = 10**8
 """Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
@@ -39,6 +41,7 @@ class Saved(msgspec.Struct, kw_only=True):
 
     collection: Collection
     head: Head
+    schemas: dict[str, Schema] = {}
     snapshots: dict[str, SnapshotRecord] = {}
     retired: dict[str, str] = {}
     imports: dict[str, Import] = {}
@@ -87,7 +90,7 @@ def decode(file: bytes) -> Backup:
 
 async def read_collections(store: Etcd) -> list[Saved]:
     """All of them as they are at one moment."""
-    tables: list[Table] = [COLLECTIONS, HEADS, SNAPSHOTS, RETIRED, IMPORTS]
+    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS]
     # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
     revision = (await store.txn((), ())).revision
     prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
@@ -100,7 +103,7 @@ async def read_collections(store: Etcd) -> list[Saved]:
     saved = {
         each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
     }
-    for field, part in zip(("snapshots", "retired", "imports", "blobs"), parts, strict=True):
+    for field, part in zip(("schemas", "snapshots", "retired", "imports", "blobs"), parts, strict=True):
         for stored in part:
             if owner := saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0]):
                 getattr(owner, field)[stored.key] = stored.record
@@ -134,6 +137,7 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
         key: msgspec.structs.replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()
     }
     parts: list[tuple[Table, dict]] = [
+        (SCHEMAS, saved.schemas),
         (SNAPSHOTS, snapshots),
         (RETIRED, saved.retired),
         (IMPORTS, saved.imports),

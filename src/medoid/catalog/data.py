@@ -66,7 +66,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
 class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     epoch: int
-    schema: Schema
+    schema: Schema | str
+    """A wide one is stored once, in SCHEMAS, and this is its digest."""
     rows: int
     digest: str
     created: float
@@ -75,6 +76,18 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
     request_id: str
     deleted: bool = False
     """Its name is gone, and it stays only for the results that name it."""
+    taken_by: str = ""
+    """The team."""
+
+    @property
+    def least_format(self) -> int:
+        return 2 if isinstance(self.schema, str) else 1
+
+
+class Dropped(msgspec.Struct, frozen=True, kw_only=True):
+    owner: str
+    at: int
+    """The cluster's clock."""
 
 
 class Import(msgspec.Struct, frozen=True, kw_only=True):
@@ -87,13 +100,15 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
 
 
 COLLECTIONS = Table("collections/", Collection)  # name
-DROPPED = Table("dropped-collections/", str)  # name/request that created it, which must not do so again
+# name/request that created it, which must not do so again. Release 0.1.0 stored only the uid.
+DROPPED: Table[Dropped | str] = Table("dropped-collections/", Dropped | str)  # type: ignore[arg-type]
 HEADS = Table("heads/", Head)  # uid
 SEALERS = Table("sealers/", str)  # uid; leased to the coordinator that is sealing
 BATCHES = Table("batches/", Batch)  # uid/file
 RECEIPTS = Table("receipts/", Receipt)  # ticket/uid/request
 UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased for the request window
 SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
+SCHEMAS = Table("schemas/", Schema)  # uid/digest
 RETIRED = Table("retired-snapshots/", str)  # uid/name
 PINS = Table("pins/", str)  # uid/snapshot/job
 LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry of a job that it has not seen
@@ -107,6 +122,7 @@ BY_UID = (
     BATCHES,
     UNTIMED_RECEIPTS,
     SNAPSHOTS,
+    SCHEMAS,
     LAST_JOBS,
     RETIRED,
     IMPORTS,

@@ -38,6 +38,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     timeout: float | None
     digest: str
     """Of all that the result depends on."""
+    request_in_file: bool = False
+    """`info` has only an outline of the request, which is long."""
 
 
 class _Brief(msgspec.Struct, frozen=True, gc=False):
@@ -76,7 +78,7 @@ def _folder(info: JobInfo) -> str:
 
 
 def job_blob(info: JobInfo, part: str) -> str:
-    """The name of one of a job's files: "result", or a list of IDs."""
+    """The name of one of a job's files: "result", "request", or a list of IDs."""
     return f"jobs/{_folder(info)}/{part}"
 
 
@@ -112,7 +114,7 @@ class JobCatalog:
         entry = await self._etcd.get(f"jobs/{job}")
         return records.decode(entry.value, JobRecord) if entry else None
 
-    async def end(self, record: JobRecord, also: Sequence[Op]) -> None:
+    async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
         """Store a job's last state, unless it has already ended."""
         job = record.info.job
         writes = [
@@ -124,7 +126,7 @@ class JobCatalog:
             writes.append(etcd.put(f"results/{record.digest}", records.encode(job)))
         # The history key tells this job from a later one that was given its ID.
         await self._etcd.txn(
-            [etcd.exists(f"running/{job}"), etcd.exists(_history_key(record.info))], [*writes, *also]
+            [etcd.exists(f"running/{job}"), etcd.exists(_history_key(record.info)), *when], [*writes, *also]
         )
 
     async def claim(self, job: str, url: str, lease: int) -> bool:

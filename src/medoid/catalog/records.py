@@ -6,7 +6,8 @@ import msgspec
 
 from medoid.errors import Error
 
-FORMAT = 1
+FORMAT = 2
+"""The latest that this release reads."""
 T = TypeVar("T")
 
 
@@ -16,7 +17,8 @@ class _Stored(msgspec.Struct):
 
 
 def encode(record: object) -> bytes:
-    return msgspec.json.encode({"format": FORMAT, "record": record})
+    """In format 1, which every release in a rolling upgrade reads, unless the record has a `least_format`."""
+    return msgspec.json.encode({"format": getattr(record, "least_format", 1), "record": record})
 
 
 def decode(value: bytes, kind: type[T]) -> T:

@@ -26,6 +26,11 @@ class Size(click.ParamType):
         return size
 
 
+_ROOM = {
+    "catalog_room": "What the teams' quotas in the catalog add up to, at most.  [default: 4G]",
+    "disk_room": "The same on the nodes, counting every copy.  [default: what the disks hold]",
+}
+
 box_options = together(
     click.option("--cores", type=click.IntRange(1), help="Cores that the box's nodes share.  [default: all]"),
     click.option("--memory", type=Size(), help="Memory that they share, such as 16G.  [default: half]"),
@@ -35,10 +40,11 @@ retention_options = together(
     *(
         click.option(f"--{name.replace('_', '-')}", type=_SECONDS, metavar="SECONDS", help=text)
         for name, text in _RETENTION.items()
-    )
+    ),
+    *(click.option(f"--{name.replace('_', '-')}", type=Size(), help=text) for name, text in _ROOM.items()),
 )
 
 
 def take_retention(options: dict[str, Any]) -> dict[str, float]:
-    """Remove the retention times from a command's options, and return those that were given."""
-    return {name: value for name in _RETENTION if (value := options.pop(name)) is not None}
+    """Remove the retention times and rooms from a command's options, and return those that were given."""
+    return {name: value for name in _RETENTION | _ROOM if (value := options.pop(name)) is not None}

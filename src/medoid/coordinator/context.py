@@ -1,5 +1,6 @@
 """What every part of a coordinator shares."""
 
+import math
 from dataclasses import dataclass
 
 from medoid.catalog.etcd import Etcd
@@ -23,6 +24,10 @@ class CoordinatorConfig:
     """Seconds for which a finished job and its result are kept."""
     request_ttl: float = 3_600
     """Seconds within which a write may be retried under its request ID."""
+    catalog_room: float = 4 << 30
+    """Bytes of records that the teams share: half of etcd's quota, as its file is never tightly packed."""
+    disk_room: float = math.inf
+    """Bytes that they share on the nodes, if that is less than the disks hold."""
 
 
 @dataclass(frozen=True, kw_only=True)

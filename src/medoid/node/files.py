@@ -134,4 +134,5 @@ class Files:
             removed=list(before - names) if before else [],
             damaged=self._disk.damaged(),
             full=full,
+            space=calls.Space(*await self._shelf.work(self._disk.space)),
         )

@@ -73,6 +73,12 @@ class Remove(msgspec.Struct, frozen=True):
     stamped_before: int
 
 
+class Space(msgspec.Struct, frozen=True):
+    device: int
+    """Tells the disks of one box apart."""
+    free: int
+
+
 class Inventory(msgspec.Struct, frozen=True, kw_only=True):
     """The sound files that a node holds: what changed since the version that the caller named."""
 
@@ -83,6 +89,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True):
     removed: list[str]
     damaged: list[str]
     full: bool
+    space: Space | None = None
 
 
 class BulkBatch(msgspec.Struct, frozen=True, array_like=True):

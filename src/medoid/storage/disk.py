@@ -65,6 +65,10 @@ class Disk:
                 self.delete([_PROBE], 1)
         return self._write_failed or self._spare() < 0
 
+    def space(self) -> tuple[int, int]:
+        """The disk's device, and the bytes that are free on it beside the reserve."""
+        return self._folder.stat().st_dev, max(0, self._spare())
+
     def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
         """Return once the copy is durable. The reserve is kept for the writes that free space later."""
         if not _NAME.fullmatch(name):

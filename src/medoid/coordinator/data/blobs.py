@@ -1,10 +1,14 @@
 """Replicated bytes under logical names, such as a job's result."""
 
+import contextlib
+from collections.abc import AsyncIterator, Mapping
+
 from medoid.catalog.clock import Clock, floor_allows
 from medoid.catalog.data import BLOBS, File
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
+from medoid.net.loops import all_of
 from medoid.protocol.files import FileRef
 from medoid.storage.container import Bytes
 
@@ -28,6 +32,13 @@ class Blobs:
             if winner := BLOBS.one(outcome.reads[0]):
                 return await self._ref(winner.record)
             await self._clock.refresh()
+
+    @contextlib.asynccontextmanager
+    async def staged(self, blobs: Mapping[str, Bytes]) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+        """Write the bytes, and give what a transaction needs to name them. Otherwise they are garbage."""
+        async with self._clock.stamp() as stamp:
+            files = await all_of(self._replicas.write("blob", data, stamp) for data in blobs.values())
+            yield [floor_allows(stamp)] if blobs else [], list(map(BLOBS.put, blobs, files))
 
     async def find(self, name: str) -> FileRef | None:
         stored = await BLOBS.get(self._etcd, name)

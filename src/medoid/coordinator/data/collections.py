@@ -4,9 +4,11 @@ import secrets
 import time
 
 from medoid.api.collections import CreateCollection
-from medoid.catalog.data import BY_UID, COLLECTIONS, DROPPED, HEADS, PINS, Collection, Head
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BY_UID, COLLECTIONS, DROPPED, HEADS, PINS, Collection, Dropped, Head
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.quota import COLLECTION_BYTES, Quota
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
 from medoid.rows.origins import unwritten
@@ -15,8 +17,10 @@ from medoid.rows.schema import Schema
 
 
 class Collections:
-    def __init__(self, store: Etcd) -> None:
+    def __init__(self, store: Etcd, clock: Clock, quota: Quota) -> None:
         self._etcd = store
+        self._clock = clock
+        self._quota = quota
         self.recent: dict[str, Stored[Collection]] = {}
         """As last read, for a transaction that compares the revision anyway."""
 
@@ -58,6 +62,8 @@ class Collections:
             created=time.time(),
             request_id=request.request_id or secrets.token_hex(8),
         )
+        if not await COLLECTIONS.get(self._etcd, new.name):
+            self._quota.admit(owner, catalog=COLLECTION_BYTES)
         head = Head(schema=schema)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}")],
@@ -76,12 +82,13 @@ class Collections:
     async def drop(self, collection: Collection) -> None:
         """Forget the collection. Its files are then garbage."""
         name, under = collection.name, collection.uid + "/"
+        dropped = Dropped(owner=collection.owner, at=await self._clock.now())
         while (stored := await COLLECTIONS.get(self._etcd, name)) and stored.record.uid == collection.uid:
             outcome = await self._etcd.txn(
                 [COLLECTIONS.unchanged(stored), PINS.none_under(under)],
                 [
                     COLLECTIONS.delete(name),
-                    DROPPED.put(f"{name}/{collection.request_id}", collection.uid),
+                    DROPPED.put(f"{name}/{collection.request_id}", dropped),
                     HEADS.delete(collection.uid),
                     *(table.delete_under(under) for table in BY_UID),
                 ],

@@ -9,6 +9,7 @@ from medoid.api.collections import BeginImport, ImportInfo
 from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, PARTS, Collection, Import
 from medoid.catalog.etcd import Op
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import NotFound, TooLarge
 
@@ -31,7 +32,8 @@ def no_such_import(collection: Collection, import_id: str) -> NotFound:
 
 
 class Imports:
-    def __init__(self, context: Context, sealer: Sealer) -> None:
+    def __init__(self, context: Context, sealer: Sealer, quota: Quota) -> None:
+        self._quota = quota
         self._etcd = context.etcd
         self._window = context.config.request_ttl
         self._sealer = sealer
@@ -47,6 +49,7 @@ class Imports:
                     return await self._progress(collection, known.record)
             if len(unfinished) >= MAX_UNFINISHED:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
+            self._quota.admit(collection.owner, catalog=RECORD_BYTES)
             number = stored.record.imports + 1
             new = Import(
                 number=number, fingerprint=request.fingerprint, source=request.source, started=time.time()
@@ -75,6 +78,7 @@ class Imports:
                 + sum(part.record.repeated for part in parts),
             )
             lease = int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
+            self._quota.tally(collection.owner, RECORD_BYTES + stored.size)
             last = max((part.revision for part in parts), default=0)
             await self._etcd.txn(
                 [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],

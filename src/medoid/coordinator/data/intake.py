@@ -29,12 +29,13 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import import_number, no_such_import
+from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
-from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import arrange
-from medoid.rows.schema import AttributeType, Origin, Schema
+from medoid.rows.schema import VECTOR, AttributeType, Origin, Schema
 from medoid.storage.batch import is_bulk, pack_batch
 from medoid.storage.container import Packed
 from medoid.storage.writes import origin_of
@@ -44,6 +45,7 @@ Check = Callable[[Schema], pa.Table]
 
 _CHECKED_INLINE = 16 << 10
 _ATTEMPTS = 20
+_RECEIPT_BYTES = 256  # in the catalog
 
 
 class _Prepared(NamedTuple):
@@ -53,6 +55,7 @@ class _Prepared(NamedTuple):
     origins: dict[str, Origin]
     bulk: bool
     file: Packed | None
+    adds_rows: bool
 
 
 class _Once(NamedTuple):
@@ -69,8 +72,15 @@ class _Once(NamedTuple):
 
 class Intake:
     def __init__(
-        self, context: Context, clock: Clock, replicas: Replicas, backlog: Backlog, collections: Collections
+        self,
+        context: Context,
+        clock: Clock,
+        replicas: Replicas,
+        backlog: Backlog,
+        collections: Collections,
+        quota: Quota,
     ) -> None:
+        self._quota = quota
         self._collections = collections
         self._etcd = context.etcd
         self._window = context.config.request_ttl
@@ -94,13 +104,15 @@ class Intake:
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size)
         once = await self._once(stored.record, write, by_name)
-        for _ in range(_ATTEMPTS):
+        for attempt in range(_ATTEMPTS):
             collection = stored.record
             if size <= _CHECKED_INLINE:
                 prepared = _prepare(collection, check)
             else:
                 prepared = await asyncio.to_thread(_prepare, collection, check)
             receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
+            if not attempt:
+                once = await self._admit(collection, write, once, prepared)
             async with self._clock.stamp() as stamp:
                 file = prepared.file and await self._replicas.write_batch(uid, prepared.file, stamp)
                 while True:
@@ -119,6 +131,26 @@ class Intake:
             if write.ticket is None and write.import_id is None and not moved:
                 raise Unavailable("the write was held up for too long, and was not made")
         raise Unavailable("the write could not be committed")
+
+    async def _admit(self, collection: Collection, write: Write, once: _Once, prepared: _Prepared) -> _Once:
+        """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""
+        sizes = {"catalog": _RECEIPT_BYTES * (2 if once.by_name else 1)}
+        if (
+            prepared.file and prepared.adds_rows
+        ):  # a team with too many rows must still be able to delete some
+            sizes["rows"] = len(prepared.file.data)
+        try:
+            self._quota.admit(collection.owner, **sizes)
+        except TooLarge:
+            if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
+                return once
+            raise
+        if once.table is not PARTS:
+            self._quota.tally(collection.owner, sizes["catalog"], write.ticket)
+        if once.table is not UNTIMED_RECEIPTS:
+            return once
+        lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
+        return once._replace(lease=int(lease["ID"]))
 
     async def _commit(
         self,
@@ -170,12 +202,10 @@ class Intake:
             return _Once(PARTS, f"{key}/{write.part}", IMPORTS.exists(key), origin=origin)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
-            lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
             return _Once(
                 UNTIMED_RECEIPTS,
                 f"{uid}/{write.request_id}",
                 horizon_allows(now),
-                int(lease["ID"]),
                 by_name=named,
             )
         # A write without a request ID gets one too: the commit itself may be sent twice.
@@ -202,13 +232,19 @@ def _prepare(collection: Collection, check: Check) -> _Prepared:
     attributes = attributes_of(rows.schema)
     merge_attributes(collection.schema.attributes, attributes)
     if not rows.num_rows:
-        return _Prepared(0, 0, {}, {}, False, None)
+        return _Prepared(0, 0, {}, {}, False, None, False)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     arranged, offsets = arrange(rows.drop_columns(untyped), collection.partitions, collection.placement_key)
     bulk = is_bulk(arranged, collection.partitions)
     file = pack_batch(arranged, offsets if bulk else None)
     return _Prepared(
-        rows.num_rows, rows.num_rows - arranged.num_rows, attributes, origins_in(rows), bulk, file
+        rows.num_rows,
+        rows.num_rows - arranged.num_rows,
+        attributes,
+        origins_in(rows),
+        bulk,
+        file,
+        VECTOR in rows.column_names,
     )
 
 

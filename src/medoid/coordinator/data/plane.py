@@ -12,6 +12,7 @@ from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import Imports
 from medoid.coordinator.data.intake import Intake
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
@@ -28,15 +29,18 @@ class Data:
         self.context = context
         self.prepare = prepare
         self.clock = clock = Clock(context.etcd, context.lease)
+        self.quota = quota = Quota(context, clock)
         replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
         self.layouts = Layouts(context.etcd, replicas)
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
-        self.collections = Collections(context.etcd)
-        self.intake = Intake(context, clock, replicas, backlog, self.collections)
-        self.imports = Imports(context, self.sealer)
+        self.collections = Collections(context.etcd, clock, quota)
+        self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
+        self.imports = Imports(context, self.sealer, quota)
         self.blobs = Blobs(context.etcd, clock, replicas)
-        self.snapshots = Snapshots(context, clock, replicas, self.layouts, self.sealer, self.blobs)
+        self.snapshots = Snapshots(
+            context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
+        )
         self.search = Search(context.peers, replicas, self.layouts)
         self._steward = Steward(context, clock, replicas, self.layouts)
 
@@ -46,9 +50,15 @@ class Data:
         return self._steward.elected
 
     async def health(self) -> Health:
-        return await self._steward.health()
+        health = await self._steward.health()
+        health.notes += self.quota.notes()
+        health.gauges += self.quota.gauges()
+        return health
 
     async def background(self) -> None:
         await asyncio.gather(
-            every(1, self.clock.refresh), every(0.5, self.sealer.seal_what_is_due), self._steward.run()
+            every(1, self.clock.refresh),
+            every(1, self.quota.refresh),
+            every(0.5, self.sealer.seal_what_is_due),
+            self._steward.run(),
         )

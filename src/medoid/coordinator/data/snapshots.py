@@ -16,6 +16,7 @@ from medoid.catalog.data import (
     LAST_JOBS,
     PINS,
     RETIRED,
+    SCHEMAS,
     SNAPSHOTS,
     Collection,
     Head,
@@ -23,13 +24,14 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
-from medoid.catalog.layout import Layout, Manifest, Partition, empty_layout, manifest_name
+from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
@@ -37,6 +39,8 @@ from medoid.net.loops import breathing
 from medoid.node.file_calls import PartitionRef
 from medoid.rows.digest import rows_digest
 from medoid.rows.schema import Schema
+
+_WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
 
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,6 +65,8 @@ class Snapshots:
         layouts: Layouts,
         sealer: Sealer,
         blobs: Blobs,
+        collections: Collections,
+        quota: Quota,
     ) -> None:
         self._etcd = context.etcd
         self._members = context.members
@@ -70,15 +76,22 @@ class Snapshots:
         self._layouts = layouts
         self._sealer = sealer
         self._blobs = blobs
+        self._collections = collections
+        self._quota = quota
+        self._schemas: Cache[Schema] = Cache(50_000, lambda schema: len(schema.attributes))
         self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
         self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
 
     async def take(
-        self, collection: str, name: str | None, partial: bool = False, uid: str | None = None
+        self, collection: str, name: str | None, partial: bool = False, uid: str | None = None, team: str = ""
     ) -> Snapshot:
-        """The named snapshot or, without a name, one that holds every write acknowledged so far."""
-        found = (await Collections(self._etcd).get(collection, uid)).record
-        record = await self.create(found, None, partial) if name is None else await self.get(found, name)
+        """The named snapshot or, without a name, one for `team` with every write acknowledged so far."""
+        found = (await self._collections.get(collection, uid)).record
+        record = (
+            await self.create(found, None, partial, team=team)
+            if name is None
+            else await self.get(found, name)
+        )
         return await self.open(found, record)
 
     async def of_job(self, job: JobRecord) -> Snapshot:
@@ -104,6 +117,16 @@ class Snapshots:
             each.record for each in sorted(found, key=lambda each: each.created) if not each.record.deleted
         ]
 
+    async def schema(self, collection: Collection, record: SnapshotRecord) -> Schema:
+        async def read() -> Schema:
+            if stored := await SCHEMAS.get(self._etcd, f"{collection.uid}/{record.schema}"):
+                return stored.record
+            raise _missing(collection.name, record.name)
+
+        return (
+            await self._schemas.get(record.schema, read) if isinstance(record.schema, str) else record.schema
+        )
+
     async def open(self, collection: Collection, record: SnapshotRecord) -> Snapshot:
         return Snapshot(
             collection=collection.name,
@@ -111,13 +134,18 @@ class Snapshots:
             name=record.name,
             epoch=record.epoch,
             digest=record.digest,
-            schema=record.schema,
+            schema=await self.schema(collection, record),
             rows=(await self._manifest(collection.uid, record.epoch, collection.partitions)).rows,
             placement_key=collection.placement_key,
         )
 
     async def create(
-        self, collection: Collection, name: str | None, partial: bool, request_id: str | None = None
+        self,
+        collection: Collection,
+        name: str | None,
+        partial: bool,
+        request_id: str | None = None,
+        team: str = "",
     ) -> SnapshotRecord:
         """Name the present. Automatic snapshots of one epoch are one snapshot."""
         if name is not None and name.startswith(AUTOMATIC):
@@ -155,8 +183,13 @@ class Snapshots:
                 return renewed
             if waiting:
                 head, waiting = await self._sealer.seal(collection), []
-            record = _record(collection, name, head.record, await self._clock.now(), request_id)
+            record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
             key = f"{uid}/{record.name}"
+            if name or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
+                self._quota.admit(
+                    team if team and not name else collection.owner, catalog=RECORD_BYTES, jobs=0
+                )
+            await self._store_if_wide(uid, record, head.record.schema)
             # Only the current epoch may get a name: compaction drops what the older ones alone could see.
             when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
             when += [RETIRED.absent(key)] if name else []
@@ -209,6 +242,11 @@ class Snapshots:
     def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
         return [PINS.delete(f"{uid}/{snapshot}/{job}")]
 
+    async def _store_if_wide(self, uid: str, record: SnapshotRecord, schema: Schema) -> None:
+        if isinstance(record.schema, str):
+            key = f"{uid}/{record.schema}"
+            await self._etcd.txn([HEADS.exists(uid), SCHEMAS.absent(key)], [SCHEMAS.put(key, schema)])
+
     async def _renew(self, stored: Stored[SnapshotRecord]) -> SnapshotRecord | None:
         """An automatic snapshot, taken again. None if its record has changed meanwhile."""
         now = await self._clock.now()
@@ -257,17 +295,18 @@ def _readers(partition: Partition) -> tuple[str, ...]:
 
 
 def _record(
-    collection: Collection, name: str | None, head: Head, now: int, request_id: str
+    collection: Collection, name: str | None, head: Head, now: int, request_id: str, team: str
 ) -> SnapshotRecord:
     return SnapshotRecord(
         name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
         epoch=head.epoch,
-        schema=head.schema,
+        schema=digest_of(head.schema) if len(msgspec.json.encode(head.schema)) > _WIDE else head.schema,
         rows=head.rows,
         digest=rows_digest(head.schema, collection.partitions, head.rows, head.checksum),
         created=time.time(),
         used=now,
         request_id=request_id,
+        taken_by=team,
     )
 
 

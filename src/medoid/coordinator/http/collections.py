@@ -19,6 +19,7 @@ from medoid.coordinator.http.messages import read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
+from medoid.net.loops import breathing
 from medoid.rows.batches import from_ipc, from_json_rows, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
@@ -170,7 +171,7 @@ class _Handlers:
         request: api.CreateSnapshot = call.body
         collection = (await self._find_own(call)).record if request.name else await self._find(call)
         record = await self._data.snapshots.create(
-            collection, request.name, request.partial, request.request_id
+            collection, request.name, request.partial, request.request_id, call.caller.team
         )
         if request.name and record.rows:
             try:
@@ -179,12 +180,15 @@ class _Handlers:
                 log.warning(
                     "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error
                 )
-        return _snapshot_info(collection, record)
+        return await self._snapshot_info(collection, record)
 
     async def list_snapshots(self, call: Call) -> list[api.SnapshotInfo]:
         """List a collection's snapshots, oldest first."""
         collection = await self._find(call)
-        return [_snapshot_info(collection, record) for record in await self._data.snapshots.all(collection)]
+        return [
+            await self._snapshot_info(collection, record)
+            async for record in breathing(await self._data.snapshots.all(collection))
+        ]
 
     async def delete_snapshot(self, call: Call) -> None:
         """Delete a snapshot. Its name is never used again. This is refused while a job runs on it."""
@@ -246,6 +250,19 @@ class _Handlers:
             request_window=self._data.context.config.request_ttl,
         )
 
+    async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
+        return api.SnapshotInfo(
+            name=record.name,
+            collection=collection.name,
+            epoch=record.epoch,
+            rows=record.rows,
+            digest=record.digest,
+            schema=await self._data.snapshots.schema(collection, record),
+            partitions=collection.partitions,
+            automatic=record.name.startswith(api.AUTOMATIC),
+            created=record.created,
+        )
+
     async def _with_snapshots(
         self, deleted: api.Deleted, collection: Collection, ids: pa.Array
     ) -> api.Deleted:
@@ -278,17 +295,3 @@ def _owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
     if call.caller.role != "admin" and call.caller.team != collection.owner:
         raise Forbidden(f"only team {collection.owner!r} or an admin may change {collection.name!r}")
     return stored
-
-
-def _snapshot_info(collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
-    return api.SnapshotInfo(
-        name=record.name,
-        collection=collection.name,
-        epoch=record.epoch,
-        rows=record.rows,
-        digest=record.digest,
-        schema=record.schema,
-        partitions=collection.partitions,
-        automatic=record.name.startswith(api.AUTOMATIC),
-        created=record.created,
-    )

@@ -17,6 +17,7 @@ from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Conflict, Forbidden, from_status
+from medoid.net.loops import all_of
 from medoid.report.page import render
 from medoid.rows.describe import Description
 from medoid.rows.ipc import decode_table
@@ -63,11 +64,15 @@ class JobRoutes:
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
         team = None if call.caller.role == "admin" else call.caller.team
-        return [record.info for record in await self._jobs.catalog.newest(call.query.limit, team)]
+        return await all_of(
+            map(self._jobs.requests.shown, await self._jobs.catalog.newest(call.query.limit, team))
+        )
 
     async def _show(self, call: Call) -> JobInfo:
         """Show a job. Wait up to `wait` seconds for it to end, or for its step to differ from `after`."""
-        return await self._jobs.watch((await self._own(call)).info.job, call.query.after, call.query.wait)
+        record = await self._own(call)
+        info = await self._jobs.watch(record.info.job, call.query.after, call.query.wait)
+        return await self._jobs.requests.shown(record, info)
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
@@ -93,7 +98,9 @@ class JobRoutes:
         snapshot = await self._data.snapshots.of_job(record)
         lists = {name: (job_blob(info, name), rows) for name, rows in record.attachments.items()}
         lists["ids"] = job_blob(info, "result"), picks  # a list is read from its table's first column
-        outputs = self._queries.stream(info.team, "assign", snapshot, info.request, lists)
+        outputs = self._queries.stream(
+            info.team, "assign", snapshot, await self._jobs.requests.whole(record), lists
+        )
         async with contextlib.aclosing(outputs):
             return await stream_tables(
                 call.request, (with_public_names(output.table) async for output in outputs)
@@ -102,7 +109,7 @@ class JobRoutes:
     async def _describe(self, call: Call) -> Description:
         """A snapshot's rows, attribute types, nulls and common values."""
         snapshot = await self._data.snapshots.take(
-            call.path["collection"], call.query.snapshot, call.query.partial, call.uid
+            call.path["collection"], call.query.snapshot, call.query.partial, call.uid, call.caller.team
         )
         return await self._queries.describe(call.caller.team, snapshot)
 

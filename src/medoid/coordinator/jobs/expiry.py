@@ -29,7 +29,7 @@ class Expiry:
             self._next_sweep = time.monotonic() + _SWEEP_SECONDS
 
     async def _sweep(self) -> None:
-        """A job's lists are stored before its record, so only what two sweeps find unclaimed is removed."""
+        """Release 0.1.0 stores a job's lists before its record, so it takes two sweeps to be sure."""
         stored = {name.split("/")[1] for name in await self._data.blobs.names("jobs/")}
         unclaimed = stored - await self._catalog.folders()
         for name in unclaimed & self._unclaimed:

@@ -12,11 +12,13 @@ import pyarrow as pa
 
 from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import reissued, result_table
+from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
 from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.requests import Requests
 from medoid.errors import Cancelled, Error, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.summary import Summary
@@ -25,27 +27,38 @@ from medoid.rows.ipc import decode_table, encode_table
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+_LONGEST_FAILURE = 1000  # characters in a job's record
 
 
-async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, error: Error | None) -> None:
-    """Give a job its last state, unless it already has one, and let go of its snapshot."""
+async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: pa.Buffer | Error) -> None:
+    """Give a job its result or its failure, unless it has ended already, and let go of its snapshot."""
+    error = outcome if isinstance(outcome, Error) else None
     info = msgspec.structs.replace(
         record.info,
         state="done" if error is None else "cancelled" if isinstance(error, Cancelled) else "refused",
         seconds=max(0, time.time() - record.info.submitted),
-        failure=Failure(str(error), error.status) if error else None,
+        failure=Failure(str(error)[:_LONGEST_FAILURE], error.status) if error else None,
     )
     unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
-    await catalog.end(msgspec.structs.replace(record, info=info), unpin)
+    useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
+    async with data.blobs.staged({} if error else {job_blob(info, "result"): outcome}) as (in_time, named):
+        await catalog.end(msgspec.structs.replace(record, info=info), in_time, unpin + useless + named)
 
 
 class Run:
     def __init__(
-        self, catalog: JobCatalog, data: Data, queries: Queries, record: JobRecord, sealing: float = 0
+        self,
+        catalog: JobCatalog,
+        data: Data,
+        queries: Queries,
+        requests: Requests,
+        record: JobRecord,
+        sealing: float = 0,
     ) -> None:
         self._catalog = catalog
         self._data = data
         self._queries = queries
+        self._requests = requests
         self._record = record
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._execution: Execution | None = None
@@ -80,9 +93,9 @@ class Run:
         limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
         try:
             async with asyncio.timeout(limit):
-                table = await self._patiently(self._compute)
-                name, result = job_blob(record.info, "result"), encode_table(table)
-                await self._patiently(lambda: self._data.blobs.put(name, result))
+                result = encode_table(await self._patiently(self._compute))
+                self._data.quota.admit(record.info.team, jobs=len(result))
+                await self._patiently(lambda: end_job(self._catalog, self._data, record, result))
         except TimeoutError:
             stage = self.info.trace[-1]
             reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
@@ -93,8 +106,9 @@ class Run:
             log.exception("the driver failed", extra={"job": record.info.job})
             error = Error(f"internal error: {fault!r}")
         log.info("job ended: %s", error or "done", extra={"job": record.info.job})
-        with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
-            await end_job(self._catalog, self._data, record, error)
+        if error:
+            with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
+                await end_job(self._catalog, self._data, record, error)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""
@@ -137,7 +151,7 @@ class Run:
             self._preparation[0].seconds += time.monotonic() - started
         job = Job(
             kind="select" if info.kind == "select" else "score",
-            request=info.request,
+            request=await self._requests.whole(record),
             schema=snapshot.schema,
             rows=snapshot.rows,
             attachments=record.attachments,

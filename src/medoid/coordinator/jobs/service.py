@@ -17,9 +17,11 @@ from medoid.api.results import list_digest
 from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import digest_of
 from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -53,6 +55,7 @@ class Jobs:
         self._data = data
         self._queries = queries
         self.catalog = JobCatalog(context.etcd)
+        self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
         self._handed_over: dict[str, float] = {}
 
@@ -75,7 +78,7 @@ class Jobs:
         if record.info.state == "running":
             with contextlib.suppress(Unavailable):  # the job is accepted, and whoever can will adopt it
                 await self._claim(record, sealing=time.time() - submitted)
-        return record.info
+        return await self.requests.shown(record)
 
     async def record(self, job: str) -> JobRecord:
         if not (record := await self.catalog.get(job)):
@@ -112,7 +115,7 @@ class Jobs:
         await end_job(self.catalog, self._data, record, Cancelled("the job was cancelled"))
         if run := self._runs.get(record.info.job):
             run.task.cancel()
-        return (await self.record(record.info.job)).info
+        return await self.requests.shown(await self.record(record.info.job))
 
     async def oversee(self) -> None:
         """Drive the jobs that have no driver, and stop driving those that have ended or have another."""
@@ -172,26 +175,29 @@ class Jobs:
         self, asked: Submit, uid: str | None, job: str, team: str, submitted: float, submission: str
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
-        snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid=uid)
+        snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
         kind: Kind = "select" if asked.ids is None else "score"
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         request = Request(**fields)
         request = resolve(request, kind, snapshot.schema)
         lists = await asyncio.to_thread(_lists, asked, snapshot)
+        outline, long_request = set_aside(request)
         info = JobInfo(
             job=job,
             kind=kind,
             team=team,
             collection=asked.collection,
             snapshot=snapshot.name,
-            request=request,
+            request=outline,
             state="running",
             submitted=submitted,
             seconds=0,
         )
-        for name, (ids, _) in lists.items():
-            await self._data.blobs.put(job_blob(info, name), encode_table(pa.table({ID: ids})))
+        files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
+        if long_request:
+            files[job_blob(info, REQUEST)] = long_request
+        self._data.quota.admit(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
         contents = {name: getattr(asked, name) for name in lists}
         record = JobRecord(
             info=info,
@@ -202,18 +208,23 @@ class Jobs:
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
             timeout=asked.timeout,
+            request_in_file=long_request is not None,
             # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
             digest=digest_of(
                 ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.digest, kind, request, contents
             ),
         )
-        return record if await self.catalog.create(record, *self._data.snapshots.pin(snapshot, job)) else None
+        exists, pin = self._data.snapshots.pin(snapshot, job)
+        async with self._data.blobs.staged(files) as (in_time, named):
+            return record if await self.catalog.create(record, exists + in_time, pin + named) else None
 
     async def _claim(self, record: JobRecord, sealing: float = 0) -> None:
         job, lease = record.info.job, self._context.lease.id
         if lease and await self.catalog.claim(job, self._context.config.url, lease) and job not in self._runs:
             log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
-            run = self._runs[job] = Run(self.catalog, self._data, self._queries, record, sealing)
+            run = self._runs[job] = Run(
+                self.catalog, self._data, self._queries, self.requests, record, sealing
+            )
             run.task.add_done_callback(lambda _: self._runs.pop(job))
 
 

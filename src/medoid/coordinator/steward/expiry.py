@@ -7,12 +7,13 @@ from collections import deque
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BLOBS, LAST_JOBS, PINS, SNAPSHOTS
+from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
 
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
+_DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request ID cannot create it again
 _HISTORY = 30.0  # seconds; a scan must finish within it
 
 
@@ -20,12 +21,17 @@ class Expiry:
     def __init__(self, context: Context, clock: Clock) -> None:
         self._etcd = context.etcd
         self._ttl = context.config.snapshot_ttl
+        self._dropped_for = max(_DROPPED_FOR, 2 * context.config.request_ttl)
         self._clock = clock
         self._revisions: deque[tuple[float, int]] = deque()
 
     async def expire(self, stock: Stock) -> None:
         await self._expire_snapshots(stock)
         await self._expire_blobs(stock)
+        long_ago = await self._clock.now() - self._dropped_for
+        async for stored in breathing(stock.dropped):
+            if isinstance(stored.record, Dropped) and stored.record.at < long_ago:
+                await self._etcd.txn([DROPPED.unchanged(stored)], [DROPPED.delete(stored.key)])
 
     async def _expire_snapshots(self, stock: Stock) -> None:
         """Those that were deleted, or are automatic and old, unless a result names them."""

@@ -19,6 +19,7 @@ from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health
+from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
@@ -46,6 +47,7 @@ class Steward:
         self._garbage = Garbage(context, clock, replicas, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts)
         self._expiry = Expiry(context, clock)
+        self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs)
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
@@ -112,7 +114,9 @@ class Steward:
         if self.elected:
             start = time.monotonic()
             await self._expiry.compact_history()
-            await self._expiry.expire(await self._stocktaker.take())
+            stock = await self._stocktaker.take()
+            await self._accountant.publish(stock, self._survey.free_disk)
+            await self._expiry.expire(stock)
             await asyncio.sleep(_rest_since(start, 0))
 
     async def _forget_dropped(self) -> None:

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from medoid.catalog.data import HEADS, SNAPSHOTS, File, Head, SnapshotRecord
+from medoid.catalog.data import BATCHES, DROPPED, HEADS, SNAPSHOTS, Batch, Dropped, File, Head, SnapshotRecord
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import OUTLINES, Outline
 from medoid.catalog.tables import Mirror, Stored
@@ -15,7 +15,9 @@ class Stock:
     revision: int
     """Every record that was written by then, and is still there, is listed. So may some deleted ones be."""
     blobs: list[Stored[File]]
+    batches: list[Stored[Batch]]
     heads: dict[str, Head]
+    dropped: list[Stored[Dropped | str]]
     snapshots: list[Stored[SnapshotRecord]]
     jobs: list[Stored[Outline]]
     cited_by: dict[str, set[str]]
@@ -27,10 +29,12 @@ class Stocktaker:
         self._etcd = store
         self._blobs = blobs
         self._snapshots = Mirror(store, SNAPSHOTS)
+        self._dropped = Mirror(store, DROPPED)
         self._jobs = Mirror(store, OUTLINES)
 
     async def take(self) -> Stock:
         revision = (await self._etcd.txn((), ())).revision
+        batches = await BATCHES.scan(self._etcd)  # before the heads, so no row is in neither
         # In this order, an epoch that is neither the head nor named can never be named again.
         blobs = await self._blobs.refresh()
         heads = {head.key: head.record for head in await HEADS.scan(self._etcd)}
@@ -42,7 +46,9 @@ class Stocktaker:
         return Stock(
             revision=revision,
             blobs=blobs,
+            batches=batches,
             heads=heads,
+            dropped=await self._dropped.refresh(),
             snapshots=snapshots,
             jobs=jobs,
             cited_by=dict(cited_by),

@@ -16,7 +16,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
 from medoid.node.config import NodeInfo
-from medoid.node.file_calls import INVENTORY
+from medoid.node.file_calls import INVENTORY, Space
 
 _ASKED_AT_ONCE = 64
 
@@ -50,6 +50,7 @@ class Holdings:
     names: set[str] = field(default_factory=set)
     damaged: list[str] = field(default_factory=list)
     full: bool = False
+    space: Space | None = None
     silent_since: float = math.inf
 
     @property
@@ -84,6 +85,14 @@ class Survey:
     @property
     def hears_half(self) -> bool:
         return 2 * sum(held.answers for held in self.holdings.values()) >= len(self.holdings)
+
+    @property
+    def free_disk(self) -> int | None:
+        """Bytes left on the nodes' disks, each counted once. None until half of the nodes have said."""
+        spaces = [(self.nodes[name].box, held.space) for name, held in self.holdings.items() if held.space]
+        if not spaces or 2 * len(spaces) < len(self.holdings):
+            return None
+        return sum({(box, space.device): space.free for box, space in spaces}.values())
 
     def has(self, node: str, file: File) -> bool:
         held = self.holdings.get(node)
@@ -134,4 +143,4 @@ class Survey:
         held.names.difference_update(inventory.removed)
         held.names.update(inventory.added)
         held.version, held.damaged, held.full = inventory.version, inventory.damaged, inventory.full
-        held.silent_since = math.inf
+        held.space, held.silent_since = inventory.space, math.inf

@@ -1,0 +1,24 @@
+"""What each team makes the cluster keep."""
+
+from typing import Literal
+
+import msgspec
+
+from medoid.catalog.tables import Table
+
+Kind = Literal["catalog", "rows", "jobs"]
+"""Records in etcd; on the nodes, a team's collections; and there, the files of its jobs and snapshots."""
+
+
+class Ledger(msgspec.Struct, frozen=True, kw_only=True):
+    """The steward's last count, in bytes. Those on the nodes include every copy."""
+
+    revision: int = 0
+    """It covers what was committed by then."""
+    held: dict[Kind, dict[str, int]] = {}
+    free_disk: int | None = None
+    """None while no node has said."""
+
+
+LEDGER = Table("ledger", Ledger)
+TALLIES = Table("tallies/", dict[str, int])  # ticket/process: each team's bytes of receipts up to that ticket

@@ -1,0 +1,164 @@
+"""Bounds on what one team can make the cluster keep.
+
+A team may hold only so many times the room that is still free. So each greedy team leaves room for the
+next, however many teams there are, and a team that is alone can use most of the cluster.
+
+The steward counts what is stored, and each coordinator adds what it has let in since.
+"""
+
+import math
+import secrets
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+from medoid.api.operations import Gauge, some_of
+from medoid.catalog.clock import Clock, sortable
+from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
+from medoid.coordinator.context import Context
+from medoid.errors import TooLarge
+from medoid.protocol.copies import COPIES
+
+RECORD_BYTES = 1024
+"""About what a job or a snapshot adds to the catalog."""
+COLLECTION_BYTES = 256 << 10
+"""What a collection counts as: it may have a wide schema, and every round of upkeep visits it."""
+
+_TALLIES_A_WINDOW = 12
+_UNCOUNTED_FOR = 600.0  # seconds; a steward of the last release counts nothing
+_NEARLY = 0.9
+
+
+class _Bound(NamedTuple):
+    space: Literal["etcd", "disks"]
+    times_free: float
+    least: int
+    """A team may always hold this much, so that small work goes on when others have filled the disks."""
+    what: str
+    remedy: str
+
+
+_BOUNDS: dict[Kind, _Bound] = {
+    "catalog": _Bound(
+        "etcd",
+        1 / 3,
+        0,
+        "records in the catalog",
+        "delete jobs, snapshots or collections, or let them expire",
+    ),
+    "rows": _Bound(
+        "disks", 4, 16 << 20, "rows on the nodes", "delete rows and their snapshots, or add nodes"
+    ),
+    "jobs": _Bound(
+        "disks", 1, 16 << 20, "jobs and snapshots on the nodes", "delete some, let them expire, or add nodes"
+    ),
+}
+_Sizes = Counter[tuple[Kind, str]]
+
+
+class Quota:
+    def __init__(self, context: Context, clock: Clock) -> None:
+        self._clock = clock
+        self._etcd = context.etcd
+        self._config = context.config
+        self._process = secrets.token_hex(6)
+        self._uncounted: dict[int, tuple[float, _Sizes]] = {}
+        """By the catalog's revision when they were let in, to the nearest refresh."""
+        self._fresh = _Sizes()
+        self._tallies = defaultdict[int, Counter[str]](Counter)
+        self._changed_tallies: set[int] = set()
+        self._add_up(Ledger())
+
+    def admit(self, team: str, **sizes: int) -> None:
+        """Count that many more bytes of each Kind against the team, or refuse them all. Files count once."""
+        asked = {
+            kind: sizes[kind] * (1 if kind == "catalog" else COPIES) for kind in _BOUNDS if kind in sizes
+        }
+        for kind, size in asked.items():
+            held, bound = self._held[kind, team], self._bound(kind, team)
+            if held + size > bound:
+                raise TooLarge(
+                    f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
+                    f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
+                )
+        for kind, size in asked.items():
+            self._fresh[kind, team] += size
+            self._held[kind, team] += size
+            self._free[_BOUNDS[kind].space] -= size
+
+    def tally(self, team: str, size: int, ticket: int | None = None) -> None:
+        """Note a record that lasts a request window from `ticket`, or now. The steward reads none."""
+        ticket = int(self._clock.time.now) if ticket is None else ticket
+        step = math.ceil(self._config.request_ttl / _TALLIES_A_WINDOW)
+        last = ticket - ticket % step + step - 1
+        self._tallies[last][team] += size
+        self._changed_tallies.add(last)
+
+    async def refresh(self) -> None:
+        changed = sorted(self._changed_tallies)
+        puts = [TALLIES.put(f"{sortable(last)}/{self._process}", self._tallies[last]) for last in changed]
+        self._changed_tallies = set()
+        fresh, self._fresh = self._fresh, _Sizes()
+        try:
+            outcome = await self._etcd.txn((), [LEDGER.read(""), *puts])
+        except BaseException:
+            self._changed_tallies.update(changed)
+            self._fresh += fresh
+            raise
+        ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
+        _, known = self._uncounted.setdefault(outcome.revision, (time.monotonic(), _Sizes()))
+        known += fresh
+        self._uncounted = {
+            revision: (when, sizes)
+            for revision, (when, sizes) in self._uncounted.items()
+            if revision >= ledger.revision and when > time.monotonic() - _UNCOUNTED_FOR
+        }
+        for last in [last for last in self._tallies if last < self._clock.time.horizon]:
+            del self._tallies[last]
+            self._changed_tallies.discard(last)
+        self._add_up(ledger)
+
+    def gauges(self) -> Iterator[Gauge]:
+        for (kind, team), size in self._held.items():
+            yield Gauge("team_bytes", size, {"team": team, "kind": kind})
+
+    def notes(self) -> Iterator[str]:
+        for kind in _BOUNDS:
+            teams = [team for of, team in self._held if of == kind]
+            if full := [team for team in teams if self._held[kind, team] > _NEARLY * self._bound(kind, team)]:
+                yield f"at or near their quota of {_BOUNDS[kind].what}: {some_of(full)}"
+
+    def _bound(self, kind: Kind, team: str) -> float:
+        """What the team holds when that is just `times_free` times what is left."""
+        bound = _BOUNDS[kind]
+        room = self._free[bound.space] + min(self._held[kind, team], self._most(kind))
+        return max(bound.least, room * bound.times_free / (1 + bound.times_free))
+
+    def _most(self, kind: Kind) -> float:
+        """The most that counts against others: before quotas, one team could store more than all the room."""
+        share = _BOUNDS[kind].times_free
+        return self._config.catalog_room * share / (1 + share) if kind == "catalog" else math.inf
+
+    def _add_up(self, ledger: Ledger) -> None:
+        uncounted = sum((sizes for _, sizes in self._uncounted.values()), self._fresh.copy())
+        self._held = uncounted + _Sizes(
+            {(kind, team): size for kind, teams in ledger.held.items() for team, size in teams.items()}
+        )
+
+        def total(sizes: _Sizes, space: str) -> float:
+            return sum(
+                min(size, self._most(kind))
+                for (kind, _), size in sizes.items()
+                if _BOUNDS[kind].space == space
+            )
+
+        disks = math.inf if ledger.free_disk is None else ledger.free_disk - total(uncounted, "disks")
+        self._free = {
+            "etcd": self._config.catalog_room - total(self._held, "etcd"),
+            "disks": min(disks, self._config.disk_room - total(self._held, "disks")),
+        }
+
+
+def _in_mib(size: float) -> str:
+    return f"{size / (1 << 20):,.1f} MiB"

@@ -1,0 +1,58 @@
+"""Requests that are too long for the catalog. They are files, and a job's record has only their outline."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from msgspec.structs import replace
+
+from medoid.api.jobs import JobInfo
+from medoid.catalog.jobs import JobRecord, job_blob
+from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.cache import Cache
+from medoid.errors import NotFound, Unavailable
+from medoid.jobs.request import Request
+
+REQUEST = "request"
+"""The name of that file among a job's."""
+_LONGEST_IN_RECORD = 768  # bytes of JSON
+_LONGEST_FIELD = 64
+_CACHED_BYTES = 32 << 20
+_SHOWN_WITHIN = 1.0  # seconds; a job's state must be known even while its files are out of reach
+
+
+def set_aside(request: Request) -> tuple[Request, bytes | None]:
+    """What goes into the record, and the file if one is needed."""
+    if len(whole := msgspec.json.encode(request)) <= _LONGEST_IN_RECORD:
+        return request, None
+    outline: dict = {}
+    for name, value in msgspec.structs.asdict(request).items():
+        if len(msgspec.json.encode(value)) > _LONGEST_FIELD:
+            # This is no filter and no column, so nothing can mistake it for one.
+            is_text = isinstance(value, str)
+            outline[name] = f"$({len(value):,} characters)" if is_text else (f"$({len(value)} names)",)
+    return replace(request, **outline), whole
+
+
+class Requests:
+    def __init__(self, blobs: Blobs) -> None:
+        self._blobs = blobs
+        self._cache: Cache[bytes] = Cache(_CACHED_BYTES, len)
+
+    async def whole(self, record: JobRecord) -> Request:
+        if not record.request_in_file:
+            return record.info.request
+        name = job_blob(record.info, REQUEST)
+
+        async def read() -> bytes:
+            return bytes(await self._blobs.read(name))
+
+        return msgspec.json.decode(await self._cache.get(name, read), type=Request)
+
+    async def shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
+        """The job's `info`, or else the record's, with the whole request if that can be read just now."""
+        info = info or record.info
+        with contextlib.suppress(Unavailable, NotFound, TimeoutError):
+            async with asyncio.timeout(_SHOWN_WITHIN):
+                return replace(info, request=await self.whole(record))
+        return info

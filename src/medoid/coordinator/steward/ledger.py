@@ -1,0 +1,135 @@
+"""Counting what each team makes the cluster keep."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from medoid.api.collections import AUTOMATIC
+from medoid.catalog import etcd
+from medoid.catalog.clock import Clock, sortable
+from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, RETIRED, SCHEMAS, Collection, SnapshotRecord
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Mirror, Stored, Table
+from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.quota import COLLECTION_BYTES
+from medoid.coordinator.steward.stock import Stock
+from medoid.errors import Unavailable
+from medoid.net.loops import breathing
+from medoid.protocol.copies import COPIES
+
+_KEY_BYTES = 64  # that etcd spends on a record beside its key and value
+_JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
+_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS)
+
+
+class _Count:
+    """One count, while it is being made."""
+
+    def __init__(self, stock: Stock, collections: Iterable[Collection]) -> None:
+        self.stock = stock
+        self.owners = {collection.uid: collection.owner for collection in collections}
+        self.held = defaultdict[Kind, Counter[str]](Counter)
+        self.keepers: dict[tuple[str, int], tuple[str, int]] = {}
+        """For each epoch with a snapshot: the team that pays for it, and its rows."""
+
+    def record(self, team: str | None, stored: Stored, more: int = 0) -> None:
+        if team:
+            self.held["catalog"][team] += stored.size + _KEY_BYTES + more
+
+    def files(self, kind: Kind, team: str | None, size: float) -> None:
+        if team:
+            self.held[kind][team] += round(COPIES * size)
+
+    async def add_snapshots(self) -> None:
+        async for stored in breathing(self.stock.snapshots):
+            uid, record = stored.key.partition("/")[0], stored.record
+            if owner := self.owners.get(uid):
+                keeper = _keeper(record, owner, self.stock.cited_by.get(stored.key, set()))
+                self.record(keeper, stored)
+                if keeper == owner or (uid, record.epoch) not in self.keepers:
+                    self.keepers[uid, record.epoch] = keeper, record.rows
+
+    async def add_jobs_and_blobs(self) -> None:
+        teams = {}
+        async for job in breathing(self.stock.jobs):
+            teams[job.key] = job.record.info.team
+            self.record(job.record.info.team, job, _JOB_INDEX_BYTES)
+        async for blob in breathing(self.stock.blobs):
+            match blob.key.split("/"):
+                case ["jobs", folder, _]:
+                    team = teams.get(folder.partition("-")[2])
+                case ["epochs" | "frames", uid, epoch, _]:
+                    team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid), 0))[0]
+                case _:
+                    continue
+            self.record(team, blob)
+            self.files("jobs", team, blob.record.size)
+
+    def add_segments(self, uid: str, size: int, versions: int, earlier: list[tuple[str, int]]) -> None:
+        """The owner pays, but for the old versions that other teams' snapshots of `earlier` epochs keep."""
+        owner, dead, left = self.owners[uid], versions - self.stock.heads[uid].rows, versions
+        snapshots, rows = Counter[str](), Counter[str]()
+        for team, count in earlier:
+            snapshots[team] += 1
+            rows[team] += count
+        for team in snapshots.keys() - {owner}:
+            left -= (kept := min(dead * snapshots[team] // len(earlier), rows[team]))
+            self.files("jobs", team, size * kept / versions)
+        self.files("rows", owner, size * left / versions)
+
+
+class Accountant:
+    def __init__(self, store: Etcd, clock: Clock, layouts: Layouts) -> None:
+        self._etcd = store
+        self._clock = clock
+        self._layouts = layouts
+        self._mirrors = [Mirror(store, table) for table in _OF_OWNER]
+
+    async def publish(self, stock: Stock, free_disk: int | None) -> None:
+        collections = [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
+        count = _Count(stock, collections)
+        await count.add_snapshots()
+        await count.add_jobs_and_blobs()
+        await self._add_collections(count, collections)
+        for stored in stock.dropped:
+            count.record(None if isinstance(stored.record, str) else stored.record.owner, stored)
+        horizon = TALLIES.prefix + sortable(self._clock.time.horizon)
+        await self._etcd.txn((), [etcd.delete_between(TALLIES.prefix, horizon)])
+        for tally in await TALLIES.scan(self._etcd):
+            count.held["catalog"].update(tally.record)
+        held = {kind: dict(teams) for kind, teams in count.held.items()}
+        await self._etcd.txn(
+            [LEDGER.not_written_after("", stock.revision)],  # by a steward that counted later
+            [LEDGER.put("", Ledger(revision=stock.revision, held=held, free_disk=free_disk))],
+        )
+
+    async def _add_collections(self, count: _Count, collections: list[Collection]) -> None:
+        heads, earlier = count.stock.heads, defaultdict(list)
+        async for (uid, epoch), keeper in breathing(count.keepers.items()):
+            if uid in heads and epoch < heads[uid].epoch:
+                earlier[uid].append(keeper)
+        for collection in collections:
+            count.held["catalog"][collection.owner] += COLLECTION_BYTES
+            if (head := heads.get(collection.uid)) is None or head.layout is None:
+                continue
+            try:
+                layout = await self._layouts.load(collection.uid, head)
+            except Unavailable:  # nor can it grow, as nothing can be sealed
+                continue
+            count.files("rows", collection.owner, head.layout.size)
+            if segments := [segment for partition in layout.partitions for segment in partition.segments]:
+                size, versions = sum(s.file.size for s in segments), sum(s.versions for s in segments)
+                count.add_segments(collection.uid, size, versions, earlier[collection.uid])
+        for batch in count.stock.batches:
+            count.record(owner := count.owners.get(batch.key.partition("/")[0]), batch)
+            count.files("rows", owner, batch.record.file.size)
+        for mirror in self._mirrors:
+            async for stored in breathing(await mirror.refresh()):
+                count.record(count.owners.get(stored.key.partition("/")[0]), stored)
+
+
+def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: set[str]) -> str:
+    """The team without which the snapshot would not be there."""
+    if owner in cited_by or not (snapshot.deleted or snapshot.name.startswith(AUTOMATIC)):
+        return owner
+    return min(cited_by, default=snapshot.taken_by or owner)
