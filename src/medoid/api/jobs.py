@@ -14,7 +14,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from medoid.jobs.request import Request
-from medoid.jobs.summary import MapPoints
+from medoid.jobs.summary import Examples, Group, MapPoints
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"
@@ -112,6 +112,9 @@ class Result(msgspec.Struct, kw_only=True):
     finalist: str
     trace: list[StageTrace] = []
     map: MapPoints = MapPoints()
+    examples: Examples = Examples()
+    groups: dict[str, list[Group]] = {}
+    """For each of `columns` that has few values, how many points and picks have each."""
     ids: Ids = []
     gains: list[float] = []
     represents: list[int | float] = []

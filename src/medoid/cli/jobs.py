@@ -1,5 +1,6 @@
 """`medoid jobs` and `medoid report`."""
 
+import os
 from typing import Any
 
 import click
@@ -12,6 +13,7 @@ from medoid.client import writers
 from medoid.client.client import Client
 from medoid.client.job import Job
 from medoid.client.result import Result
+from medoid.errors import BadRequest
 
 _JOB = click.argument("job_id", metavar="JOB")
 
@@ -100,14 +102,26 @@ def result(job_id: str, **values: Any) -> None:
 
 
 @click.command()
-@_JOB
-@click.option("--out", metavar="FILE", help="Default: JOB.html.")
-def report(job_id: str, out: str | None) -> None:
-    """Write a job's result as one self-contained HTML page, and print its path."""
-    job = Client().job(job_id)
-    out = out or f"{job.id}.html"
+@click.argument("source", metavar="JOB|FILE.parquet")
+@click.option("--out", metavar="FILE", help="Default: JOB.html or FILE.html.")
+@click.option("--image-column", metavar="C", help="Show pictures, whose URLs or paths are in this column.")
+@click.option("--group-column", metavar="C", help="Show its groups' shares. Default: the job's --columns.")
+def report(source: str, out: str | None, **columns: str | None) -> None:
+    """Write a result as one HTML page, and print its path.
+
+    A file that `select --out FILE.parquet` wrote needs no cluster, but has only the job's --columns.
+    """
+    is_file = "." in source or os.sep in source  # no job's ID has either
+    if out is None:
+        out = f"{os.path.splitext(source)[0]}.html"
+    if os.path.realpath(out) == os.path.realpath(source) and is_file:
+        raise BadRequest(f"{out} is also the input, which writing it would destroy")
     writers.check_writable(out)
-    _wait(job).write_report(out)
+    if is_file:
+        Result.read(source).write_report(out, **columns)
+    else:
+        job = Client().job(source)
+        _wait(job).write_report(out, **columns)
     click.echo(out)
 
 

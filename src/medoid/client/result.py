@@ -1,5 +1,7 @@
 """What `select` and `score` return."""
 
+import math
+import os
 from typing import Any, Self
 
 import msgspec
@@ -8,6 +10,7 @@ import pyarrow as pa
 from medoid.api import jobs
 from medoid.api.results import read_result
 from medoid.client.writers import PathLike, write_tables, write_text
+from medoid.errors import BadRequest
 
 
 class Result(jobs.Result, dict=True):
@@ -20,25 +23,54 @@ class Result(jobs.Result, dict=True):
         vars(result)["table"] = table
         return result
 
+    @classmethod
+    def read(cls, path: PathLike) -> Self:
+        """A result that `write` saved as .parquet."""
+        import pyarrow.parquet as pq
+
+        try:
+            with open(os.path.expanduser(path), "rb") as file:
+                table = pq.ParquetFile(file).read()
+        except (OSError, pa.ArrowException) as error:
+            raise BadRequest(
+                f"cannot read {path} as Parquet: {getattr(error, 'strerror', None) or error}"
+            ) from None
+        if jobs.RESULT_KEY not in (table.schema.metadata or {}):
+            raise BadRequest(
+                f"{path} holds no result: it takes a file that --out wrote, not one saved again since"
+            )
+        try:
+            result = cls.from_arrow(table)
+            whole = table.column_names[:3] == ["id", "gain", "represents"] and math.isclose(
+                result.value, math.fsum([result.given_value, *result.gains]), rel_tol=1e-12
+            )
+        except (ValueError, TypeError):
+            whole = False
+        if not whole:
+            raise BadRequest(f"{path} was changed after medoid wrote it, so its figures no longer hold")
+        return result
+
     def to_arrow(self) -> pa.Table:
         """The columns id, gain and represents, then those asked for. The metadata holds the rest."""
         return vars(self)["table"]
 
     def to_json(self) -> str:
-        """What `--json` prints: everything but the report's map."""
+        """What `--json` prints: everything but the report's map and examples."""
         fields = msgspec.structs.asdict(self)
-        del fields["map"]
+        del fields["map"], fields["examples"]
         return msgspec.json.encode(fields).decode()
 
     def write(self, path: PathLike) -> None:
         """Save the table as .parquet, .csv, or .jsonl, or only the IDs as .txt or .npy."""
         write_tables(path, [self.to_arrow()])
 
-    def write_report(self, path: PathLike) -> None:
-        """Save one self-contained HTML page about the result."""
+    def write_report(
+        self, path: PathLike, *, image_column: str | None = None, group_column: str | None = None
+    ) -> None:
+        """Save one HTML page about the result. The two columns must be among the job's `columns`."""
         from medoid.report.page import render
 
-        write_text(path, render(self))
+        write_text(path, render(self, image_column, group_column))
 
     def __repr__(self) -> str:
         return (

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible, estimates, lookup
+from medoid.jobs import eligible, estimates, examples, groups, lookup
 from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.projection import draw_map
 from medoid.jobs.request import objective_of
@@ -132,10 +132,17 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         centres = to_matrix(_after(given, picks)[VECTOR])
         result = cover(objective_of(job.request), to_matrix(points[VECTOR]), centres, weights, inputs.threads)
         reply[f"sums.{name}"] = _sums(result, len(given))
+        reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), job.request.columns)
+    for column in _grouped(job):
+        reply[f"groups.{column}"] = groups.of_share(share[column], keep)
     if job.request.columns:
         ids = pa.concat_tables(finalists.values())[ID]
         reply["columns"] = lookup.rows_with_ids(share.select([ID, *job.request.columns]), ids)
     return reply
+
+
+def _grouped(job: Job) -> list[str]:
+    return [column for column in job.request.columns if groups.can_group(job.schema.attributes[column])]
 
 
 def _sums(result: Cover, given: int) -> pa.Table:
@@ -153,6 +160,10 @@ def _combine(replies: Sequence[Parts]) -> Parts:
             parts[name] = pa.table(
                 {column: sum(r[name][column].to_numpy() for r in replies) for column in table.column_names}
             )
+        elif name.startswith("examples."):
+            parts[name] = examples.thinned(table)
+        elif name.startswith("groups."):
+            parts[name] = groups.merged(table)
     return parts
 
 
@@ -187,6 +198,12 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         ),
         finalist=winner,
         map=draw_map(drawn.vectors, pick_vectors, on_sphere=request.objective != "rbf"),
+        examples=examples.choose(replies[f"examples.{winner}"], _after(given, picks)[ID]),
+        groups={
+            column: found
+            for column in _grouped(job)
+            if (found := groups.listed(replies[f"groups.{column}"], table[column].to_pylist())) is not None
+        },
     )
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))
 

@@ -13,6 +13,28 @@ class MapPoints(msgspec.Struct, frozen=True, kw_only=True):
     picks: list[tuple[float, float]] = []
 
 
+class Example(msgspec.Struct, frozen=True, kw_only=True):
+    id: int | str
+    pick: int | None
+    """Its representative's place among the picks, from 0; null for a given point."""
+    similarity: float
+    texts: dict[str, str] = {}
+    """Its values in the requested columns of text, unless they are very long."""
+
+
+class Examples(msgspec.Struct, frozen=True, kw_only=True):
+    members: list[Example] = []
+    """A uniform sample of the points that each of the first picks represents."""
+    worst: list[Example] = []
+    """The points that are least like their representatives, worst first."""
+
+
+class Group(msgspec.Struct, frozen=True, kw_only=True):
+    value: str | None
+    points: int
+    picks: int
+
+
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
     points: int
     """Rows that passed the filter and were not excluded."""
@@ -27,3 +49,5 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """What a random subset of the same size would score, estimated from a sample."""
     finalist: str = "root"
     map: MapPoints = MapPoints()
+    examples: Examples = Examples()
+    groups: dict[str, list[Group]] = {}

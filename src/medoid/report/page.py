@@ -9,6 +9,7 @@ import numpy as np
 
 from medoid.api.jobs import Result
 from medoid.report import charts
+from medoid.report.pictures import group_tables, pictures
 
 _TOP_PICKS = 10
 _MILESTONES = (0.01, 0.1, 0.25, 0.5, 0.75, 1.0)
@@ -22,14 +23,17 @@ class Milestone(NamedTuple):
     """The mean gain of the picks since the milestone before."""
 
 
-def render(result: Result) -> str:
-    """The page. It has no script and loads nothing, and the user's text in it stays text."""
+def render(result: Result, image_column: str | None = None, group_column: str | None = None) -> str:
+    """The page. It has no script and loads nothing but the pictures, and the user's text in it stays text."""
     figures = _pick_figures(result) if result.ids else {}
+    if image_column is not None:
+        figures |= pictures(result, image_column)
     if result.map.sample:
         figures["sample_dots"], figures["pick_dots"] = charts.scatter(result.map.sample, result.map.picks)
     return _template().render(
         result=result,
         frame=charts,
+        groups=group_tables(result, group_column, image_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=msgspec.to_builtins(result.request) | result.lists,
         **figures,
