@@ -4,7 +4,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from medoid.net.security import Security
-from medoid.protocol.nodes import NodeInfo as NodeInfo
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -15,8 +15,8 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
-from medoid.node.config import NodeInfo
-from medoid.node.file_calls import INVENTORY, Space
+from medoid.protocol.files import INVENTORY, Space
+from medoid.protocol.nodes import NodeInfo
 
 _ASKED_AT_ONCE = 64
 
