@@ -13,12 +13,30 @@ Error
     └── Cancelled
 """
 
+import re
+
+HIDDEN = "***"
+# A password may hold any character, so after "user:" all is hidden up to the last "@". A port is no password.
+_USER = re.compile(
+    r"://(?:[^/\s:\[]*:(?!:|[0-9]+(?:[^\w@]|$))(?:(?:(?!://).)*(?=@)|[^\s'\"]*)|[^/\s?#]*(?=@))"
+)
+_URL = re.compile(r"://\S+")
+_QUERY = re.compile(r"[?#].*[^:,;'\")]")
+
+
+def without_credentials(text: str) -> str:
+    """The text, with the user, password and query of each URL in it hidden."""
+    return _URL.sub(lambda url: _QUERY.sub(f"?{HIDDEN}", url[0]), _USER.sub(f"://{HIDDEN}", text))
+
 
 class Error(Exception):
     """Base of every error that medoid raises on purpose. Raised itself only for an internal fault."""
 
     status = 500
     exit_code = 1
+
+    def __init__(self, message: object = "") -> None:
+        super().__init__(without_credentials(str(message)))
 
 
 class BadRequest(Error):

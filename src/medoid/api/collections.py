@@ -18,10 +18,13 @@ DELETE C/imports/{import_id}          -> null; the rows already written stay
 Every call may be sent again, to any coordinator, if it keeps its request ID.
 """
 
+import hashlib
+import re
 from typing import Annotated, Any
 
 import msgspec
 
+from medoid.errors import HIDDEN, without_credentials
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -29,6 +32,8 @@ NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"
 AUTOMATIC = "auto-"
 """How the names of automatic snapshots start, and no others."""
 MAX_DELETE = 1_000_000
+_SOURCE_LENGTH = 1024
+_DIGESTED = "sha256:"
 
 Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)]
 RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]
@@ -140,8 +145,11 @@ class Export(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fingerprint: Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
     """Identifies the input. An unfinished import with the same fingerprint is resumed."""
-    source: Annotated[str, msgspec.Meta(max_length=1024)] = ""
-    """A description for people."""
+    source: Annotated[str, msgspec.Meta(max_length=_SOURCE_LENGTH)] = ""
+    """A description for people. The user, password and query of any URL in it are dropped."""
+
+    def __post_init__(self) -> None:
+        hide_credentials(self)
 
 
 class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
@@ -157,3 +165,20 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     """The parts that are committed and need not be sent again."""
     replaced: int | None = None
     """Once finished: how many of its rows had an ID that was there already."""
+
+    def __post_init__(self) -> None:
+        hide_credentials(self)
+        if HIDDEN in self.source or self.fingerprint.startswith(
+            _DIGESTED
+        ):  # a guess at the URL could be tested
+            msgspec.structs.force_setattr(self, "fingerprint", HIDDEN)
+
+
+def hide_credentials(record: Any) -> None:
+    """In the `source` and `fingerprint` of an import, whichever client or release wrote them."""
+    # A source may have been cut short in the middle of a credential.
+    source = re.sub(r"://[^/\s]*(?=\.\.\. [0-9a-f]{16}$)", f"://{HIDDEN}", record.source)
+    msgspec.structs.force_setattr(record, "source", without_credentials(source)[:_SOURCE_LENGTH])
+    if without_credentials(record.fingerprint) != record.fingerprint:
+        digest = hashlib.sha256(record.fingerprint.encode()).hexdigest()
+        msgspec.structs.force_setattr(record, "fingerprint", _DIGESTED + digest)

@@ -9,7 +9,7 @@ import click
 
 from medoid.cli.no_pandas import keep_pandas_out
 from medoid.cli.options import refuse_repeats
-from medoid.errors import BadRequest, Error, Unavailable
+from medoid.errors import BadRequest, Error, Unavailable, without_credentials
 
 # name: (where it is in medoid.cli, summary). Only the module of the command that runs is imported.
 USER_COMMANDS = {
@@ -114,7 +114,7 @@ def run(arguments: list[str]) -> int:
 
 def _fail(message: str, code: int) -> int:
     with contextlib.suppress(OSError):
-        click.echo(f"medoid: {message}", err=True)
+        click.echo(f"medoid: {without_credentials(message)}", err=True)
     return code
 
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
-from medoid.errors import BadRequest
+from medoid.errors import HIDDEN, BadRequest
 from medoid.rows.checks import BadRow
 
 Part = tuple[pa.Table, Sequence[BadRow]]
@@ -82,7 +82,8 @@ class Import:
         If a bad file was removed instead, part of it is still there, and the user must decide.
         """
         earlier = other.source == self._info.source and other.started < self._info.started
-        return earlier and other.rows <= self._state.replaced
+        # URLs that differ only in their hidden queries may be different inputs.
+        return earlier and f"?{HIDDEN}" not in other.source and other.rows <= self._state.replaced
 
     def _send_all(self, feeds: Sequence[Feed]) -> None:
         readers, senders = ThreadPoolExecutor(_READERS), ThreadPoolExecutor(self._senders)

@@ -16,6 +16,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.compaction import Compaction
+from medoid.coordinator.steward.credentials import erase_credentials
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health
@@ -60,6 +61,7 @@ class Steward:
             every(0.2, self._compact),
             every(2, self._expire),
             every(60, self._forget_dropped),
+            every(10, self._erase_credentials),
         )
 
     async def health(self) -> Health:
@@ -118,6 +120,10 @@ class Steward:
             await self._accountant.publish(stock, self._survey.free_disk)
             await self._expiry.expire(stock)
             await asyncio.sleep(_rest_since(start, 0))
+
+    async def _erase_credentials(self) -> None:
+        if self.elected:
+            await erase_credentials(self._context.etcd)
 
     async def _forget_dropped(self) -> None:
         self._layouts.forget_all_but({head.key for head in await HEADS.scan(self._context.etcd)})
