@@ -1,5 +1,6 @@
 """Text for people: tables on stdout, and progress on stderr."""
 
+import logging
 import sys
 import time
 from collections.abc import Iterable, Sequence
@@ -38,6 +39,16 @@ def _cell(value: object) -> str:
 
 def note(message: str) -> None:
     click.echo(message, err=True)
+
+
+class _Notes(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        note(harmless(record.getMessage()))
+
+
+# What the client logs, such as how it read the files, is part of what every command says.
+logging.getLogger("medoid.client").setLevel(logging.INFO)
+logging.getLogger("medoid.client").addHandler(_Notes())
 
 
 def list_skipped(rows: Iterable[object]) -> None:

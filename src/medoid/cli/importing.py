@@ -13,7 +13,6 @@ from medoid.cli import options
 from medoid.cli.display import clock, counted, list_skipped, note, print_json, print_table
 from medoid.client.client import Client
 from medoid.client.importer import Imported, Progress
-from medoid.rows.batches import listed
 
 _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a terminal
 
@@ -27,15 +26,13 @@ _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a termin
 def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: Any) -> None:
     """Load files or folders of embeddings into a collection, which is created if need be.
 
-    Reads Parquet, .npy and .npz shards with Parquet metadata, JSONL, CSV, fvecs and fbin. Other scalar
+    Reads Parquet, Arrow, .npy and .npz shards with metadata, JSONL, CSV, fvecs and fbin. Other scalar
     columns become attributes. Writing an ID again replaces its point. Run a stopped import again to resume.
     """
     began = time.monotonic()
     with row_progress() as progress:
         done = Client().import_files(collection, paths, progress=progress, **options.chosen(values))
     list_skipped(done.skipped)
-    if done.ignored_columns and values["attributes"] is None:
-        note(f"not stored, as they are not scalar attributes: {listed(done.ignored_columns)}")
     for other in done.others_unfinished:
         note(f"import {other} is unfinished and holds off snapshots; see `medoid imports list {collection}`")
     if as_json:

@@ -110,7 +110,7 @@ def _run_here(
     points = Points.read(paths, **reading)
     list_skipped(points.skipped)
     for name in request.keys() & _ID_LISTS:  # read once: a pipe would be empty for the assignments
-        request[name] = union_of_ids(request[name], points.schema.id_type)
+        request[name] = union_of_ids(request[name], points.schema.id_type, points.id_column)
     with RoundProgress() as progress:
         run = points.select if "k" in request else points.score
         result = run(**request, progress=progress.show_stages)

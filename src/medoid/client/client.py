@@ -13,6 +13,7 @@ from medoid.client.discovery import connect
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
+from medoid.client.readers.files import shown
 from medoid.client.streams import PIECE_BYTES, regroup
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import Conflict, NotFound
@@ -180,7 +181,7 @@ class Client:
 
 def _describe_input(paths: Sequence[str], options: FileOptions) -> str:
     """For people, and to recognise the same input after its files were mended."""
-    words = [path if "://" in path else os.path.abspath(path) for path in paths]
+    words = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
     words += [
         f"{key}={options.get(key)}"
         for key in ("id_column", "id_from_path", "vector_column")

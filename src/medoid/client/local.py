@@ -1,5 +1,6 @@
 """Jobs on rows in this process's memory. They give the same subsets as a cluster with the same partitions."""
 
+import logging
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -29,13 +30,16 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Kind, resolve
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
-from medoid.rows.batches import from_arrays, from_table
+from medoid.rows.attributes import attribute_type
+from medoid.rows.batches import from_arrays, from_table, listed
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.digest import checksums, rows_digest, total
 from medoid.rows.filters import filter_mask
 from medoid.rows.origins import after_write, origins_in, unwritten
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
-from medoid.rows.schema import ID, Schema
+from medoid.rows.schema import ID, VECTOR, Schema
+
+_log = logging.getLogger(__name__)
 
 Progress = Callable[[Sequence[StageTrace]], None]
 
@@ -43,8 +47,8 @@ Progress = Callable[[Sequence[StageTrace]], None]
 class Points:
     """Rows that are checked and partitioned once, for any number of jobs.
 
-    `vectors` is a 2-D array, with optional `ids` (else row numbers) and `attributes`. Or it is an Arrow table
-    or a pandas or polars frame that holds all three.
+    `vectors` is a 2-D array, with optional `ids` (else row numbers) and `attributes`. Or it is an Arrow
+    table, a pandas or polars frame or a Hugging Face data set that holds all three.
     """
 
     def __init__(
@@ -64,7 +68,7 @@ class Points:
                 raise BadRequest("id_column and vector_column name columns of a table, and this is an array")
             batch = from_arrays(ids, vectors, attributes)
         elif ids is None and attributes is None:
-            batch = from_table(vectors, id_column, vector_column)
+            batch = _scalars_only(from_table(vectors, id_column, vector_column, for_collection=False))
         else:
             raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
         if not len(batch):
@@ -73,6 +77,7 @@ class Points:
             raise BadRequest(f"threads must be at least 1, not {threads}")
         self.name = "memory"
         self.threads = threads
+        self.id_column = id_column
         self.skipped: list[BadRow] = []
         schema = infer_schema(batch)
         self.partitions = check_partitions(
@@ -81,6 +86,8 @@ class Points:
         rows = with_attributes(check_rows(batch, schema), schema)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
+        if replaced := len(rows) - len(self):
+            _log.warning(f"replaced {replaced:,} of {len(rows):,} rows, since a later row has the same ID")
 
     @classmethod
     def read(cls, paths: Paths, *, threads: int | None = None, **options: Unpack[FileOptions]) -> Self:
@@ -94,7 +101,7 @@ class Points:
             partitions = default_partitions(options.get("expected_rows") or source.expected_rows)
         key = options.get("placement_key", DEFAULT_PLACEMENT_KEY)
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
-        points.name, points.skipped = "files", list(skipped)
+        points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
         return points
 
     def __len__(self) -> int:
@@ -148,7 +155,7 @@ class Points:
     def _run(
         self, kind: Kind, options: Mapping[str, Any], trace: "_Trace"
     ) -> tuple[Job, dict[str, pa.Array], Output]:
-        request, lists = split_options(options, self.schema.id_type)
+        request, lists = split_options(options, self.schema.id_type, self.id_column)
         if request.where is not None:  # with the rows at hand, a refusal can name the value at fault
             filter_mask(request.where, self._rows, self.schema)
         rows = tuple(np.diff(self._offsets).tolist())
@@ -166,6 +173,18 @@ class Points:
         """As a cluster's snapshot of the same rows would have."""
         partitions = len(self._offsets) - 1
         return rows_digest(self.schema, partitions, self._rows.num_rows, total(checksums(self._rows)))
+
+
+def _scalars_only(batch: pa.Table) -> pa.Table:
+    """Nothing is stored, so a column of tokens or images may simply be left out."""
+    others = [
+        f.name
+        for f in batch.schema
+        if f.name not in (ID, VECTOR) and f.type != pa.null() and not attribute_type(f.type)
+    ]
+    if others:
+        _log.warning(f"left out, as they are not scalar attributes: {listed(others)}")
+    return batch.drop_columns(others)
 
 
 class _Trace:

@@ -13,6 +13,7 @@ from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.jobs.request import Request
 from medoid.rows.filters import all_of
+from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType, Schema
 
@@ -104,7 +105,9 @@ def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
     return {**options, **subject}
 
 
-def split_options(options: Mapping[str, Any], id_type: IdType) -> tuple[Request, dict[str, pa.Array]]:
+def split_options(
+    options: Mapping[str, Any], id_type: IdType, id_column: str | None = None
+) -> tuple[Request, dict[str, pa.Array]]:
     """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
@@ -112,24 +115,24 @@ def split_options(options: Mapping[str, Any], id_type: IdType) -> tuple[Request,
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
     fields["where"] = all_of(fields.get("where"))
     lists = {
-        name: (as_ids if name == "ids" else union_of_ids)(options[name], id_type)
+        name: (as_ids if name == "ids" else union_of_ids)(options[name], id_type, id_column)
         for name in ("ids", "given", "exclude")
         if options.get(name) is not None
     }
     return Request(**fields), lists
 
 
-def as_ids(ids: IdList, id_type: IdType) -> pa.Array:
+def as_ids(ids: IdList, id_type: IdType, id_column: str | None = None) -> pa.Array:
     if isinstance(ids, str | os.PathLike):
-        return read_ids(os.fspath(ids), id_type)
+        return read_ids(os.fspath(ids), id_type, id_column)
     return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, id_type)
 
 
-def union_of_ids(lists: IdLists, id_type: IdType) -> pa.Array:
-    first = lists[0] if isinstance(lists, list | tuple) and lists else None
+def union_of_ids(lists: IdLists, id_type: IdType, id_column: str | None = None) -> pa.Array:
+    first = native(lists[0]) if isinstance(lists, list | tuple) and lists else None
     if isinstance(first, str | bytes) or not isinstance(first, Result | os.PathLike | Iterable):
-        return as_ids(lists, id_type)
-    parts = [as_ids(part, id_type) for part in cast(Sequence[IdList], lists)]
+        return as_ids(lists, id_type, id_column)
+    parts = [as_ids(part, id_type, id_column) for part in cast(Sequence[IdList], lists)]
     return parts[0] if len(parts) == 1 else pa.concat_arrays(parts).unique()
 
 
@@ -140,4 +143,4 @@ def plain(value: Any) -> Any:
 
 def is_table(rows: Any) -> bool:
     """Whether `rows` has named columns, as Arrow tables and data frames do."""
-    return isinstance(rows, Mapping | pa.Table | pa.RecordBatchReader) or hasattr(rows, "columns")
+    return isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns") or is_dataset(rows)

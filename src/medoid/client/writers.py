@@ -1,6 +1,7 @@
 """Tables as files that users hand on. A file appears whole or not at all."""
 
 import contextlib
+import logging
 import os
 import secrets
 from collections.abc import Iterable, Iterator
@@ -19,6 +20,8 @@ from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
 
 PathLike = str | os.PathLike[str]
+
+_log = logging.getLogger(__name__)
 
 
 def check_table_path(path: PathLike) -> None:
@@ -99,11 +102,20 @@ def _csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     """Text that a spreadsheet would run as a formula is escaped. Reading IDs back undoes that."""
     import pyarrow.csv
 
+    changed: dict[str, str] = {}
     for index, table in enumerate(tables):
         names = escape_text(pa.array(table.column_names, pa.large_string())).to_pylist()
         columns = [escape_text(column) if is_text(column.type) else column for column in table.columns]
         options = pyarrow.csv.WriteOptions(include_header=index == 0)
         pyarrow.csv.write_csv(pa.table(columns, names), file, options)
+        for name, given, written in zip(table.column_names, table.columns, columns, strict=True):
+            if is_text(given.type) and len(escaped := written.filter(pc.not_equal(given, written))):
+                changed.setdefault(name, escaped[0].as_py())
+    for name, example in changed.items():
+        _log.warning(
+            f"in column {name!r}, text that a spreadsheet would run as a formula got a ' in front, as in "
+            f"{example[:40]!r}. Other programs will read it so; .parquet and .jsonl hold the exact text"
+        )
 
 
 def _jsonl(file: BinaryIO, tables: Iterator[pa.Table]) -> None:

@@ -1,18 +1,39 @@
 """Users' IDs as a collection's ID type. A conversion never changes what an ID says."""
 
+import contextlib
 from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.rows.attributes import Column, decoded, is_text
+from medoid.rows.foreign import native
 from medoid.rows.schema import ARROW_TYPES, IdType
 
 MAX_ID_BYTES = 4096
 WHOLE_FLOAT = r"^(0|-?[1-9][0-9]{0,14})\.0+$"  # how pandas writes integers once one is missing
+
+
+def as_id_column(ids: Column, as_text: bool = False) -> Column:
+    """UUIDs and bytes as text. Wide integers as int64 if it holds them all, else as their digits."""
+    ids = decoded(ids)
+    if ids.type == pa.uint64() or (pa.types.is_decimal(ids.type) and not ids.type.scale):
+        with contextlib.suppress(pa.ArrowInvalid):
+            if not as_text:
+                return ids.cast(pa.int64())
+        return ids.cast(pa.large_string())
+    if ids.type == pa.uuid():
+        return pa.array([one and str(one) for one in ids.to_pylist()], pa.large_string())
+    if pa.types.is_fixed_size_binary(ids.type):  # a digest
+        return pa.array([one and one.hex() for one in ids.to_pylist()], pa.large_string())
+    if ids.type in (pa.binary(), pa.large_binary(), pa.binary_view()):
+        try:
+            return ids.cast(pa.large_string())
+        except pa.ArrowInvalid:
+            raise BadRequest("the IDs are bytes that are not UTF-8 text; write them as hex digits") from None
+    return ids
 
 
 def id_type_of(arrow_type: pa.DataType) -> IdType:
@@ -27,12 +48,18 @@ def id_type_of(arrow_type: pa.DataType) -> IdType:
 
 def id_array(ids: Any) -> Column:
     """A list, a NumPy or Arrow array, or a data frame's column, as Arrow."""
+    ids = native(ids)
     if isinstance(ids, Column):
         return ids
     if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
         raise BadRequest(f"IDs must be a list or an array, not one {type(ids).__name__}")
     try:
-        return pa.chunked_array(ids) if hasattr(ids, "__arrow_c_stream__") else pa.array(ids)
+        if hasattr(ids, "__arrow_c_stream__"):
+            return pa.chunked_array(ids)
+        try:
+            return pa.array(ids)
+        except OverflowError:
+            return pa.array(ids, pa.uint64())
     except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise BadRequest(f"IDs must be all 64-bit integers or all strings: {error}") from None
 
@@ -50,7 +77,7 @@ def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
 
 def usable_ids(ids: Column, id_type: IdType) -> Column:
     """The IDs in the given type, with a null for each one that is unusable."""
-    ids = decoded(ids)
+    ids = as_id_column(ids)
     if id_type_of(ids.type) == "int64":
         return _whole_numbers(ids).cast(ARROW_TYPES[id_type])
     if id_type == "int64":
@@ -84,9 +111,7 @@ def show_id(value: object) -> str:
 
 
 def _whole_numbers(ids: Column) -> Column:
-    if ids.type == pa.uint64():
-        ids = _only(ids, pc.less(ids, pa.scalar(np.uint64(2**63))))
-    elif ids.type == pa.float64():  # pandas makes floats of integers once one is missing
+    if ids.type == pa.float64():  # pandas makes floats of integers once one is missing
         ids = _only(ids, pc.and_(pc.equal(ids, pc.floor(ids)), pc.less(pc.abs(ids), 2.0**53)))
     return ids.cast(pa.int64())
 

@@ -12,7 +12,7 @@ from medoid.rows.schema import Schema, VectorType
 MAX_DIM = 4096
 
 _BLOCK_VALUES = 1 << 18
-_LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
+LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
 
 
 class Fault(IntEnum):
@@ -25,7 +25,7 @@ class Fault(IntEnum):
 
 def is_vector_type(arrow_type: pa.DataType) -> bool:
     arrow_type = getattr(arrow_type, "storage_type", arrow_type)
-    if not isinstance(arrow_type, _LIST_TYPES):
+    if not isinstance(arrow_type, LIST_TYPES):
         return False
     return pa.types.is_floating(arrow_type.value_type) or pa.types.is_integer(arrow_type.value_type)
 

@@ -233,6 +233,7 @@ def test_json_keeps_large_integers_and_varying_keys(tmp_path):
         VECTOR: [[1], [2]],
         "a": [1, 0.5],
         "b": [None, True],
+        "c.d": [None, 1],
     }
 
 

@@ -15,8 +15,9 @@ from medoid.client.readers.files import File
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
-from medoid.rows.batches import listed, vector_array
+from medoid.rows.batches import choose_vectors, vector_array
 from medoid.rows.schema import VECTOR, AttributeType
+from medoid.rows.vector_shapes import Likeness, likeness
 from medoid.rows.vectors import check_dim
 
 # Each row is its length as an int32, then its values.
@@ -29,6 +30,9 @@ _TENSOR_TYPES = {"F16": "<f2", "BF16": "<u2", "F32": "<f4", "F64": "<f8", "BOOL"
 _MAX_HEADER_BYTES = 1 << 24
 
 SUFFIXES = {".npy", ".npz", ".safetensors", *_VECS, *_BINS}
+PICKLED = (
+    "a pickled object array, which is never loaded, as it can run code; save it with astype(str) or np.stack"
+)
 
 
 class _Array(NamedTuple):
@@ -52,18 +56,31 @@ class ArrayReader(Reader):
     def __init__(self, file: File, vector_column: str | None) -> None:
         super().__init__(file)
         with file.open() as source:
-            arrays = _survey(source, file.suffix)
-        vectors = arrays.pop(_choose_vectors(arrays, vector_column))
-        self.rows = vectors.shape[0]
+            arrays = _survey(source, file.suffix if file.suffix in SUFFIXES else ".npy")
+        arrays = {name: _squeezed(array, len(arrays) > 1) for name, array in arrays.items()}
+        if "" in arrays and len(shape := arrays[""].shape) == 1 and shape[0] and arrays[""].dtype.kind == "f":
+            arrays[""] = arrays[""]._replace(shape=(1, *shape))  # a file for each point
+            self.is_one_vector = True
+        chosen = _choose_vectors(arrays, vector_column, file)
+        vectors = arrays.pop(chosen)
+        self.rows, self.vector = vectors.shape[0], None if chosen in ("", VECTOR) else chosen
         if self.rows:
             self.dim = check_dim(vectors.shape[1] if file.suffix not in _VECS else vectors.dtype[1].shape[0])
         self.vector_type = "float16" if vectors.dtype.char == "e" else "float32"
+        if vectors.dtype.kind in "iu" and not vectors.bfloat16:
+            self.note_integers(vectors.dtype.name)
         self._arrays = {VECTOR: vectors}
         for name, array in arrays.items():
             self.names.append(name)
             if array.shape == (self.rows,) and array.dtype.kind in "biufUSM" and array.dtype.itemsize:
                 self._arrays[name] = array
-                self.kinds[name] = attribute_type(_column(np.empty(0, array.dtype)).type) or "string"
+                self.kinds[name] = attribute_type(as_column(np.empty(0, array.dtype)).type) or "string"
+                if array.dtype == np.uint64:  # only the values tell whether int64 holds them
+                    with self._open(name) as source:
+                        if _read(source, array, 0, self.rows).max(initial=0) >= 2**63:
+                            self.kinds[name] = "string"
+            else:
+                self.unusable[name] = f"{_described(array)}, beside vectors of shape {vectors.shape}"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         with ExitStack() as stack:
@@ -73,7 +90,13 @@ class ArrayReader(Reader):
                 blocks = {name: _read(src, self._arrays[name], start, count) for name, src in sources.items()}
                 matrix = blocks.pop(VECTOR)
                 vectors = vector_array(_vecs_values(matrix, start) if matrix.dtype.names else matrix)
-                yield pa.table({VECTOR: vectors} | {name: _column(block) for name, block in blocks.items()})
+                table = {name: as_column(block) for name, block in blocks.items()}
+                texts = {
+                    name: table[name].cast(pa.large_string())
+                    for name in table
+                    if self.kinds[name] == "string"
+                }
+                yield pa.table({VECTOR: vectors} | table | texts)
 
     @contextmanager
     def _open(self, name: str) -> Iterator[Any]:
@@ -86,21 +109,44 @@ class ArrayReader(Reader):
                     yield inner
 
 
-def _choose_vectors(arrays: dict[str, _Array], named: str | None) -> str:
-    choices = [
-        name
-        for name, array in arrays.items()
-        if (len(array.shape) == 2 and array.dtype.kind in "fiuV") or array.shape == (0,)
-        if array.dtype.kind != "V" or name == VECTOR
-    ]
-    if not choices:
-        held = "; ".join(f"{array.dtype} of shape {array.shape}" for array in list(arrays.values())[:5])
-        raise BadRequest(f"vectors must be a 2-D array of numbers, but it holds {held or 'nothing'}")
-    if named in choices:
-        return named
-    if len(choices) > 1 or (named is not None and choices != [""] and choices != [VECTOR]):
-        raise BadRequest(f"the vectors could be {listed(choices)}; name one of these with --vector-column")
-    return choices[0]
+def _squeezed(array: _Array, among_others: bool) -> _Array:
+    """Without the axes of length 1 that a batch or a pooling layer leaves."""
+    rest = [length for length in array.shape[1:] if length != 1]
+    is_column = len(array.shape) < 2 or (among_others and not rest)
+    return array._replace(shape=(*array.shape[:1], *(rest or [1] * (not is_column))))
+
+
+def _described(array: _Array) -> str:
+    return PICKLED if array.dtype.hasobject else f"{array.dtype} of shape {array.shape}"
+
+
+def _choose_vectors(arrays: dict[str, _Array], named: str | None, file: File) -> str:
+    def is_matrix(name: str) -> bool:
+        shape, kind = arrays[name].shape, arrays[name].dtype.kind
+        return name == VECTOR or ((len(shape) == 2 or shape == (0,)) and kind in "fiu")
+
+    def like(name: str) -> Likeness | None:
+        if len(arrays[name].shape) < 2 and not is_matrix(name) and not arrays[name].dtype.hasobject:
+            return None
+        is_float = arrays[name].dtype.kind == "f" or arrays[name].bfloat16
+        sample = pa.array([[0.5 if is_float else 1]])
+        return likeness(name, sample) if is_matrix(name) else Likeness.UNREADABLE
+
+    chosen = next(iter(arrays), "")
+    if chosen in ("", VECTOR):  # the file's one array has no name, so a name can only be that of its series
+        if named is not None and named not in file.place:
+            raise BadRequest(
+                f"it holds one array without a name, so --vector-column {named!r} does not apply"
+            )
+    elif any(map(is_matrix, arrays)):
+        chosen = choose_vectors({name: like(name) for name in arrays}, named)
+        arrays = {chosen: arrays[chosen]}
+    if not any(map(is_matrix, arrays)):
+        held = "; ".join(map(_described, list(arrays.values())[:5]))
+        raise BadRequest(
+            f"vectors must be a 2-D array of numbers, a row each, but it holds {held or 'nothing'}"
+        )
+    return chosen
 
 
 def _survey(source: Any, suffix: str) -> dict[str, _Array]:
@@ -135,7 +181,7 @@ def _npy(source: Any, size: int) -> _Array:
         shape, by_column, dtype = read_header(source)
     except (SyntaxError, TypeError, tokenize.TokenError) as error:
         raise BadRequest(f"its header is damaged: {error}") from None
-    array = _Array(shape, dtype, source.tell(), by_column=by_column and len(shape) == 2)
+    array = _Array(shape, dtype, source.tell(), by_column=by_column and len(shape) > 1)
     # An object array is a pickle. It is never loaded, and no header says how long it is.
     return array if dtype.hasobject else _sized(array, size)
 
@@ -154,6 +200,8 @@ def _safetensors(source: Any, size: int) -> dict[str, _Array]:
             dtype = np.dtype(_TENSOR_TYPES[tensor.dtype])
             array = _Array(tensor.shape, dtype, start, bfloat16=tensor.dtype == "BF16")
             arrays[name] = _sized(array, min(end, size))
+        else:  # such as float8, which NumPy lacks
+            arrays[name] = _Array(tensor.shape, np.dtype("V1"), start)
     return arrays
 
 
@@ -175,7 +223,7 @@ def _read(source: Any, array: _Array, start: int, count: int) -> np.ndarray:
     for first, length in runs:
         source.seek(array.start + first * array.dtype.itemsize)
         blocks.append(np.frombuffer(_exactly(source, length * array.dtype.itemsize), array.dtype))
-    block = np.stack(blocks, axis=1) if array.by_column else blocks[0].reshape(count, *array.shape[1:])
+    block = (np.stack(blocks, axis=1) if array.by_column else blocks[0]).reshape(count, *array.shape[1:])
     return (block.astype(np.uint32) << 16).view(np.float32) if array.bfloat16 else block
 
 
@@ -195,7 +243,7 @@ def _vecs_values(block: np.ndarray, start: int) -> np.ndarray:
     return values
 
 
-def _column(block: np.ndarray) -> pa.Array:
+def as_column(block: np.ndarray) -> pa.Array:
     if block.dtype.kind == "S":
         return pa.array(block.tolist(), pa.large_string())
     return pa.array(block.astype(block.dtype.newbyteorder("="), copy=False))

@@ -1,13 +1,24 @@
 """What the text in a CSV cell stands for: a number, a date, a vector, or only itself."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.rows.attributes import Column, decoded
 from medoid.rows.schema import ARROW_TYPES, AttributeType
 
 NUMBER = r"(?i:[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|nan|inf|infinity))"
+
+# What Python prints around a vector or its values.
+_WRAPPER = r"(?:array|tensor|DenseVector|np\.float[0-9]+)\(|,\s*(?:dtype|device|grad_fn)=.*$|\)"
+_GAP = r"(?:\s*[,;|]\s*|\s+)"
+_VECTOR_START = re.compile(
+    rf"[\[{{]+\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,|{NUMBER}{_GAP}{NUMBER}{_GAP}{NUMBER}"
+)
+_NOT_IN_A_VECTOR = re.compile(r"[^\s0-9eE+\-.,;|\[\](){}…]")
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
 _MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
@@ -47,12 +58,49 @@ def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool
         raise BadRequest(f"attribute {name!r} is {kind}: {error}") from None
 
 
+def odd_one_out(cells: pa.Array, decimal_comma: bool) -> str | None:
+    """Where most cells are numbers, the first that is not."""
+    values = _values(cells, decimal_comma)
+    numeric = pc.match_substring_regex(values, f"^{NUMBER}$")
+    others = cells.filter(pc.invert(numeric))
+    return others[0].as_py() if 0 < len(others) < numeric.true_count else None
+
+
+def made_text(name: str, odd: str) -> str:
+    return f"column {name!r} is text, since among its numbers is {odd[:40]!r}"
+
+
+def is_number(cell: str) -> bool:
+    return re.fullmatch(NUMBER, cell.strip().replace(",", ".")) is not None
+
+
+def has_numbers(column: Column) -> bool:
+    column = decoded(column)
+    return column.type != pa.large_string() or any(map(is_number, column.drop_null().to_pylist()))
+
+
+def are_vectors(cells: pa.Array) -> bool:
+    """A caption may start like a vector, but most do not go on like one."""
+    texts = [
+        re.sub(_WRAPPER, "", text).strip() for text in cells.drop_null()[:20].to_pylist() if text.strip()
+    ]
+    plain = sum(not _NOT_IN_A_VECTOR.search(text) for text in texts)
+    return any(map(_VECTOR_START.match, texts)) and 2 * plain >= len(texts)
+
+
+def texts_at(by_row: dict[int, str], count: int) -> pa.Array:
+    return pa.array(map(by_row.get, range(count)), pa.string()) if by_row else pa.nulls(count, pa.string())
+
+
 def split_vectors(cells: pa.Array) -> pa.Array:
     """Cells such as "[1, 2]", "{1,2}" or NumPy's "[1. 2.]" as lists of text. An empty cell is null."""
+    if pc.any(pc.match_substring(cells, "(")).as_py():
+        cells = pc.replace_substring_regex(cells, _WRAPPER, "")
     bare = pc.ascii_trim(cells, "[](){} \t\r\n")
     bare = pc.if_else(pc.equal(bare, ""), None, bare)
-    if pc.any(pc.match_substring(bare, ",")).as_py():
-        return pc.split_pattern(bare, ",")
+    for gap in ",;|":
+        if pc.any(pc.match_substring(bare, gap)).as_py():
+            return pc.split_pattern(bare, gap)
     return pc.ascii_split_whitespace(bare)
 
 
@@ -64,9 +112,9 @@ def numbers(cells: pa.Array, decimal_comma: bool = False) -> tuple[np.ndarray, d
     try:
         return cells.cast(pa.float64()).to_numpy(zero_copy_only=False), {}
     except pa.ArrowInvalid:
-        is_number = pc.match_substring_regex(cells, f"^{NUMBER}$")
-    wrong = pc.indices_nonzero(pc.invert(is_number))
-    values = pc.if_else(is_number, cells, None).cast(pa.float64()).to_numpy(zero_copy_only=False)
+        numeric = pc.match_substring_regex(cells, f"^{NUMBER}$")
+    wrong = pc.indices_nonzero(pc.invert(numeric))
+    values = pc.if_else(numeric, cells, None).cast(pa.float64()).to_numpy(zero_copy_only=False)
     return values, dict(zip(wrong.to_pylist(), cells.take(wrong).to_pylist(), strict=True))
 
 

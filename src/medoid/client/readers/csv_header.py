@@ -1,112 +1,117 @@
-"""The top of a CSV file: its delimiter, its column names, and which columns make the vector."""
+"""The top of a CSV file: its delimiter, and whether its first line names the columns or is a row."""
 
 import csv
 import io
 import re
-from collections.abc import Sequence
-from itertools import islice
+from itertools import count, islice
 from typing import NamedTuple
 
-from medoid.client.readers.cells import NUMBER
+import pyarrow as pa
+
+from medoid.client.readers import cells
 from medoid.client.readers.files import File
+from medoid.client.readers.vector_columns import column_names
 from medoid.errors import BadRequest
-from medoid.rows.batches import check_distinct, listed
+from medoid.rows.batches import check_distinct
+from medoid.rows.vector_shapes import all_whole
 
-_SAMPLE_CHARACTERS = 1 << 20
-_SAMPLE_ROWS = 20
+_TOP_CHARACTERS = 1 << 20
+_TOP_LINES = 200
 _DELIMITERS = ",;\t|"
-_NUMBER = re.compile(NUMBER)
 _DECIMAL_COMMA = re.compile(r"(?![+-]?[1-9][0-9]{0,2},[0-9]{3}$)[+-]?[0-9]+,[0-9]+([eE][+-]?[0-9]+)?")
-_NUMBERED = re.compile(r"(.*?)([0-9]{1,6})")
-_ONE_CELL = re.compile(
-    rf"[\[{{]\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,"
-    rf"|{NUMBER}(?:\s*,\s*|\s+){NUMBER}(?:\s*,\s*|\s+){NUMBER}"
-)
+_ADD_A_HEADER = "add a first line that names the columns, such as id,e0,e1,..."
 
 
-class Header(NamedTuple):
+class FirstLine(NamedTuple):
     delimiter: str
-    names: list[str]  # a column without a name has ""
-    lines: int  # before the first row
-    padded: bool  # whether spaces follow the delimiters
-    sample: list[list[str]]
-    has_rows: bool
+    cells: list[str]
+    skipped: int  # empty lines and comments before it
+    lines: int  # up to its end
+    is_last: bool
 
     @property
-    def decimal_comma(self) -> bool:
-        """Whether some cell, such as 0,25, shows that the comma is the decimal mark. 1,250 does not."""
-        return any(_DECIMAL_COMMA.fullmatch(cell.strip()) for row in self.sample for cell in row)
+    def padded(self) -> bool:
+        """Whether spaces follow the delimiters."""
+        return len(self.cells) > 1 and all(cell.startswith(" ") for cell in self.cells[1:])
 
 
-def read_header(file: File) -> Header:
+def read_first_line(file: File) -> FirstLine:
     with file.text() as text:
-        top = text.read(_SAMPLE_CHARACTERS)
+        top = text.read(_TOP_CHARACTERS)
     if "\0" in top:
         raise BadRequest("it holds NUL bytes, so it is not UTF-8 text; save it as UTF-8")
-    lines = list(islice(io.StringIO(top, newline=""), 10 * _SAMPLE_ROWS))
-    skipped = next((n for n, line in enumerate(lines) if line.strip(_DELIMITERS + ' "\r\n')), len(lines))
-    if skipped == len(lines):
-        return Header(",", [], skipped, False, [], False)
-    first = lines[skipped]
-    delimiter = max(_DELIMITERS, key=re.sub('"[^"]*"', "", first).count)
-    reader = csv.reader(lines[skipped:], delimiter=delimiter)
-    cells = next(reader)
-    names = [cell.strip() for cell in cells]
-    header_lines = skipped + reader.line_num
-    sample = [row for row in islice(reader, _SAMPLE_ROWS) if len(row) == len(names)]
-    if all(_is_number(name) and not name.isdigit() for name in names):  # as numpy.savetxt writes
-        names, header_lines, sample = [str(n) for n in range(len(names))], skipped, [cells, *sample]
-    check_distinct([name for name in names if name])
-    padded = len(cells) > 1 and all(cell.startswith(" ") for cell in cells[1:])
-    return Header(delimiter, names, header_lines, padded, sample, len(lines) > header_lines)
-
-
-def find_vector_cells(header: Header, named: str | None) -> list[int]:
-    """The positions of the vector's columns: one that holds it all, or a numbered run such as e0, e1, e2."""
-    if named in header.names:
-        return [header.names.index(named)]
-    choices: dict[str, list[int]] = {}
-    runs: dict[str, list[tuple[int, int]]] = {}
-    for position, name in enumerate(header.names):
-        cells = [row[position].strip() for row in header.sample]
-        if name and any(_ONE_CELL.match(cell) for cell in cells) and _are_vectors(cells):
-            choices[name] = [position]
-        elif match := _NUMBERED.fullmatch(name):
-            runs.setdefault(match[1].rstrip("_-. ").lower(), []).append((int(match[2]), position))
-    for prefix, run in runs.items():
-        cells = [row[position].strip() for row in header.sample for _, position in run[:8]]
-        if len(run) > 1 and (not cells or any(map(_is_number, cells))):
-            choices[f"{prefix}*"] = [position for _, position in sorted(run)]
-    chosen = _choose(list(choices), named, header.names)
-    if chosen.removesuffix("*") in runs and len(choices[chosen]) > 1:
-        _check_run([number for number, _ in sorted(runs[chosen[:-1]])], chosen)
-    return choices[chosen]
-
-
-def _choose(choices: list[str], named: str | None, names: Sequence[str]) -> str:
-    if not choices:
-        raise BadRequest(
-            'no column holds vectors such as "[0.5, 1]", and none are numbered like e0, e1, e2. '
-            f"The first line must name the columns, and it has {listed(names)}"
+    lines = list(islice(io.StringIO(top, newline=""), _TOP_LINES))
+    for skipped, line in enumerate(lines):
+        delimiter = "\t" if "\t" in line and file.suffix == ".tsv" else _delimiter(line)
+        # numpy.savetxt writes the header as a comment too, but that is as wide as the rows.
+        is_remark = (
+            re.match("# |sep=", line)
+            and len(lines) > skipped + 1
+            and not _same_width(line, lines[skipped + 1])
         )
-    if named is not None and (run := named.rstrip("*").rstrip("_-. ").lower() + "*") in choices:
-        return run
-    if named is not None or len(choices) > 1:
-        raise BadRequest(f"the vectors could be in {listed(choices)}; name one of these with --vector-column")
-    return choices[0]
+        if line.strip(_DELIMITERS + ' "\r\n') and not is_remark:
+            reader = csv.reader(lines[skipped:], delimiter=delimiter)
+            first = next(reader)
+            end = skipped + reader.line_num
+            return FirstLine(delimiter, first, skipped, end, end == len(lines))
+    return FirstLine(",", [], len(lines), len(lines), True)
 
 
-def _check_run(numbers: list[int], name: str) -> None:
-    first = min(numbers[0], 1)
-    for expected, number in enumerate(numbers, first):
-        if number != expected:
-            raise BadRequest(f"the vector's columns {name!r} have number {number} where {expected} should be")
+def has_decimal_comma(first: FirstLine, sample: list[pa.Array]) -> bool:
+    """Whether some cell, such as 0,25, shows that the comma is the decimal mark. 1,250 does not."""
+    texts = [*first.cells, *(cell for column in sample for cell in column[:20].drop_null().to_pylist())]
+    return first.delimiter != "," and any(_DECIMAL_COMMA.fullmatch(text.strip()) for text in texts)
 
 
-def _are_vectors(cells: list[str]) -> bool:
-    """A caption may start like a vector, but most do not go on like one."""
-    return 2 * sum(not re.search(r"[^\s0-9eE+\-.,\[\](){}]", cell) for cell in cells) >= len(cells)
+def header_names(first: FirstLine) -> list[str]:
+    """A column without a name gets the one that pandas gives it."""
+    names = [re.sub("^# ", "", first.cells[0]), *first.cells[1:]] if first.cells else []
+    names = [name.strip() for name in names]
+    for place in (place for place, name in enumerate(names) if not name):
+        spellings = (f"Unnamed: {place}{f'.{again}' if again else ''}" for again in count())
+        names[place] = next(name for name in spellings if name not in names)
+    check_distinct(names)
+    return names
 
 
-def _is_number(cell: str) -> bool:
-    return _NUMBER.fullmatch(cell.replace(",", ".")) is not None
+def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) -> list[str] | None:
+    """Names for the columns if the first line is a row, which it is if it holds a vector. Else None."""
+    texts = [cell.strip() for cell in first.cells]
+    if any(cells.are_vectors(pa.array([text])) for text in texts):
+        return column_names(len(texts))
+    # Columns of names may come before the numbers, and a delimiter may end each line.
+    filled = [
+        [cell for cell in (text, *column[:20].to_pylist()) if cell]
+        for text, column in zip(texts, sample, strict=True)
+    ]
+    start = int(2 * sum(map(cells.is_number, filled[0])) <= len(filled[0]))
+    end = len(texts) - (not filled[-1])
+    numbers = texts[start:end]
+    numeric = list(filter(cells.is_number, numbers))
+    if len(numbers) <= start or (numeric != numbers and all(map(str.isdigit, numeric))):
+        return None
+    if any(numbers == list(map(str, range(low, low + len(numbers)))) for low in (0, 1)):
+        return None  # as pandas numbers the columns of an array
+    columns = [cells.numbers(column, decimal_comma)[0] for column in sample[start:end]]
+    whole = [all_whole(column) for column in columns]
+    if all(map(str.isdigit, numbers)) and not all(whole):
+        raise BadRequest(f"its first line holds only integers, and may be a header or a row; {_ADD_A_HEADER}")
+    for side, place in ("first", 0), ("last", -1):
+        if whole[place] and not all(whole) and len(set(columns[place].tolist())) > 1:
+            raise BadRequest(
+                f"it has no header, and its {side} column of numbers holds only integers or text, which may "
+                f"be IDs, labels or part of the vector; {_ADD_A_HEADER}"
+            )
+    return [*column_names(start), *map(str, range(len(numbers))), f"Unnamed: {end}"][: len(texts)]
+
+
+def _delimiter(line: str) -> str:
+    for delimiter in ";\t":  # without a header, decimal commas outnumber these
+        if delimiter in line and all(map(cells.is_number, line.split(delimiter)[1:])):
+            return delimiter
+    return max(_DELIMITERS, key=re.sub(r'"[^"]*"|\[[^]]*]|\{[^}]*}', "", line).count)
+
+
+def _same_width(line: str, following: str) -> bool:
+    delimiter = _delimiter(following)
+    return line.count(delimiter) == re.sub('"[^"]*"', "", following).count(delimiter) > 0

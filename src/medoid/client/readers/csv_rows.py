@@ -9,16 +9,21 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from medoid.client.readers import cells
-from medoid.client.readers.csv_header import find_vector_cells, read_header
+from medoid.client.readers import cells, csv_header
 from medoid.client.readers.files import File
 from medoid.client.readers.reader import FAULT, Reader, widest
+from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.errors import BadRequest
+from medoid.rows.batches import SAMPLE_ROWS, NoVectors
 from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
-from medoid.rows.schema import VECTOR, AttributeType, IdType, from_matrix
-from medoid.rows.vectors import check_dim, usual_length
+from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.vectors import usual_length
 
 _BLOCK_BYTES = 1 << 22  # also the longest row
+_ADVICE = (
+    'The first line must name the columns, with each vector in one quoted cell such as "[0.5, 1]", '
+    "or in columns numbered like e0, e1, e2"
+)
 
 
 class CsvReader(Reader):
@@ -26,14 +31,29 @@ class CsvReader(Reader):
 
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
-        self._header = header = read_header(file)
-        self._decimal_comma = header.delimiter != "," and header.decimal_comma
-        self._vector = find_vector_cells(header, vector_column) if has_vectors and header.has_rows else []
-        if len(self._vector) > 1:
-            self.dim = check_dim(len(self._vector))
-        taken = set(self._vector)
-        self._positions = {name: n for n, name in enumerate(header.names) if name and n not in taken}
-        self.names = list(self._positions)
+        self._first = first = csv_header.read_first_line(file)
+        self._skip = first.lines
+        self._vectors: VectorColumns | None = None
+        ragged: deque[Any] = deque()
+        sample = self._sample(ragged)
+        self._decimal_comma = csv_header.has_decimal_comma(first, sample)
+        made = (
+            csv_header.made_names(first, sample, self._decimal_comma) if first.cells and has_vectors else None
+        )
+        self._columns = made or csv_header.header_names(first)
+        if made:
+            self._skip = first.skipped
+            sample = self._sample(ragged)
+            self.notes["$header"] = "it has no header, so its first line is read as a row"
+        named = dict(zip(self._columns, sample, strict=True))
+        if not has_vectors:
+            self.vector = spare_vectors(named)
+        elif sample and len(sample[0]):
+            self._find_vectors(named, vector_column)
+        elif ragged:
+            raise BadRequest(f"row 0: {self._fault(ragged[0])}. {_ADVICE}")
+        taken: set[str] = set(self._vectors.columns) if self._vectors else set()
+        self.names = [name for name in self._columns if name not in taken]
         self._not_integers: set[str] = set()
         self._not_whole_floats: set[str] = set()
         self._rounded: dict[str, str] = {}
@@ -42,7 +62,7 @@ class CsvReader(Reader):
     def id_type(self, name: str) -> IdType:
         if name in self._rounded:
             raise BadRequest(
-                f"{self.file.name}: a spreadsheet has rounded IDs, such as {self._rounded[name]}, so that "
+                f"a spreadsheet has rounded IDs, such as {self._rounded[name]}, so that "
                 f"different ones may now be equal; save column {name!r} as text"
             )
         return "string" if name in self._not_integers & self._not_whole_floats else "int64"
@@ -50,15 +70,24 @@ class CsvReader(Reader):
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
             table = {
-                name: cells.convert(name, block[self._positions[name]], kind, self._decimal_comma)
+                name: cells.convert(name, block[name], kind, self._decimal_comma)
                 for name, kind in columns.items()
             }
-            if self._vector:
-                table[VECTOR], wrong = self._vectors(block)
-                table[FAULT] = (
-                    pc.coalesce(block[FAULT], _faults(wrong, len(block))) if wrong else block[FAULT]
-                )
+            if self._vectors:
+                table |= self._vectors.read(block)
+                table[FAULT] = pc.coalesce(block[FAULT], table[FAULT])
             yield pa.table(table)
+
+    def _sample(self, ragged: deque[Any]) -> list[pa.Array]:
+        """The first rows, by column."""
+        return [pc.ascii_trim_whitespace(column) for column in next(self._parse(ragged))[:SAMPLE_ROWS]]
+
+    def _find_vectors(self, sample: dict[str, pa.Array], named: str | None) -> None:
+        try:
+            self._vectors = VectorColumns(sample, named, self._decimal_comma)
+        except NoVectors as error:
+            raise BadRequest(f"{error}. {_ADVICE}") from None
+        self.vector = self._vectors.name
 
     def _survey(self, has_vectors: bool) -> None:
         for block in self._blocks():
@@ -66,15 +95,33 @@ class CsvReader(Reader):
                 row = pc.index(block[FAULT].is_valid(), True).as_py()
                 raise BadRequest(f"row {self.rows + row}: {block[FAULT][row].as_py()}")
             self.rows += len(block)
-            if len(self._vector) == 1 and self.dim is None:
-                self.dim = usual_length(pa.chunked_array([cells.split_vectors(block[self._vector[0]])]))
-            for name, position in self._positions.items():
-                self._survey_column(name, block[position])
+            if self._vectors and self.dim is None:
+                self.dim = usual_length(self._vectors.lists(block))
+            for name in self.names:
+                self._refuse_swallowed_rows(block[name])
+                self._survey_column(name, block[name])
         self.all_null = set(self.names) - self.kinds.keys()
+
+    def _refuse_swallowed_rows(self, column: pa.Array) -> None:
+        """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
+        spanning = column.filter(pc.match_substring(column, "\n"))
+        if self.dim and len(spanning):
+            delimiters = pc.count_substring(spanning, self._first.delimiter)
+            enough = pc.multiply(pc.count_substring(spanning, "\n"), len(self._columns) - 1)
+            vector = rf"(?:{cells.NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{cells.NUMBER}"
+            spanning = spanning.filter(pc.greater_equal(delimiters, enough))
+            if len(rows := spanning.filter(pc.match_substring_regex(spanning, vector))):
+                raise _open_quote(rows[0].as_py())
+
+    def _fault(self, row: Any) -> str:
+        found, expected = row.actual_columns, row.expected_columns
+        return f"it has {found:,} cells, and the header has {expected:,}: {row.text[:40]!r}"
 
     def _survey_column(self, name: str, column: pa.Array) -> None:
         if self.kinds.get(name) != "string" and (kind := cells.kind_of(column, self._decimal_comma)):
             self.kinds[name] = widest([kind, self.kinds.get(name, kind)])
+            if kind == "string" and (odd := cells.odd_one_out(column, self._decimal_comma)) is not None:
+                self.notes[name] = cells.made_text(name, odd)
         present = column.filter(pc.not_equal(column, ""))
         if name not in self._not_integers and integers_in_text(present).null_count:
             self._not_integers.add(name)
@@ -85,45 +132,28 @@ class CsvReader(Reader):
             if len(rounded):
                 self._rounded[name] = rounded[0].as_py()
 
-    def _vectors(self, block: pa.RecordBatch) -> tuple[pa.Array, dict[int, str]]:
-        """The vectors, and for each row that has one, a value that is not a number."""
-        if len(self._vector) == 1:
-            lists = cells.split_vectors(block[self._vector[0]])
-            values, wrong = cells.numbers(lists.values)
-            rows = np.searchsorted(lists.offsets.to_numpy(), list(wrong), "right") - 1
-            vectors = pa.ListArray.from_arrays(lists.offsets, values, mask=lists.is_null())
-        else:
-            texts = pa.concat_arrays([block[position] for position in self._vector])
-            values, wrong = cells.numbers(texts, self._decimal_comma)
-            rows = np.array(list(wrong), int) % len(block)
-            vectors = from_matrix(np.ascontiguousarray(values.reshape(-1, len(block)).T))
-        return vectors, dict(zip(rows.tolist(), wrong.values(), strict=True))
-
     def _blocks(self) -> Iterator[pa.RecordBatch]:
         """Rows of text, and FAULT. A row with the wrong number of cells keeps its place, with none."""
-        if not self._header.has_rows:
-            return
         ragged: deque[Any] = deque()
-        done = self._header.lines  # Arrow numbers rows from 1, counting skipped lines but not empty ones
+        done = self._skip  # Arrow numbers rows from 1, counting skipped lines but not empty ones
         for block in self._parse(ragged):
             places: list[int] = []
             faults: dict[int, str] = {}
             while ragged and (place := ragged[0].number - done - 1) <= len(block) + len(places):
                 row = ragged.popleft()
                 places.append(place)
-                if row.text.strip(self._header.delimiter + " \t\x1a"):
-                    faults[place] = (
-                        f"it has {row.actual_columns:,} cells, and the header has {row.expected_columns:,}: "
-                        f"{row.text[:40]!r}"
-                    )
+                if row.text.strip(self._first.delimiter + " \t\x1a"):
+                    self._refuse_swallowed_rows(pa.array([row.text]))
+                    faults[place] = self._fault(row)
             count = len(block) + len(places)
             done += count
             if places:
                 is_ragged = np.isin(np.arange(count), places)
                 block = block.take(pa.array(np.cumsum(~is_ragged) - 1, mask=is_ragged))
-            if self._header.padded:
+            if self._first.padded:
                 block = pa.record_batch([pc.ascii_trim(column, " ") for column in block], schema=block.schema)
-            block = self._without_filler(block.append_column(FAULT, _texts(faults, count)))
+            block = block.rename_columns(self._columns).append_column(FAULT, cells.texts_at(faults, count))
+            block = self._without_filler(block)
             if len(block):
                 yield block
 
@@ -132,7 +162,10 @@ class CsvReader(Reader):
             ragged.append(row)
             return "skip"
 
-        columns = pa.schema([(str(n), pa.string()) for n in range(len(self._header.names))])
+        columns = pa.schema([(str(n), pa.string()) for n in range(len(self._first.cells))])
+        if self._first.is_last and self._skip == self._first.lines:
+            yield pa.RecordBatch.from_pylist([], columns)
+            return
         last = ""
         with self.file.stream() as source:
             try:
@@ -141,11 +174,11 @@ class CsvReader(Reader):
                     pyarrow.csv.ReadOptions(
                         use_threads=False,
                         block_size=_BLOCK_BYTES,
-                        skip_rows=self._header.lines,
+                        skip_rows=self._skip,
                         column_names=columns.names,
                     ),
                     pyarrow.csv.ParseOptions(
-                        delimiter=self._header.delimiter,
+                        delimiter=self._first.delimiter,
                         newlines_in_values=True,
                         invalid_row_handler=set_aside,
                     ),
@@ -156,16 +189,21 @@ class CsvReader(Reader):
             except pa.ArrowInvalid as error:
                 if "invalid UTF8" in str(error):
                     raise UnicodeError from None
+                if "straddl" in str(error):
+                    raise BadRequest(
+                        f"a row is longer than {_BLOCK_BYTES >> 20} MiB, or a quote is never closed"
+                    ) from None
                 raise
         # Arrow lets a quote that is never closed swallow the rest of the file.
-        if "\n" in last and last.split("\n")[1].count(self._header.delimiter) >= max(len(columns) - 1, 1):
-            raise BadRequest(f"a quote is never closed, at {last[:40]!r}")
+        if "\n" in last and last.split("\n")[1].count(self._first.delimiter) >= max(len(columns) - 1, 1):
+            raise _open_quote(last)
         yield pa.RecordBatch.from_pylist([], columns)  # so that ragged rows at the very end get their place
 
     def _without_filler(self, block: pa.RecordBatch) -> pa.RecordBatch:
         """Drop rows of empty cells, and the header's repeats in files that were joined."""
-        names = self._header.names
-        for filler in ([""] * len(names), names) if self._vector else ([""] * len(names),):
+        names = [cell.strip() for cell in self._first.cells]
+        has_header = self._vectors and self._skip == self._first.lines
+        for filler in ([""] * len(names), names) if has_header else ([""] * len(names),):
             is_filler = block[FAULT].is_null()
             for column, text in zip(block, filler, strict=False):
                 if not pc.any(is_filler).as_py():
@@ -176,11 +214,8 @@ class CsvReader(Reader):
         return block
 
 
-def _faults(wrong: dict[int, str], count: int) -> pa.Array:
-    return _texts(
-        {row: f"the vector holds {text[:40]!r}, not a number" for row, text in wrong.items()}, count
+def _open_quote(text: str) -> BadRequest:
+    return BadRequest(
+        f"a quote is never closed in its row, so that later rows are taken as text, at {text[:40]!r}; "
+        "save the file with its text quoted"
     )
-
-
-def _texts(by_row: dict[int, str], count: int) -> pa.Array:
-    return pa.array(map(by_row.get, range(count)), pa.string()) if by_row else pa.nulls(count, pa.string())

@@ -11,16 +11,19 @@ import zipfile
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, NamedTuple
+from urllib.parse import unquote
 
 import pyarrow as pa
 
-from medoid.errors import BadRequest, NotFound
+from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
 
-_COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+_HEAD_BYTES = 1 << 16
+_COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 _TIME_KEYS = ("mtime", "LastModified", "last_modified", "updated", "ETag", "etag", "sha")
 # What the libraries raise on a file that is damaged or is not what its name says.
 _READ_ERRORS = (
@@ -37,19 +40,34 @@ _READ_ERRORS = (
 
 @dataclass(frozen=True)
 class File:
-    filesystem: Any
-    path: str
-    name: str  # as the user would write it
+    filesystem: Any = field(repr=False)
+    path: str = field(repr=False)  # only for opening it: a URL may hold credentials
+    name: str  # as the user would write it, less any credentials
     size: int
     changed: str  # differs once the file is rewritten
+    partition: tuple[tuple[str, str], ...] = ()  # from folders such as lang=en, below the path that was given
+
+    @property
+    def is_local(self) -> bool:
+        return "local" in self.filesystem.protocol
+
+    @property
+    def place(self) -> str:
+        """The path without a URL's query."""
+        return self.path if self.is_local else re.sub(r"[?#].*", "", self.path)
 
     @property
     def compression(self) -> str | None:
-        return _COMPRESSIONS.get(posixpath.splitext(self.path)[1].lower())
+        return _COMPRESSIONS.get(posixpath.splitext(self.place)[1].lower())
 
     @property
     def stem(self) -> str:
         return self._split_name()[0]
+
+    @property
+    def unnumbered(self) -> str:
+        """The stem without its shard number."""
+        return re.sub(r"[_.-]*[0-9]+$", "", self.stem) or self.stem
 
     @property
     def suffix(self) -> str:
@@ -57,11 +75,16 @@ class File:
 
     @property
     def folder(self) -> str:
-        return posixpath.dirname(self.path)
+        return posixpath.dirname(self.place)
+
+    @cached_property
+    def head(self) -> bytes:
+        with reading(self.name), self.open() as source:
+            return source.read(_HEAD_BYTES)
 
     def open(self) -> Any:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
-        if "local" in self.filesystem.protocol:
+        if self.is_local:
             return pa.OSFile(self.path)
         return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
 
@@ -73,8 +96,24 @@ class File:
         return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
 
     def _split_name(self) -> tuple[str, str]:
-        name = posixpath.basename(self.path)
+        name = posixpath.basename(self.place)
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
+
+
+class Found(NamedTuple):
+    """What one path stands for."""
+
+    name: str
+    files: list[File]  # in natural order
+    is_folder: bool
+    hidden: list[str]  # the files and folders in it that writers hide, such as `_temporary`
+
+
+def shown(path: PathLike) -> str:
+    """The path as it may be printed and stored. In a lone URL even a space does not end the query."""
+    text = os.fspath(path)
+    hidden = without_credentials(re.sub(r"\s", "%20", text))
+    return hidden if HIDDEN in hidden else text
 
 
 @contextmanager
@@ -83,11 +122,22 @@ def reading(name: str) -> Iterator[None]:
     try:
         yield
     except BadRequest as error:
-        raise type(error)(f"{name}: {error}") from None
+        raise type(error)(str(error) if str(error).startswith(name) else f"{name}: {error}") from None
     except UnicodeError:
         raise BadRequest(f"{name}: it holds text that is not UTF-8; save it as UTF-8") from None
-    except _READ_ERRORS as error:
-        raise BadRequest(f"{name} cannot be read: {str(error)[:300]}") from None
+    except Exception as error:
+        if "://" not in name and not isinstance(error, _READ_ERRORS):  # each protocol has errors of its own
+            raise
+        raise BadRequest(f"{name} cannot be read: {_cause(error, name)}") from None
+
+
+def _cause(error: BaseException, name: str) -> str:
+    if HIDDEN not in name or not re.search(r"['\"/@?=]", str(error)):
+        return without_credentials(str(error))[:300]
+    # A library may quote any piece of a URL in any spelling, so words that quote are not passed on.
+    error = error.__cause__ or error
+    status = getattr(error, "status", None)
+    return f"the server answered {status}" if isinstance(status, int) else type(error).__name__
 
 
 def is_pipe(path: PathLike) -> bool:
@@ -97,49 +147,62 @@ def is_pipe(path: PathLike) -> bool:
         return False
 
 
-def find_files(path: PathLike) -> tuple[list[File], bool]:
-    """The files that a path, folder or pattern stands for, in natural order, and whether it is a folder."""
+def find_files(path: PathLike) -> list[Found]:
+    """A file or a folder, or each that a pattern matches."""
     from fsspec.core import url_to_fs  # slow to import, and most commands read no file
 
-    given = os.fspath(path)
+    given, name = os.fspath(path), shown(path)
+    if not given:  # as an unset variable gives; fsspec would take the current folder
+        raise BadRequest("a path is empty")
     if is_pipe(given):
-        raise BadRequest(f"{given} is a pipe, and rows are read more than once; save them in a file first")
-    try:
-        with reading(given):
+        raise BadRequest(f"{name} is a pipe, and rows are read more than once; save them in a file first")
+    with reading(name):
+        try:
             filesystem, root = url_to_fs(given)
-            if filesystem.isfile(root):
-                return [_file(filesystem, root, given)], False
-            is_folder = filesystem.isdir(root)
-            if is_folder:
-                names = {
-                    p: posixpath.join(given, posixpath.relpath(p, root)) for p in _walk(filesystem, root)
-                }
-            else:
-                matches = filesystem.glob(root) if glob.has_magic(root) else []
-                names = {match: match for match in matches if filesystem.isfile(match)}
-            files = [_file(filesystem, found, names[found]) for found in sorted(names, key=_natural)]
-    except ImportError as error:
-        raise BadRequest(f"{given}: {error}") from None
-    if not files and not is_folder:
-        raise NotFound(f"there is no file or folder {given}")
-    return files, is_folder
+        except ImportError as error:
+            raise BadRequest(str(error)) from None
+        if filesystem.exists(root):
+            return [_found(filesystem, root, name, root)]
+        is_web = "http" in filesystem.protocol
+        if glob.has_magic(root) and not (is_web and "?" in root):
+            top = posixpath.dirname(re.split(r"[*?\[]", root)[0])
+            if matches := sorted(filesystem.glob(root), key=_natural):
+                local = "local" in filesystem.protocol
+                names = [match if local else shown(filesystem.unstrip_protocol(match)) for match in matches]
+                return [_found(filesystem, *pair, top) for pair in zip(matches, names, strict=True)]
+        elif is_web:
+            filesystem.info(root)  # raises the reason, such as a refused password
+    raise NotFound(f"there is no file or folder {name}")
 
 
-def _walk(filesystem: Any, folder: str) -> Iterator[str]:
-    """Like fsspec's `find`, but it follows links and leaves out what writers hide, such as `_temporary`."""
+def _found(filesystem: Any, root: str, name: str, top: str) -> Found:
+    def file(path: str, name: str) -> File:
+        info = filesystem.info(path)
+        folders = [part.partition("=") for part in posixpath.dirname(path[len(top) :]).split("/")]
+        partition = tuple((unquote(key), unquote(value)) for key, equals, value in folders if key and equals)
+        changed = str([info.get(key) for key in _TIME_KEYS])
+        return File(filesystem, path, name, info["size"] or 0, changed, partition)
+
+    if filesystem.isfile(root) or not filesystem.isdir(root):
+        return Found(name, [file(root, name)], False, [])
+    entries = sorted(_walk(filesystem, root), key=lambda entry: _natural(entry[0]))
+    names = {path: posixpath.join(name, posixpath.relpath(path, root)) for path, _ in entries}
+    files = [file(path, names[path]) for path, is_hidden in entries if not is_hidden]
+    return Found(name, files, True, [names[path] for path, is_hidden in entries if is_hidden])
+
+
+def _walk(filesystem: Any, folder: str) -> Iterator[tuple[str, bool]]:
+    """Like fsspec's `find`, but it follows links, and says what is hidden without entering it."""
     for path in filesystem.ls(folder, detail=False):
         name = posixpath.basename(path.rstrip("/"))
-        if path.rstrip("/") == folder.rstrip("/") or name.startswith("."):
+        if path.rstrip("/") == folder.rstrip("/"):
             continue
-        if not filesystem.isdir(path):
-            yield path
-        elif not name.startswith("_"):
+        if name.startswith(".") or not filesystem.isdir(path):
+            yield path, name.startswith(".")
+        elif name.startswith("_") and "=" not in name:
+            yield path, True
+        else:
             yield from _walk(filesystem, path)
-
-
-def _file(filesystem: Any, path: str, name: str) -> File:
-    info = filesystem.info(path)
-    return File(filesystem, path, name, info["size"] or 0, str([info.get(key) for key in _TIME_KEYS]))
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

@@ -1,44 +1,83 @@
-"""Which reader a file's name calls for."""
+"""Which reader a file calls for: by its name's ending, or else by the signature at its start."""
 
-from typing import Literal
+import re
+from collections.abc import Callable
 
 from medoid.client.readers import arrays
 from medoid.client.readers.csv_rows import CsvReader
 from medoid.client.readers.files import File, reading
 from medoid.client.readers.json_rows import JsonReader
-from medoid.client.readers.parquet import ParquetReader
+from medoid.client.readers.lists import ListReader
 from medoid.client.readers.reader import Reader
+from medoid.client.readers.typed_tables import ArrowReader, ParquetReader
 from medoid.errors import BadRequest
 
-Format = Literal["arrays", "Parquet", "JSON", "CSV"]
-
-FORMATS: dict[str, Format] = {
-    ".parquet": "Parquet",
-    ".pq": "Parquet",
-    ".jsonl": "JSON",
-    ".ndjson": "JSON",
-    ".json": "JSON",
-    ".csv": "CSV",
-    ".tsv": "CSV",
+FORMATS: dict[str, str] = {
+    **dict.fromkeys([".parquet", ".pq", ".parq"], "Parquet"),
+    **dict.fromkeys([".arrow", ".arrows", ".feather", ".ipc"], "Arrow"),
+    **dict.fromkeys([".jsonl", ".ndjson", ".json"], "JSON"),
+    **dict.fromkeys([".csv", ".tsv"], "CSV"),
     **dict.fromkeys(sorted(arrays.SUFFIXES), "arrays"),
+}
+_READERS: dict[str, Callable[[File, str | None, bool], Reader]] = {
+    "Parquet": ParquetReader,
+    "Arrow": ArrowReader,
+    "JSON": JsonReader,
+    "CSV": CsvReader,
+}
+_SIGNATURES = {
+    rb"PAR1": "Parquet",
+    rb"ARROW1|\xff{4}...\0.\0\0\0": "Arrow",
+    rb"\x93NUMPY": "arrays",
+}
+# What is often found where vectors should be.
+_OTHER_SIGNATURES = {
+    rb"version https://git-lfs": "a Git LFS pointer; fetch the real file with `git lfs pull`",
+    rb"(?i)\s*<(!doctype|html|\?xml)": "a web page, as a failed download leaves",
+    rb"\x80[\x02-\x05]|PK.{28}[^\0]*\.pkl": "a pickle, which is never loaded, as it can run code; save .npy",
+    rb"PK.*(\[Content_Types\]|xl/|opendocument)": "a spreadsheet; save it as CSV",
+    rb"PK.{28}[^\0]*\.(csv|tsv|json|txt|parquet)|\xfd7zXZ": "a zip or xz archive; unpack it first",
+    rb"\x89HDF": "HDF5, which is not read; save the array as .npy",
+    rb"ORC|Obj\x01|SQLite format|.{8}DUCK": "ORC, Avro or a database, which are not read; save Parquet",
 }
 
 
-def format_of(file: File) -> Format:
-    if file.suffix not in FORMATS:
-        raise BadRequest(f"{file.name}: its name must end in one of {', '.join(FORMATS)}")
-    if file.compression and FORMATS[file.suffix] not in ("JSON", "CSV"):
-        raise BadRequest(f"{file.name}: only CSV and JSON are read compressed; unpack it first")
-    return FORMATS[file.suffix]
+def format_of(file: File) -> str | None:
+    if file.suffix in FORMATS and not (file.compression and FORMATS[file.suffix] == "Parquet"):
+        return FORMATS[file.suffix]
+    return (
+        _match(_SIGNATURES, file) or FORMATS.get(file.suffix) or ("text" if file.suffix == ".txt" else None)
+    )
 
 
 def open_reader(file: File, vector_column: str | None = None, has_vectors: bool = True) -> Reader:
     kind = format_of(file)
-    with reading(file.name):
-        if kind == "Parquet":
-            return ParquetReader(file, vector_column, has_vectors)
-        if kind != "arrays":
-            return (JsonReader if kind == "JSON" else CsvReader)(file, vector_column, has_vectors)
-        if not has_vectors:
-            raise BadRequest("this must be a Parquet, CSV or JSON file")
-        return arrays.ArrayReader(file, vector_column)
+    try:
+        with reading(file.name):
+            if not file.compression and file.head.startswith(b"\x1f\x8b\x08") and kind != "arrays":
+                raise BadRequest("it is compressed with gzip, so its name must end in .gz")
+            if kind is None:
+                raise BadRequest(f"its name must end in one of {', '.join(FORMATS)}")
+            if file.compression and kind not in ("JSON", "CSV", "text") and not _match(_SIGNATURES, file):
+                raise BadRequest("only CSV and JSON are read compressed; unpack it first")
+            if kind in _READERS:
+                return _READERS[kind](file, vector_column, has_vectors)
+            if not has_vectors:
+                return ListReader(file)
+            return (
+                CsvReader(file, vector_column, True)
+                if kind == "text"
+                else arrays.ArrayReader(file, vector_column)
+            )
+    except BadRequest:
+        if kind and not file.head:
+            raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None
+        if actual := _match(_OTHER_SIGNATURES, file):
+            raise BadRequest(f"{file.name} is {actual}") from None
+        if (actual := _match(_SIGNATURES, file)) not in (None, kind):
+            raise BadRequest(f"{file.name} holds {actual}, which its name's ending does not say") from None
+        raise
+
+
+def _match(signatures: dict[bytes, str], file: File) -> str | None:
+    return next((what for start, what in signatures.items() if re.match(start, file.head[:512], re.S)), None)

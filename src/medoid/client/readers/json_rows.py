@@ -1,5 +1,6 @@
-"""JSON Lines, and JSON files that hold a list of rows. A first pass over the file decides the types."""
+"""JSON Lines, and JSON files that hold rows in one value. A first pass over the file decides the types."""
 
+import contextlib
 import io
 import json
 import re
@@ -11,21 +12,25 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from medoid.client.readers import cells
 from medoid.client.readers.files import File
-from medoid.client.readers.reader import FAULT, Reader, widest
+from medoid.client.readers.json_shapes import Row, rows_in
+from medoid.client.readers.reader import FAULT, MOST_NESTED, Reader, widest
+from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
-from medoid.rows.batches import find_vector_column
+from medoid.rows.batches import SAMPLE_ROWS
 from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType, IdType
+from medoid.rows.vector_shapes import unwrapped
+from medoid.rows.vectors import usual_length
 
 MAX_DOCUMENT_BYTES = 1 << 28  # a line, or a whole file that is not one row a line
 
 _BLOCK_ROWS = 1024
-_DOCUMENT_START = re.compile(rb'\s*(\[|\{\s*$|\{\s*"rows"\s*:\s*\[\s*(\{|$))')
+_OPEN_END = re.compile(rb"\s*(\[|\{.*[\[{,]\s*$|\{\s*$)", re.S)
 _KINDS: dict[type, AttributeType] = {bool: "bool", int: "int64", float: "float64", str: "string"}
 _VECTORS = pa.large_list(pa.float64())
-
-Row = dict[str, Any]
+_CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 
 
 class JsonReader(Reader):
@@ -33,49 +38,89 @@ class JsonReader(Reader):
 
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
-        self._vector: str | None = None
+        self._has_vectors = has_vectors
+        self._vectors: VectorColumns | None = None
         self._not_integers: set[str] = set()
-        types: dict[str, set[type]] = {}
-        lengths: Counter[int] = Counter()
+        self._types: dict[str, set[type]] = {}
+        self._too_wide: set[str] = set()
         for block in self._blocks():
-            if has_vectors and self._vector is None:
-                self._vector = _find_vector(block, vector_column)
+            if not self.rows:
+                self._find_vectors(block, vector_column)
             if not has_vectors and (fault := next((row[FAULT] for row in block if FAULT in row), None)):
                 raise BadRequest(fault)
             self.rows += len(block)
-            for name in dict.fromkeys(name for row in block for name in row):
-                values = [row.get(name) for row in block]
-                if name == self._vector:
-                    lengths.update(len(value) for value in values if isinstance(value, list) and value)
-                elif name != FAULT:
-                    types.setdefault(name, set()).update(self._types(name, values))
-                if len(types) > 4 * MAX_ATTRIBUTES:
-                    raise TooLarge(f"its rows have more than {4 * MAX_ATTRIBUTES:,} different keys")
-        self.dim = lengths.most_common(1)[0][0] if lengths else None
-        self.names = list(types)
-        self.all_null = {name for name, seen in types.items() if not seen}
-        for name, seen in types.items():
+            if self._vectors and self.dim is None:
+                self.dim = usual_length(pa.chunked_array([self._read_vectors(self._vectors, block)]))
+                if self.dim is None and all(FAULT in row for row in block):
+                    raise BadRequest(block[0][FAULT])
+            self._survey(block)
+        self.names = [*self._types, *sorted(self._too_wide - self._types.keys())]
+        self.all_null = {name for name, seen in self._types.items() if not seen}
+        for name in self.names:
+            seen = self._types.get(name, {dict})
             if seen & _KINDS.keys():
                 self.kinds[name] = widest(_KINDS.get(kind, "string") for kind in seen)
+            elif seen:
+                self.unusable[name] = "lists or objects"
 
     def id_type(self, name: str) -> IdType:
+        super().id_type(name)
         return "string" if name in self._not_integers else "int64"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
             table = {name: _column(name, [row.get(name) for row in block], columns[name]) for name in columns}
-            if self._vector is not None:
-                table[VECTOR] = _vectors(block, self._vector)
+            if self._vectors:
+                table[VECTOR] = self._read_vectors(self._vectors, block)
                 table[FAULT] = pa.array([row.get(FAULT) for row in block], pa.string())
             yield pa.table(table)
 
-    def _types(self, name: str, values: list[Any]) -> set[type]:
+    def _find_vectors(self, block: list[Row], named: str | None) -> None:
+        sound = [row for row in block if FAULT not in row][:SAMPLE_ROWS]
+        if not sound:
+            raise BadRequest(block[0][FAULT])
+        sample = {name: _sample([row.get(name) for row in sound]) for name in _names(sound)}
+        if self._has_vectors:
+            self._vectors = VectorColumns(sample, named)
+        self.vector = self._vectors.name if self._vectors else spare_vectors(sample)
+
+    def _read_vectors(self, vectors: VectorColumns, block: list[Row]) -> pa.Array:
+        """A row whose value is no vector gets a FAULT."""
+        columns = {name: [row.get(name) for row in block] for name in vectors.columns}
+        if vectors.name in columns and not vectors.in_text:
+            return _lists(columns[vectors.name], block)
+        read = vectors.read(pa.table({name: _column(name, columns[name], "string") for name in columns}))
+        for row, fault in zip(block, read[FAULT].to_pylist(), strict=True):
+            if fault:
+                row[FAULT] = fault
+        return read[VECTOR]
+
+    def _survey(self, block: list[Row]) -> None:
+        taken = {FAULT, *(self._vectors.columns if self._vectors else ())}
+        names = [name for name in _names(block) if name not in taken]
+        # An object whose keys are data, such as counts of words, does not become columns.
+        parents = Counter(name.partition(".")[0] for name in {*self._types, *names} if "." in name)
+        self._too_wide |= {parent for parent, count in parents.items() if count > MOST_NESTED}
+        for name in dict.fromkeys([*self._types, *names]):
+            if "." in name and name.partition(".")[0] in self._too_wide:
+                self._types.pop(name, None)
+            elif len(self._types) > 4 * MAX_ATTRIBUTES:
+                raise TooLarge(f"its rows have more than {4 * MAX_ATTRIBUTES:,} different keys")
+            else:
+                self._types.setdefault(name, set()).update(
+                    self._types_of(name, [row.get(name) for row in block])
+                )
+
+    def _types_of(self, name: str, values: list[Any]) -> set[type]:
         present = [value for value in values if value is not None and value == value]  # NaN is missing
         types = set(map(type, present))
         if int in types and not all(-(2**63) <= value < 2**63 for value in present if type(value) is int):
             types.add(str)
         if types - {int, float} or (float in types and not all(map(_is_whole, present))):
             self._not_integers.add(name)
+        mixed = str in types and types & {int, float} and name not in self.notes
+        if mixed and (odd := cells.odd_one_out(_column(name, present, "string"), False)) is not None:
+            self.notes[name] = cells.made_text(name, odd)
         return types
 
     def _blocks(self) -> Iterator[list[Row]]:
@@ -85,23 +130,26 @@ class JsonReader(Reader):
 
     def _rows(self) -> Iterator[Row]:
         with io.BufferedReader(self.file.stream(), 1 << 20) as source:
+            lines = enumerate(iter(lambda: source.readline(MAX_DOCUMENT_BYTES + 1), b""), 1)
             first = True
-            for number, line in enumerate(iter(lambda: source.readline(MAX_DOCUMENT_BYTES + 1), b""), 1):
+            for number, line in lines:
                 _check_size(line)
                 line = line.removeprefix(b"\xef\xbb\xbf")
                 if not line or line.isspace():
                     continue
-                if first:
-                    first = False
-                    if b"\0" in line:
-                        raise UnicodeError
-                    if _DOCUMENT_START.match(line):
-                        yield from _document(line + source.read(MAX_DOCUMENT_BYTES + 1))
-                        return
+                if first and b"\0" in line:
+                    raise UnicodeError
                 try:
-                    yield _row(_decode(line), f"line {number}")
+                    value = _decode(line)
                 except json.JSONDecodeError as error:
-                    yield {FAULT: f"line {number} is not JSON: {error.msg} at character {error.pos + 1}"}
+                    if not (first and _OPEN_END.match(line)):
+                        first = False
+                        yield {FAULT: f"line {number} is not JSON: {error.msg} at character {error.pos + 1}"}
+                        continue
+                    _check_size(whole := line + source.read(MAX_DOCUMENT_BYTES + 1))
+                    value = _document(whole)
+                alone, first = first and not source.peek(1).strip(), False
+                yield from rows_in(value, f"line {number}", alone, self._has_vectors)
 
 
 def _decode(data: bytes) -> Any:
@@ -115,20 +163,13 @@ def _decode(data: bytes) -> Any:
         raise BadRequest("its JSON is nested too deeply") from None
 
 
-def _document(data: bytes) -> Iterator[Row]:
-    _check_size(data)
-    document = _decode(data)
-    rows = document.get("rows") if isinstance(document, dict) else document
-    if not isinstance(rows, list):
-        raise BadRequest('JSON must be one object a line, a list of objects, or {"rows": [...]}')
-    return (_row(row, "it") for row in rows)
-
-
-def _row(value: Any, place: str) -> Row:
-    if not isinstance(value, dict):
-        return {FAULT: f"{place} is not a JSON object"}
-    value.pop(FAULT, None)
-    return value
+def _document(data: bytes) -> Any:
+    try:
+        return _decode(data)
+    except json.JSONDecodeError as error:
+        raise BadRequest(
+            f"it is neither one JSON value nor one on each line, as `jq -c` writes: {error}"
+        ) from None
 
 
 def _check_size(data: bytes) -> None:
@@ -136,33 +177,30 @@ def _check_size(data: bytes) -> None:
         raise TooLarge(f"one JSON value takes more than {MAX_DOCUMENT_BYTES >> 20} MiB; write one row a line")
 
 
-def _find_vector(block: list[Row], named: str | None) -> str:
-    if all(FAULT in row for row in block):
-        raise BadRequest(block[0][FAULT])
-    types: dict[str, pa.DataType] = {}
-    for row in block:
-        for name, value in row.items():
-            kinds = (
-                set(map(type, value)) if isinstance(value, list) and types.get(name) != _VECTORS else set()
-            )
-            if kinds and kinds <= {int, float}:
-                types[name] = _VECTORS if float in kinds else pa.large_list(pa.int64())
-            elif name != FAULT:
-                types.setdefault(name, pa.null())
-    return find_vector_column(pa.schema(types), named)
+def _names(rows: list[Row]) -> list[str]:
+    return list(dict.fromkeys(name for row in rows for name in row))
 
 
-def _vectors(block: list[Row], name: str) -> pa.Array:
-    """The rows' vectors. A row whose value is no list of numbers gets a FAULT."""
-    vectors = [row.get(name) for row in block]
-    try:
+def _sample(values: list[Any]) -> pa.Array:
+    """The values as Arrow; where they mix types, the first that Arrow takes."""
+    for some in values, *([value] for value in values if value):
+        with contextlib.suppress(*_CONVERSION_ERRORS):
+            return pa.array(some)
+    return pa.nulls(1)
+
+
+def _lists(vectors: list[Any], block: list[Row]) -> pa.Array:
+    with contextlib.suppress(msgspec.ValidationError):
         return pa.array(msgspec.convert(vectors, list[list[float | None] | None]), _VECTORS)
-    except msgspec.ValidationError:
-        pass
     for index, row in enumerate(block):
         try:
-            vectors[index] = msgspec.convert(vectors[index], list[float | None] | None)
-        except msgspec.ValidationError as error:
+            vector = vectors[index]
+            if isinstance(vector, dict) or (
+                isinstance(vector, list) and vector and isinstance(vector[0], list)
+            ):
+                vector = unwrapped(_sample([vector]))[0].as_py() or vector
+            vectors[index] = msgspec.convert(vector, list[float | None] | None)
+        except (msgspec.ValidationError, BadRequest) as error:
             vectors[index], row[FAULT] = None, f"the vector is not a list of numbers: {error}"
     return pa.array(vectors, _VECTORS)
 

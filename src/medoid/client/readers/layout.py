@@ -2,101 +2,100 @@
 
 import posixpath
 import re
-from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 
-from medoid.client.readers.files import File, PathLike, find_files
-from medoid.client.readers.formats import FORMATS, format_of
+from medoid.client.readers.files import File, PathLike, find_files, shown
+from medoid.client.readers.folders import (
+    data_files,
+    logged_table,
+    missing_shards,
+    refuse_logged_table,
+    split_folder,
+)
+from medoid.client.readers.formats import format_of
 from medoid.errors import BadRequest
 from medoid.rows.batches import listed
 
 _LAION_FOLDERS = ("img_emb", "text_emb")
 
 
-def lay_out(
-    paths: Sequence[PathLike], metadata: Sequence[PathLike], vector_column: str | None
-) -> list[tuple[File, File | None]]:
-    """Each file of vectors with its metadata file, if any, in the order of `paths`."""
-    files, any_folder = _expand(paths, vector_column)
-    arrays = [file for file in files if format_of(file) == "arrays"]
-    if not arrays:
+class Layout:
+    def __init__(self, vector_column: str | None = None) -> None:
+        self._vector_column = vector_column
+        self._seen: list[str] = []
+        self._notes: list[str] = []
+
+    def pairs(
+        self, paths: Sequence[PathLike], metadata: Sequence[PathLike]
+    ) -> list[tuple[File, File | None]]:
+        """Each file of vectors with its metadata file, if any, in the order of `paths`."""
+        arrays, tables, any_folder = self._expand(paths)
+        # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
         if metadata:
-            raise BadRequest("--metadata goes with files of bare vectors, such as .npy; none was given")
-        return [(file, None) for file in files]
-    # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
-    if metadata:
-        tables, in_folder = _expand(metadata, vector_column, tables_only=True)
-        spare_allowed = in_folder and not any_folder
-    else:
-        tables, spare_allowed = [file for file in files if format_of(file) != "arrays"], False
-        if not tables:
+            vectors = arrays or tables
+            lists, tables, in_folder = self._expand(metadata, is_metadata=True)
+            tables += lists
+            taken = {table.path for table in tables}
+            arrays, spare_allowed = (
+                [file for file in vectors if file.path not in taken],
+                in_folder and not any_folder,
+            )
+        elif arrays and not tables:
             tables, spare_allowed = _siblings(arrays), not any_folder
-    if not tables:
-        return [(file, None) for file in arrays]
-    return list(zip(arrays, _pair(arrays, tables, spare_allowed), strict=True))
+        else:
+            spare_allowed = False
+        if not metadata and not (arrays and tables):
+            return [(file, None) for file in arrays or tables]
+        return list(zip(arrays, _pair(arrays, tables, spare_allowed), strict=True))
+
+    def _expand(
+        self, paths: Sequence[PathLike], is_metadata: bool = False
+    ) -> tuple[list[File], list[File], bool]:
+        """The files of arrays, those of tables, and whether any path is a folder."""
+        arrays: list[File] = []
+        tables: list[File] = []
+        named: list[File] = []
+        any_folder = False
+        for path in paths:
+            matches = find_files(path)
+            if [(found.name, found.is_folder) for found in matches] == [(shown(path), False)]:
+                named += matches[0].files
+            else:
+                refuse_logged_table(shown(path), (file for found in matches for file in found.files))
+            for found in matches:
+                any_folder |= found.is_folder
+                if found.is_folder and is_metadata:
+                    files = data_files(found)
+                    tables += [file for file in files if format_of(file) != "arrays"] or files
+                    continue
+                self._seen += [*(file.name for file in found.files), *found.hidden]
+                if found.is_folder:
+                    self._notes += missing_shards(found)
+                    own_arrays, own_tables = split_folder(found, self._vector_column)
+                    arrays, tables = arrays + own_arrays, tables + own_tables
+                else:
+                    (arrays if format_of(found.files[0]) == "arrays" else tables).append(found.files[0])
+        if kind := logged_table(named):
+            self._notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
+        return _once(arrays), _once(tables), any_folder
+
+    def notes(self, used: Sequence[File]) -> list[str]:
+        names = {file.name for file in used}
+        left_out = [name for name in dict.fromkeys(self._seen) if name not in names]
+        left_out.sort(key=lambda name: not re.search(r"(?i)\.(np[yz]|parquet|arrow|[ct]sv|json.?|txt)", name))
+        return self._notes + ([f"left out: {listed(left_out)}"] if left_out else [])
 
 
-def _expand(
-    paths: Sequence[PathLike], vector_column: str | None, tables_only: bool = False
-) -> tuple[list[File], bool]:
-    found: dict[str, File] = {}
-    any_folder = False
-    for path in paths:
-        files, is_folder = find_files(path)
-        if is_folder:
-            any_folder = True
-            known = [file for file in files if file.suffix in FORMATS]
-            tables = _tables(path, [file for file in known if FORMATS[file.suffix] != "arrays"], len(known))
-            arrays = [] if tables_only else [file for file in known if FORMATS[file.suffix] == "arrays"]
-            files = _one_series(path, arrays, tables, vector_column) + tables
-            if not files:
-                raise BadRequest(f"{path} holds no file whose name ends in one of {', '.join(FORMATS)}")
-        for file in files:
-            found.setdefault(file.path, file)
-    return list(found.values()), any_folder
-
-
-def _tables(folder: PathLike, tables: list[File], data_files: int) -> list[File]:
-    # Beside other data, a .json file is a note such as dataset_info.json.
-    if sum(file.suffix == ".json" for file in tables) < data_files:
-        tables = [file for file in tables if file.suffix != ".json"]
-    examples = {FORMATS[file.suffix]: file.name for file in reversed(tables)}
-    if len(examples) > 1:
-        raise BadRequest(
-            f"{folder} mixes formats, such as {listed(sorted(examples.values()))}; "
-            "name the files to read, for instance with a pattern such as '*.parquet'"
-        )
-    return tables
-
-
-def _one_series(folder: PathLike, arrays: list[File], tables: list[File], named: str | None) -> list[File]:
-    """Files whose paths differ only in their numbers form a series, as do all with a table of their name."""
-    twins = {(table.folder, table.stem) for table in tables}
-    series: dict[str, list[File]] = defaultdict(list)
-    for file in arrays:
-        is_twin = (file.folder, file.stem) in twins
-        path = posixpath.join(file.folder, file.stem)
-        series[file.suffix if is_twin else re.sub(r"(?<![A-Za-z0-9])[0-9]+|[0-9]+$", "", path)].append(file)
-    if len(series) <= 1:
-        return arrays
-    choices = list(series.values())
-    by_folder = len({posixpath.basename(files[0].folder) for files in choices}) == len(choices)
-    names = [
-        posixpath.basename(files[0].folder) if by_folder else re.sub(r"[_.-]*[0-9]+$", "", files[0].stem)
-        for files in choices
-    ]
-    if names.count(named or "") != 1:
-        raise BadRequest(
-            f"{folder} holds more than one set of vectors: {listed(names)}. "
-            "Name one with --vector-column, or give the paths of those to read"
-        )
-    return choices[names.index(named or "")]
+def _once(files: list[File]) -> list[File]:
+    return list({file.path: file for file in files}.values())
 
 
 def _siblings(arrays: list[File]) -> list[File]:
     """Metadata where its writers put it: under the same name, or in LAION's `metadata` folder."""
     filesystems = {}
     for file in arrays:
+        if file.place != file.path:  # a signature is good for one file only
+            continue
         parent, name = posixpath.split(file.folder)
         own = posixpath.join(file.folder, file.stem + ".parquet")
         filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
@@ -105,7 +104,7 @@ def _siblings(arrays: list[File]) -> list[File]:
         for path, filesystem in filesystems.items()
         if filesystem.exists(path)
     ]
-    return [file for url in urls for file in find_files(url)[0] if file.suffix == ".parquet"]
+    return [file for url in urls for file in find_files(url)[0].files if file.suffix == ".parquet"]
 
 
 def _shard(file: File) -> int | None:

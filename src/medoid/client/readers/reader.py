@@ -6,10 +6,12 @@ from collections.abc import Iterable, Iterator, Mapping
 import pyarrow as pa
 
 from medoid.client.readers.files import File
+from medoid.errors import BadRequest
 from medoid.rows.schema import AttributeType, IdType, VectorType
 
 # An optional text column: why the reader could make no vector of this row.
 FAULT = "$fault"
+MOST_NESTED = 64  # an object with more keys than this does not become attributes
 
 
 class Reader(ABC):
@@ -17,19 +19,30 @@ class Reader(ABC):
 
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
+    is_one_vector = False
 
     def __init__(self, file: File) -> None:
         self.file = file
         self.rows = 0
         self.names: list[str] = []  # every column but the vector
         self.kinds: dict[str, AttributeType] = {}  # of those that can be attributes
+        self.unusable: dict[str, str] = {}  # what the others hold
         self.all_null: set[str] = set()
+        self.vector: str | None = None  # the column's name; in metadata, of one that looks like vectors
         self.dim: int | None = None
         self.vector_type: VectorType = "float32"
+        self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
 
     def id_type(self, name: str) -> IdType:
         """The type that holds every value of this column as an ID."""
+        if name in self.unusable:
+            raise BadRequest(f"column {name!r} cannot be the ID: it holds {self.unusable[name]}")
         return "string" if self.kinds.get(name) == "string" else "int64"
+
+    def note_integers(self, dtype: object) -> None:
+        self.notes["$integers"] = (
+            f"its vectors are integers ({dtype}), read as numbers and not as bits or bytes"
+        )
 
     @abstractmethod
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:

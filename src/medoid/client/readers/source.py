@@ -1,5 +1,6 @@
 """Any set of files as one sequence of checked batches."""
 
+import logging
 import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -13,10 +14,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
-from medoid.client.readers import survey
-from medoid.client.readers.files import PathLike, reading
-from medoid.client.readers.layout import lay_out
-from medoid.client.readers.reader import FAULT
+from medoid.client.readers import account, survey
+from medoid.client.readers.files import File, PathLike, reading, shown
+from medoid.client.readers.layout import Layout
+from medoid.client.readers.reader import FAULT, Reader
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
 from medoid.rows.batches import is_frame_index, listed
@@ -26,6 +27,8 @@ from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema
 BATCH_BYTES = 1 << 24
 
 _THREADS = 8
+_READING = 2  # raised when the same files come to give other batches
+_log = logging.getLogger(__name__)
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,10 +53,16 @@ def open_source(
 ) -> "Source":
     """Survey files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
     options = options or ReadOptions()
-    pairs = lay_out(_many(paths), _many(options.metadata or []), options.vector_column)
+    layout = Layout(options.vector_column)
+    pairs = layout.pairs(_many(paths), _many(options.metadata or []))
     with ThreadPoolExecutor(_THREADS) as pool:
         shards = list(pool.map(lambda pair: Shard(pair[0], pair[1], options.vector_column), pairs))
-    return Source(shards, options, into)
+    source = Source(shards, options, into)
+    _log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
+    used = [reader.file for shard in shards for reader in shard.readers]
+    for note in layout.notes(used) + source.notes:
+        _log.warning(note)
+    return source
 
 
 class Source:
@@ -67,12 +76,24 @@ class Source:
         shards = [shard for shard in files if shard.rows]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
+        if len(files) == 1 and shards[0].vectors.is_one_vector:
+            raise BadRequest(
+                f"{shards[0].name}: vectors must be a 2-D array, a row each, but it holds a 1-D one"
+            )
+        survey.common_vector_column(shards)
+        for shard in shards:
+            if shard.metadata and shard.metadata.vector and not options.metadata:
+                self._check_twins(shard.vectors.file, shard.metadata)
         self.id_column, id_type = self._ids(shards)
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
         )
         attributes = survey.common_attributes(shards, self._wanted(names), into.attributes if into else {})
         self.ignored_columns = [name for name in names if name not in attributes]
+        numbered = self.id_column is None and options.id_from_path is None
+        self.notes = account.notes(
+            shards, {*attributes, self.id_column}, self.ignored_columns, options.attributes is None, numbered
+        )
         all_half = all(shard.vectors.vector_type == "float16" for shard in shards)
         self.schema = check_schema(
             Schema(
@@ -87,9 +108,14 @@ class Source:
     def fingerprint(self) -> str:
         """Changes when the files or the options do."""
         files = [reader.file for shard in self.files for reader in shard.readers]
-        facts = [(file.path.encode(errors="replace"), file.size, file.changed) for file in files]
+        # Credentials come and go, so a URL that has some is told from others by how its file starts.
+        facts = [
+            (name.encode(errors="replace"), file.size, file.changed, b"" if name == file.path else file.head)
+            for file in files
+            for name in [shown(file.path)]
+        ]
         options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
-        return xxhash.xxh3_128_hexdigest(msgspec.json.encode([facts, options, BATCH_BYTES]))
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode([facts, options, BATCH_BYTES, _READING]))
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
@@ -105,7 +131,7 @@ class Source:
             columns[self.id_column] = "string"
         row_bytes = self.schema.dim * np.dtype(self.schema.vector_type).itemsize + 64
         number = start = 0
-        for table in shard.tables(columns, BATCH_BYTES // row_bytes):
+        for table in shard.tables(columns, BATCH_BYTES // row_bytes, self.id_column):
             for piece in _within_size(table):
                 yield self._check(file_index, number, start, piece)
                 number += 1
@@ -132,7 +158,8 @@ class Source:
             skipped.append(BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name))
             if not self.options.skip_bad_rows:
                 error = refusal(skipped[0], table.num_rows - rows.num_rows)
-                raise BadRequest(f"{error}. To leave such rows out, use --on-bad-row skip")
+                advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
+                raise BadRequest(f"{error}{advice}")
         return Batch(number, with_attributes(rows, self.schema), skipped, table.num_rows)
 
     def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
@@ -144,10 +171,21 @@ class Source:
             self.options.id_from_path, stem, pa.array(rows).cast("string"), "/"
         )
 
+    def _check_twins(self, vectors: File, table: Reader) -> None:
+        if vectors.stem != table.file.stem:
+            raise BadRequest(
+                f"{table.file.name} has vectors of its own in {table.vector!r}, so it may hold more rows, "
+                f"or the metadata of {vectors.name}; import the two apart, or name it with --metadata"
+            )
+
     def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
         if self.options.id_from_path is not None:
             if self.options.id_column is not None:
                 raise BadRequest("give --id-column or --id-from-path, not both")
+            if shown(self.options.id_from_path) != self.options.id_from_path:
+                raise BadRequest(
+                    "the prefix of --id-from-path has a password or a query, which every ID would show"
+                )
             stem, count = Counter(shard.vectors.file.stem for shard in shards).most_common(1)[0]
             if count > 1:
                 raise BadRequest(

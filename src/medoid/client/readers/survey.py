@@ -18,10 +18,6 @@ def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
     for shard in shards:
         with reading(shard.readers[-1].file.name):
             name = find_id_column(list(shard.columns), named)
-            if name is not None and name not in {*shard.columns[name].kinds, *shard.columns[name].all_null}:
-                raise BadRequest(
-                    f"column {name!r} holds neither integers nor strings, so it cannot be the ID"
-                )
         found.setdefault(name, shard)
     if len(found) > 1:
         cases = [f"{s.name} has {'none' if name is None else repr(name)}" for name, s in found.items()]
@@ -30,7 +26,19 @@ def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
 
 
 def common_id_type(shards: Sequence[Shard], column: str) -> IdType:
-    return "string" if any(shard.columns[column].id_type(column) == "string" for shard in shards) else "int64"
+    types = set()
+    for reader in (shard.columns[column] for shard in shards):
+        with reading(reader.file.name):
+            types.add(reader.id_type(column))
+    return "string" if "string" in types else "int64"
+
+
+def common_vector_column(shards: Sequence[Shard]) -> str | None:
+    found = {shard.vectors.vector: shard for shard in reversed(shards) if shard.vectors.vector is not None}
+    if len(found) > 1:
+        cases = ", ".join(f"{shard.name} has {name!r}" for name, shard in found.items())
+        raise BadRequest(f"the files differ in their column of vectors: {cases}; import each kind by itself")
+    return next(iter(found), None)
 
 
 def common_dim(shards: Sequence[Shard], required: int | None) -> int:

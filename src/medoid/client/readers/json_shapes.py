@@ -1,0 +1,96 @@
+"""The rows that one JSON value holds."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from medoid.client.readers.reader import FAULT
+from medoid.client.readers.vector_columns import column_names
+from medoid.errors import BadRequest
+from medoid.rows.batches import ID_NAMES, VECTOR_WORD
+from medoid.rows.vector_shapes import SPARK_FIELDS
+
+Row = dict[str, Any]
+
+_DEEPEST = 8
+
+
+def rows_in(value: Any, place: str, alone: bool, has_vectors: bool) -> Iterable[Row]:
+    """`alone` says that the value is the whole file, and not one of its lines."""
+    if isinstance(value, list) and not (has_vectors and _is_vector(value)):
+        return (_row(each, f"an entry in {place}", has_vectors) for each in value)
+    row = _row(value, place, has_vectors)
+    if not isinstance(value, dict):
+        return [row]
+    ids = [each for name, each in row.items() if name.lower() in ID_NAMES]
+    if any(isinstance(each, list) for each in ids):  # a batch, as Chroma returns it
+        return _from_columns(row, len(next(each for each in ids if isinstance(each, list))))
+    if ids or not alone:
+        return [row]
+    return _from_document(value, row, has_vectors)
+
+
+def _from_document(value: Row, flat: Row, has_vectors: bool) -> Iterable[Row]:
+    """A file that is one object, with no ID of its own."""
+    held = list(filter(_is_rows, value.values())) or list(filter(_is_rows, flat.values()))
+    if len(held) == 1 and not any(map(_is_vector, value.values())):
+        return (_row(each, "an entry of its list", has_vectors) for each in held[0])
+    if not has_vectors:
+        return [flat]
+    if sum(map(_is_vector, value.values())) > max(1, len(value) / 2) and not all(
+        map(VECTOR_WORD.search, value)
+    ):
+        return ({"id": name, "vector": each} for name, each in value.items())
+    for each in flat.values():
+        if isinstance(each, list) and len(each) > 1 and all(map(_is_vector, each)):
+            return _from_columns(flat, len(each))
+    if "columns" in value or not any(_is_vector(each) or isinstance(each, str) for each in value.values()):
+        raise BadRequest(
+            "it is one object, and no row; write one object a line, as pandas does with orient='records'"
+        )
+    return [flat]
+
+
+def _from_columns(columns: Row, count: int) -> Iterable[Row]:
+    lists = {name: each for name, each in columns.items() if isinstance(each, list)}
+    for name, each in lists.items():
+        if len(each) != count and each and isinstance(each[0], list):
+            raise BadRequest(f"it is one object of lists with {count:,} rows, but {name!r} has {len(each):,}")
+    lists = {name: each for name, each in lists.items() if len(each) == count}
+    return (_flattened(dict(zip(lists, row, strict=True))) for row in zip(*lists.values(), strict=True))
+
+
+def _row(value: Any, place: str, has_vectors: bool) -> Row:
+    if isinstance(value, dict):
+        value.pop(FAULT, None)
+        return _flattened(value)
+    if isinstance(value, list) and len(value) > 1 and any(map(_is_vector, value)):  # such as [ID, vector]
+        return dict(zip(column_names(len(value)), value, strict=True))
+    if isinstance(value, list) == has_vectors:
+        return {"vector" if has_vectors else "id": value}
+    return {FAULT: f"{place} is not a JSON object"}
+
+
+def _flattened(row: Row, prefix: str = "") -> Row:
+    """The keys of nested objects, also of one that is alone in a list, as "metadata.lang"."""
+    flat = {}
+    for name, value in row.items():
+        inner = value[0] if type(value) is list and len(value) == 1 else value
+        if type(inner) is dict and len(inner) == 1 and next(iter(inner)).startswith("$"):
+            (flat[prefix + name],) = inner.values()  # as MongoDB writes {"$oid": ...}
+        elif type(inner) is dict and inner and prefix.count(".") < _DEEPEST and not _is_spark_vector(inner):
+            flat |= _flattened(inner, f"{prefix}{name}.")
+        else:
+            flat[prefix + name] = value
+    return flat
+
+
+def _is_spark_vector(value: Row) -> bool:
+    return value.keys() == set(SPARK_FIELDS)
+
+
+def _is_rows(value: Any) -> bool:
+    return isinstance(value, list) and bool(value) and isinstance(value[0], dict)
+
+
+def _is_vector(value: Any) -> bool:
+    return isinstance(value, list) and bool(value) and {type(value[0]), type(value[-1])} <= {int, float}

@@ -1,0 +1,157 @@
+"""Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
+
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from medoid.client.readers.files import File
+from medoid.client.readers.reader import MOST_NESTED, Reader
+from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
+from medoid.rows.attributes import attribute_type
+from medoid.rows.batches import SAMPLE_ROWS, check_distinct
+from medoid.rows.ids import as_id_column
+from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.vector_shapes import is_spark_vector
+from medoid.rows.vectors import usual_length, vector_type_of
+
+_SCAN_ROWS = 1 << 16
+
+
+class _TypedReader(Reader):
+    def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+        super().__init__(file)
+        self._vectors: VectorColumns | None = None
+        self._schema = self._survey()
+        empty = _flattened(pa.Table.from_batches([], self._schema))
+        check_distinct(empty.column_names)
+        if not has_vectors:
+            self.vector = spare_vectors({name: empty[name] for name in empty.column_names})
+        elif self.rows:
+            self._find_vectors(empty, vector_column)
+        for field in empty.schema:
+            if self._vectors is None or field.name not in self._vectors.columns:
+                self.names.append(field.name)
+                if kind := self._kind(field):
+                    self.kinds[field.name] = kind
+                elif not pa.types.is_null(field.type):
+                    self.unusable[field.name] = str(field.type)
+
+    @abstractmethod
+    def _survey(self) -> pa.Schema:
+        """Count the rows."""
+
+    @abstractmethod
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        """At least these columns, of which "a.b" may be a field of the struct "a"."""
+
+    def id_type(self, name: str) -> IdType:
+        is_bytes = self.unusable.get(name, "").startswith(("binary", "large_binary", "fixed_size_binary"))
+        return "string" if is_bytes else super().id_type(name)
+
+    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        for table in self._read([*columns, *(self._vectors.columns if self._vectors else ())], rows):
+            own = {
+                name: as_id_column(table[name], as_text=self.kinds.get(name) == "string")
+                if kind == "string"
+                else table[name]
+                for name, kind in columns.items()
+            }
+            yield pa.table(own | (self._vectors.read(table) if self._vectors else {}))
+
+    def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
+        for batch in self._batches(columns, rows):
+            batch.validate(full=True)  # Arrow trusts a file's offsets, and that its text is UTF-8
+            yield _flattened(pa.Table.from_batches([batch])).select(columns)
+
+    def _find_vectors(self, empty: pa.Table, named: str | None) -> None:
+        # Columns of bytes may be whole images, and their values decide nothing.
+        names = [named] if named and named in empty.column_names else empty.column_names
+        names = [name for name in names if "binary" not in str(empty[name].type)]
+        sample = next((table for table in self._read(names, SAMPLE_ROWS) if len(table)), empty)
+        self._vectors = VectorColumns(
+            {name: (sample if name in names else empty)[name][:SAMPLE_ROWS] for name in empty.column_names},
+            named,
+        )
+        self.vector = self._vectors.name
+        for table in self._read(self._vectors.columns, SAMPLE_ROWS):
+            vectors = self._vectors.lists(table)
+            self.vector_type, self.dim = vector_type_of(vectors.type), usual_length(vectors)
+            if pa.types.is_integer(vectors.type.value_type):
+                self.note_integers(vectors.type.value_type)
+            if self.dim is not None:
+                break
+
+    def _kind(self, field: pa.Field) -> AttributeType | None:
+        if field.type == pa.uuid():
+            return "string"
+        # Only the values tell whether int64 holds these. Snowflake and Oracle write integers as decimals.
+        if field.type == pa.uint64() or (pa.types.is_decimal(field.type) and not field.type.scale):
+            parts = (as_id_column(table[field.name]) for table in self._read([field.name], _SCAN_ROWS))
+            if any(part.type != pa.int64() for part in parts):
+                return "string"
+        return attribute_type(field.type)
+
+
+class ParquetReader(_TypedReader):
+    def _survey(self) -> pa.Schema:
+        with self.file.open() as source:
+            parquet = _open(source)
+        metadata = parquet.metadata
+        self.rows = metadata.num_rows
+        groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
+        # Writers guess the type of a column with no values, so it must not count against other shards.
+        for column in range(metadata.num_columns):
+            counts = ((group.column(column).statistics, group.num_rows) for group in groups)
+            if all(statistics is not None and statistics.null_count == rows for statistics, rows in counts):
+                self.all_null.add(metadata.schema.column(column).path)
+        return parquet.schema_arrow
+
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        with self.file.open() as source:
+            yield from _open(source).iter_batches(rows, columns=columns, use_threads=False)
+
+
+class ArrowReader(_TypedReader):
+    def _survey(self) -> pa.Schema:
+        with self.file.open() as source:
+            schema = self._opened(source).schema
+        self.all_null = set(schema.names)
+        for batch in self._batches([], 0):
+            self.rows += len(batch)
+            self.all_null -= {name for name in self.all_null if batch[name].null_count < len(batch)}
+        return schema
+
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        with self.file.open() as source:
+            reader = self._opened(source)
+            is_stream = isinstance(reader, pa.RecordBatchReader)
+            yield from reader if is_stream else map(reader.get_batch, range(reader.num_record_batches))
+
+    def _opened(self, source: Any) -> Any:
+        return (pa.ipc.open_file if self.file.head.startswith(b"ARROW1") else pa.ipc.open_stream)(source)
+
+
+def _open(source: Any) -> pq.ParquetFile:
+    # Without a buffer size, Arrow holds a whole column chunk, which may be the whole file.
+    return pq.ParquetFile(source, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True)
+
+
+def _flattened(table: pa.Table) -> pa.Table:
+    """A struct's fields as columns, named like "metadata.lang"."""
+    names: list[str] = []
+    columns: list[pa.ChunkedArray] = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        if (
+            pa.types.is_struct(column.type)
+            and column.type.num_fields <= MOST_NESTED
+            and not is_spark_vector(column.type)
+        ):
+            fields = _flattened(pa.table({name: column}).flatten())
+            names, columns = names + fields.column_names, columns + fields.columns
+        else:
+            names.append(name)
+            columns.append(column)
+    return pa.table(columns, names)

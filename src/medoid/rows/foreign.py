@@ -1,0 +1,40 @@
+"""PyTorch's tensors and Hugging Face's data sets as NumPy and Arrow. Neither library is imported."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+_BATCH_ROWS = 1 << 14
+
+
+def is_dataset(value: Any) -> bool:
+    return hasattr(type(value), "with_format")
+
+
+def native(value: Any) -> Any:
+    """A tensor or a list of them as NumPy, a data set or its column as Arrow, and anything else as it is."""
+    if _is_tensor(value):
+        value = value.detach().cpu().to_dense()
+        # NumPy has no bfloat16 or float8, and float32 holds them exactly.
+        narrow = (
+            value.is_floating_point()
+            and value.element_size() < 4
+            and not str(value.dtype).endswith(".float16")
+        )
+        return (value.float() if narrow else value).numpy()[()]
+    if isinstance(value, list | tuple) and value and _is_tensor(value[0]):
+        return [native(each) for each in value]
+    if hasattr(value, "__array__") and str(getattr(value, "dtype", "")) == "bfloat16":  # as in JAX
+        return np.asarray(value).astype(np.float32)
+    if is_dataset(value) and hasattr(value, "iter"):
+        # Its own table may still hold the rows from before a filter or a shuffle.
+        tables = list(value.with_format("arrow").iter(_BATCH_ROWS))
+        return pa.concat_tables(tables, promote_options="permissive") if tables else value.data.table[:0]
+    if hasattr(type(value), "__getitem__") and is_dataset(getattr(value, "source", None)):
+        return native(value.source.select_columns(value.column_name))[value.column_name]
+    return value
+
+
+def _is_tensor(value: Any) -> bool:
+    return hasattr(type(value), "detach")

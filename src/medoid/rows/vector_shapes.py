@@ -1,0 +1,105 @@
+"""The shapes in which writers wrap a vector, and how much a column looks like one of vectors."""
+
+import re
+from enum import IntEnum
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.errors import BadRequest
+from medoid.rows.attributes import Column, attribute_type, is_text
+from medoid.rows.vectors import LIST_TYPES, check_dim, is_vector_type
+
+_NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?)$")
+SPARK_FIELDS = ["type", "size", "indices", "values"]
+
+
+class Likeness(IntEnum):
+    CERTAIN = 0  # floats
+    POSSIBLE = 1  # integers, text such as "[1, 2]", or numbered columns
+    DOUBTFUL = 2  # token IDs, or the bytes of floats: read only when the user names the column
+    UNREADABLE = 3  # text, bytes, or a vector for each token, which may yet be what the user means
+
+
+def likeness(name: str, sample: Column, trust_bytes: bool = False) -> Likeness | None:
+    """None for a column of numbers, dates or booleans."""
+    if attribute_type(sample.type) and not is_text(sample.type):
+        return None
+    try:
+        vectors = unwrapped(sample)
+    except BadRequest:
+        return Likeness.UNREADABLE
+    if not is_vector_type(vectors.type):
+        return Likeness.UNREADABLE
+    if vectors.type.value_type == pa.uint8() and not trust_bytes:
+        return Likeness.DOUBTFUL
+    if _NOT_VECTORS.search(name) and all_whole(pc.list_flatten(vectors).to_numpy(zero_copy_only=False)):
+        return Likeness.DOUBTFUL
+    return Likeness.CERTAIN if pa.types.is_floating(vectors.type.value_type) else Likeness.POSSIBLE
+
+
+def all_whole(values: np.ndarray) -> bool:
+    return not (np.isfinite(values) & (np.floor(values) != values)).any()
+
+
+def is_spark_vector(arrow_type: pa.DataType) -> bool:
+    return pa.types.is_struct(arrow_type) and sorted(arrow_type.names) == sorted(SPARK_FIELDS)
+
+
+def unwrapped(column: Column) -> Column:
+    """Flat lists in place of tensors, Spark's vectors, and lists with an axis of length 1."""
+    if isinstance(column, pa.ChunkedArray):
+        return pa.chunked_array([unwrapped(chunk) for chunk in column.chunks or [column.combine_chunks()]])
+    column = getattr(column, "storage", column)
+    if is_spark_vector(column.type):
+        return _from_spark(column)
+    if not isinstance(column.type, LIST_TYPES) or is_vector_type(column.type):
+        return column
+    values, lengths = column.flatten(), _lengths(column)
+    if isinstance(values.type, LIST_TYPES):
+        totals = np.diff(_offsets(_lengths(values))[_offsets(lengths)])
+        if len(several := lengths[(lengths > 1) & (totals != lengths)]):
+            raise BadRequest(
+                f"a row holds {several[0]:,} vectors, as for tokens or patches; pool them into one"
+            )
+        values, lengths = values.flatten(), totals
+    elif pa.types.is_struct(values.type) and values.type.num_fields == 1:  # as BigQuery exports an array
+        values = values.flatten()[0]
+    elif pa.types.is_decimal(values.type):
+        values = values.cast(pa.float64())
+    else:
+        return column
+    return unwrapped(pa.LargeListArray.from_arrays(_offsets(lengths), values, mask=column.is_null()))
+
+
+def _from_spark(column: pa.StructArray) -> pa.Array:
+    """Spark ML stores each vector in whichever is smaller: type 1 has every value, type 0 those not zero."""
+    kinds, sizes, indices, values = (pc.struct_field(column, name) for name in SPARK_FIELDS)
+    sparse = pc.equal(kinds.cast(pa.int8()), 0).fill_null(False).to_numpy(zero_copy_only=False)
+    if not is_vector_type(values.type):
+        return column
+    counts = _lengths(values)
+    lengths = np.where(sparse, sizes.cast(pa.int64()).fill_null(0).to_numpy(), counts)
+    rows = np.repeat(np.arange(len(column)), counts)
+    places = np.arange(len(rows)) - _offsets(counts)[rows]
+    if sparse.any():
+        indices = indices.cast(pa.large_list(pa.int64())).filter(sparse)
+        check_dim(int(lengths[sparse].max()))
+        if np.array_equal(_lengths(indices), counts[sparse]):
+            places[sparse[rows]] = indices.flatten().fill_null(-1).to_numpy()
+        else:
+            places[:] = -1
+        if ((places < 0) | (places >= lengths[rows])).any() or lengths.min() < 0:
+            raise BadRequest("a sparse vector's indices do not match its size and values")
+    dense = np.zeros(lengths.sum())
+    dense[_offsets(lengths)[rows] + places] = values.flatten().to_numpy(zero_copy_only=False)
+    return pa.LargeListArray.from_arrays(_offsets(lengths), dense, mask=values.is_null())
+
+
+def _lengths(lists: pa.Array) -> np.ndarray:
+    return pc.list_value_length(lists).cast(pa.int64()).fill_null(0).to_numpy()
+
+
+def _offsets(lengths: np.ndarray) -> np.ndarray:
+    return np.concatenate([[0], np.cumsum(lengths)])
