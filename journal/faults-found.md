@@ -141,6 +141,33 @@ The tests missed these because they ran one etcd, and no test looked at what it 
 | `select(k, ids=...)` scored instead; `id_column` with an array; `--columns` with `--out ids.txt` | Names were checked against the known ones, not against the call |
 | `--exclude` from a pipe was empty for `--assignments` | Pipes and assignments were tested apart |
 
+## Files were misread without a word
+
+[reading-files.md](reading-files.md#rules-in-place-of-guesses) has the rules. The common cause: the tests wrote each format as the reader
+expected it, and the fuzzer damaged those same files, asking only for sound rows or a refusal. Nothing asked what became of the *rest*.
+
+| Fault | Why the tests missed it |
+|---|---|
+| Hex shards: 0a to 0f and the like were dropped | With no `--vector-column`, the name looked for was `""`, and a series of bare numbers had that name. The one test with hex names had Parquet twins, which took another path |
+| A shard without an ending; `.json` beside `.jsonl`; a pattern that matched a folder | Leaving out was tested with files that deserved it |
+| A first row taken as the header; `# e0` lost a dimension | Headerless files came only from `savetxt`'s default format, with no header option |
+| A lone quote swallowed six rows of TSV | Only a quote that is *never* closed was tried. Two lone quotes close each other, and leave a row of the right width |
+| IDs that restart in each file | `import` and `select --from` each printed their own account, and only the first was asserted |
+| Delta's deleted rows; `--assignments` taken as metadata | Every test folder was written once, by one program |
+| Token IDs, bytes or a list of IDs taken as the vectors | The test had token IDs beside flat floats. The fallback to integers was never tried with a better column that could not be read |
+| pandas' index held the IDs | Dropping the index was itself a fix, tested with an index that meant nothing |
+| `--out x.csv` changed IDs such as `-vid0` | The round trip went through medoid's own reader, which undoes the escape |
+
+## A URL's password reached every team
+
+Remote files were tested only on `memory://`, which has no credentials, and one string served both to open a file and to name it.
+Now the name is made once without them, every `Error` hides what a URL carries, and the coordinator does so again for whatever a client sends.
+The tests fetch from a real HTTP server, and search the outputs and every file of the cluster for the secret.
+
+Three leaks showed only on the way. Forgetting `--from` split the URL at its `@`, leaving a password with no `@` after it to be known by. A long
+description was cut short in mid-credential before it was stored. And the fingerprint was a fast hash of the URL, shown beside the rest of it,
+so a password could be guessed offline.
+
 ## Runs that found nothing
 
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the

@@ -38,10 +38,54 @@ a thousand times too small in one locale or the other; now a cell such as `0,25`
 ambiguous form stays text. And IDs that a spreadsheet has rounded to `1.23457E+18` would silently replace each other, so
 they are refused.
 
-A row of totals is still read as a point: nothing tells it from one.
+A row of totals is still read as a point, since nothing tells it from one. A note names the `Total` that made its IDs text.
 
 ## Pairing shards
 
 Pairing by sorted order is the usual way and fails silently: `img_emb_10` sorts before `img_emb_2`, and shards have equal
 row counts. Files pair by name, else by shard number, and any file without a partner is refused. The one exception is
 spare metadata when the user picked vector files by name.
+
+## Rules in place of guesses
+
+A trial with files as other programs save them found a dozen that gave a wrong answer and no message ([faults-found.md](faults-found.md)).
+Each came from a fallback: the next best column, the files that were left, the first line as a header.
+
+**One account.** The reader logs what it took and what it left, so `import`, `select --from` and Python cannot differ. Returning notes
+with each result was the alternative; but `medoid.select` has nowhere to put them, and an import of hours would say them last.
+
+**A file is read, named or refused.** Naming every unknown file would never block anyone, but a note does not bring back lost rows.
+Refusing every one would refuse each folder with a README. So a list says what cannot hold rows, and the rest is refused. Only formats with a
+signature are read without an ending, and not under `.tmp` or `.bak`, where they are stale copies.
+
+**Tables with a log are refused.** Replaying Delta's JSON log takes a few lines, but checkpoints, deletion vectors and column mapping would each
+bring the silent fault back, and Iceberg and Hudi have their own.
+
+**One choice of column for all formats.** There were four, and they disagreed. Now each reader offers a sample, and one function ranks the
+columns. Names count only against a choice: they can cause a refusal, or rule out token IDs.
+
+- Refusing all integer vectors was the simpler rule, but int8 embeddings and JSON's `[1, 0]` are ordinary.
+- A wrong guess: ranking numbered columns above integer lists made `score1, score2` the vector of a table with int8 embeddings. They tie now.
+- pandas' index is not taken as the ID. It restarts in each file and after `concat`, so taking it would replace rows.
+
+**Headerless CSV.** A first line that holds a vector is a row. Saving five samples again in about 270 ways found two faults in the first version of this
+rule: one `#N/A` in the very first cell made that column names, and lost a dimension; and under a title line the vectors were found in an unnamed column,
+with the header as a bad row that `--on-bad-row skip` would pass.
+
+## Credentials
+
+Hiding the query makes two things ambiguous. Files behind `get?file=1` and `get?file=2` may have one size and no date, and resuming one as the other
+would lose rows; so the fingerprint of such a URL includes the file's first 64 KiB, which also lets a newly signed URL resume. And a finished import
+no longer abandons an earlier one with the same description if a query is hidden in it.
+
+Hiding only known parameters (`sig`, `X-Amz-Signature`) would keep messages more exact, but the list is never complete.
+
+## Why not Arrow's datasets
+
+`pyarrow.dataset` finds files and Hive's columns, but it passes over what it ignores without naming it, takes one format and the first file's schema
+for all, and knows nothing of arrays with metadata beside them. Arrow does parse all Parquet, Arrow and CSV, including the sample of a CSV file,
+for which Python's `csv` had a limit of 128 KiB a cell.
+
+Of 70 further inputs, most of them written by pandas, polars, DuckDB, `datasets`, `deltalake` and PyTorch, none gave wrong vectors, but one missing
+shard went unreported, and 15 were refused needlessly or without their cause. The commonest were mended: `np.float32(0.5)` in cells, `ids.npy` beside the
+vectors, a file for each point. Still refused: structured arrays, GloVe's text, archives, and JSON objects from IDs to objects.
