@@ -1,9 +1,11 @@
 """Messages about jobs.
 
 POST   /v1/jobs                    Submit -> JobInfo
-GET    /v1/jobs                    -> list[JobInfo], newest first
+GET    /v1/jobs?limit=&kept=       -> list[JobInfo], newest first
 GET    /v1/jobs/{job}?wait=&after= -> JobInfo; waits up to `wait` seconds for `step` to pass `after`
-DELETE /v1/jobs/{job}              -> JobInfo
+DELETE /v1/jobs/{job}              -> JobInfo; cancels it
+POST   /v1/jobs/{job}/keep         -> JobInfo
+POST   /v1/jobs/{job}/delete       -> null
 GET    /v1/jobs/{job}/result       -> Result; with "Accept: ARROW", the result table with the Result (less
                                       its lists) as JSON in the schema's metadata, under RESULT_KEY
 GET    /v1/jobs/{job}/assignments  -> an Arrow stream, or JSON lines
@@ -84,6 +86,8 @@ class JobInfo(msgspec.Struct, kw_only=True):
     trace: list[StageTrace] = []
     waiting_for: str | None = None
     failure: Failure | None = None
+    kept: bool = False
+    """The result and its snapshot stay until the job is deleted."""
 
 
 class Result(msgspec.Struct, kw_only=True):

@@ -1,7 +1,7 @@
-"""A backup of the catalog: the records that say which files make up each collection and snapshot.
+"""A backup of the catalog: the records that say which files make up each collection, snapshot and kept job.
 
 It holds records and not etcd's own snapshot, so it does not depend on etcd's version, and it leaves out what
-would be wrong later: leases, running jobs, nodes, and writes that are not sealed.
+would be wrong later: leases, other jobs, nodes, and writes that are not sealed.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import asyncio
 import msgspec
 
 from medoid.api.operations import DEFAULT_KEEP, TokenInfo
-from medoid.catalog import records
+from medoid.catalog import etcd, records
 from medoid.catalog.clock import Time
 from medoid.catalog.data import (
     BLOBS,
@@ -26,6 +26,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.jobs import JOBS, JobRecord, job_blob, read_kept, storing
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error
@@ -46,6 +47,8 @@ class Saved(msgspec.Struct, kw_only=True):
     retired: dict[str, str] = {}
     imports: dict[str, Import] = {}
     blobs: dict[str, File] = {}
+    """Its manifests, and its kept jobs' files."""
+    jobs: list[JobRecord] = []
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -107,6 +110,11 @@ async def read_collections(store: Etcd) -> list[Saved]:
         for stored in part:
             if owner := saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0]):
                 getattr(owner, field)[stored.key] = stored.record
+    for job in await read_kept(store, revision):  # its pin keeps its collection
+        owner = saved[job.collection_uid]
+        owner.jobs.append(job)
+        files = map(BLOBS.decode, await store.scan(BLOBS.prefix + job_blob(job.info, ""), revision))
+        owner.blobs |= {file.key: file.record for file in files}
     return list(saved.values())
 
 
@@ -129,9 +137,14 @@ def in_use() -> Conflict:
 async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
     """Write what is not there yet, so that an interrupted restore can simply run again."""
 
-    async def add(table: Table, key: str, record: object, *also: Op) -> None:
-        await store.txn([guard, table.absent(key)], [table.put(key, record), *also])
+    async def add(table: Table, part: dict, *also: Op) -> None:
+        new = (etcd.only_if([table.absent(key)], [table.put(key, part[key]), *also]) for key in part)
+        await store.in_batches(new, [guard])
 
+    # Kept jobs come before their snapshots, which could otherwise expire.
+    await store.in_batches(
+        (etcd.only_if([JOBS.absent(job.info.job)], storing(job)) for job in saved.jobs), [guard]
+    )
     # Snapshots come before the head, or compaction would drop the rows that only they can see.
     snapshots = {
         key: msgspec.structs.replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()
@@ -143,10 +156,8 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
         (IMPORTS, saved.imports),
     ]
     for table, part in parts:
-        for key, record in part.items():
-            await add(table, key, record)
+        await add(table, part)
     collection = saved.collection
     head = msgspec.structs.replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
-    await add(COLLECTIONS, collection.name, collection, HEADS.put(collection.uid, head))
-    for key, file in saved.blobs.items():
-        await add(BLOBS, key, file)
+    await add(COLLECTIONS, {collection.name: collection}, HEADS.put(collection.uid, head))
+    await add(BLOBS, saved.blobs)

@@ -2,7 +2,8 @@
 
 import msgspec
 
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import Stored, Table
+from medoid.errors import Conflict
 from medoid.rows.schema import Schema
 
 
@@ -110,7 +111,7 @@ UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased fo
 SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
 SCHEMAS = Table("schemas/", Schema)  # uid/digest
 RETIRED = Table("retired-snapshots/", str)  # uid/name
-PINS = Table("pins/", str)  # uid/snapshot/job
+PINS = Table("pins/", str)  # uid/snapshot/job while it runs, or uid/snapshot/job/kept
 LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry of a job that it has not seen
 IMPORTS = Table("imports/", Import)  # uid/import
 PARTS = Table("parts/", Receipt)  # uid/import/part
@@ -130,3 +131,12 @@ BY_UID = (
     FINISHED_IMPORTS,
     IMPORT_ENDS,
 )
+
+
+def in_the_way(pin: Stored[str], what: str) -> Conflict:
+    """Why a pinned snapshot, or its collection, cannot go."""
+    if pin.key.count("/") > 2:
+        return Conflict(
+            f"job {pin.record} is kept, and needs {what}: its team or an admin can delete the job"
+        )
+    return Conflict(f"job {pin.record} is running on {what}: wait for it, or cancel it")

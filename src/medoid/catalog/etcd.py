@@ -8,9 +8,10 @@ member that returns a damaged one counts as not answering.
 """
 
 import asyncio
+import itertools
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -25,6 +26,7 @@ Compare = dict[str, Any]
 Op = dict[str, Any]
 
 MAX_OPS = 120  # etcd allows 128 in a transaction and those nested in it, and a few are ours
+_BATCH = 64  # operations, which leaves room for as many in each that is nested
 _ROOT = "/medoid/"
 _PAGE = 5000
 _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
@@ -86,7 +88,7 @@ class Fence:
     def around(self, ops: Sequence[Op]) -> Op:
         seen = max(self.as_of, self.last_write)
         when = [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
-        return {"request_txn": {"compare": when, "success": [*ops, *self.also]}}
+        return only_if(when, [*ops, *self.also])
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
@@ -150,6 +152,11 @@ def delete_between(start: str, stop: str) -> Op:
     return {"request_delete_range": {"key": _key(start), "range_end": _key(stop)}}
 
 
+def only_if(when: Sequence[Compare], then: Sequence[Op]) -> Op:
+    """A transaction within a transaction. Its compares see nothing that the outer one writes."""
+    return {"request_txn": {"compare": when, "success": then}}
+
+
 def read(key: str, prefix: bool = False, limit: int = 0, start: str = "") -> Op:
     """One key or, with `prefix`, the keys under it, from `key + start` on."""
     return {"request_range": {**_span(key, prefix), "key": _key(key + start), "limit": limit}}
@@ -211,6 +218,12 @@ class Etcd:
                 raise Fenced("the request has been answered, or has come too late")
             fence.last_write = revision
         return Outcome(succeeded, revision, [_entries(found) for found in _ranges(reply)])
+
+    async def in_batches(self, ops: Iterable[Op], when: Sequence[Compare] = ()) -> None:
+        """Many operations on different keys, in order but not all at once."""
+        ops = iter(ops)
+        while batch := list(itertools.islice(ops, _BATCH)):
+            await self.txn(when, batch)
 
     async def get(self, key: str) -> Entry | None:
         """The key as it is now."""

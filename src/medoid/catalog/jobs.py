@@ -5,12 +5,13 @@ running/ID              its team, while it runs
 drivers/ID              the URL of the coordinator that drives it, under that coordinator's lease
 history/AGE-ID          its team; these keys sort newest first
 teams/TEAM/AGE-ID       the same, for listing one team's jobs
+kept/history/, kept/teams/   the same, for the jobs that are kept
+deleted-jobs/ID         for the request window, so that a late copy of its submission cannot start it again
 results/DIGEST          the ID of the last job that answered this very request
 
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
 """
 
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -18,8 +19,9 @@ import msgspec
 
 from medoid.api.jobs import JobInfo, State
 from medoid.catalog import etcd, records
+from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import Stored, Table
 
 _END_OF_TIME = 10**13  # milliseconds
 
@@ -41,11 +43,24 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     request_in_file: bool = False
     """`info` has only an outline of the request, which is long."""
 
+    @property
+    def least_format(self) -> int:
+        """A release that cannot keep jobs would let a kept one expire."""
+        return 2 if self.info.kept else 1
+
+    @property
+    def snapshot_key(self) -> str:
+        return _snapshot_key(self)
+
 
 class _Brief(msgspec.Struct, frozen=True, gc=False):
+    job: str
     team: str
     snapshot: str
     state: State
+    submitted: float
+    seconds: float
+    kept: bool = False
 
 
 class Outline(msgspec.Struct, frozen=True, gc=False):
@@ -53,13 +68,17 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
 
     info: _Brief
     collection_uid: str
+    digest: str
 
     @property
     def snapshot_key(self) -> str:
-        return f"{self.collection_uid}/{self.info.snapshot}"
+        return _snapshot_key(self)
 
 
+JOBS = Table("jobs/", JobRecord)
 OUTLINES = Table("jobs/", Outline)
+DELETED_JOBS = Table("deleted-jobs/", str)
+_KEPT = "kept/"
 
 
 @dataclass(frozen=True)
@@ -72,22 +91,65 @@ def _age(submitted: float) -> str:
     return f"{_END_OF_TIME - round(submitted * 1000):013d}"
 
 
-def _folder(info: JobInfo) -> str:
+def _folder(info: JobInfo | _Brief) -> str:
     """It differs from that of any other submission under the same ID."""
     return f"{_age(info.submitted)}-{info.job}"
 
 
-def job_blob(info: JobInfo, part: str) -> str:
+def job_blob(info: JobInfo | _Brief, part: str) -> str:
     """The name of one of a job's files: "result", "request", or a list of IDs."""
     return f"jobs/{_folder(info)}/{part}"
 
 
-def _history_key(info: JobInfo) -> str:
+def job_of_blob(name: str) -> str | None:
+    return name.split("/")[1].partition("-")[2] if name.startswith("jobs/") else None
+
+
+def _history_key(info: JobInfo | _Brief) -> str:
     return f"history/{_folder(info)}"
 
 
-def _team_key(info: JobInfo) -> str:
-    return f"teams/{info.team}/{_folder(info)}"
+def _listing_keys(info: JobInfo | _Brief) -> list[str]:
+    keys = [_history_key(info), f"teams/{info.team}/{_folder(info)}"]
+    return keys + [_KEPT + key for key in keys if info.kept]
+
+
+def _snapshot_key(job: JobRecord | Outline) -> str:
+    return f"{job.collection_uid}/{job.info.snapshot}"
+
+
+def _kept_pin(job: JobRecord | Outline) -> str:
+    return f"{job.snapshot_key}/{job.info.job}/kept"
+
+
+def storing(record: JobRecord) -> list[Op]:
+    """Writes a job's record, lists it and, if it is kept, pins its snapshot."""
+    info = record.info
+    ops = [
+        JOBS.put(info.job, record),
+        *(etcd.put(key, records.encode(info.team)) for key in _listing_keys(info)),
+    ]
+    return ops + [PINS.put(_kept_pin(record), f"{info.job} of team {info.team!r}")] * info.kept
+
+
+def erasing(job: JobRecord | Outline) -> list[Op]:
+    """Removes all of an ended job but its record."""
+    result = f"results/{job.digest}"
+    return [
+        *map(etcd.delete, _listing_keys(job.info)),
+        BLOBS.delete_under(job_blob(job.info, "")),
+        PINS.delete(_kept_pin(job)),
+        etcd.only_if([etcd.holds(result, records.encode(job.info.job))], [etcd.delete(result)]),
+    ]
+
+
+async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:
+    """The jobs that were kept at a revision."""
+    kept = []
+    for job in map(_job_of, await store.scan(_KEPT + "history/", revision)):
+        # The scan also finds the jobs whose IDs start with this one's.
+        kept.append(JOBS.decode((await store.scan(JOBS.prefix + job, revision))[0]).record)
+    return kept
 
 
 def _job_of(history: Entry) -> str:
@@ -100,19 +162,30 @@ class JobCatalog:
 
     async def create(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
         info = record.info
-        team = records.encode(info.team)
-        writes = [
-            etcd.put(f"jobs/{info.job}", records.encode(record)),
-            etcd.put(f"running/{info.job}", team),
-            etcd.put(_history_key(info), team),
-            etcd.put(_team_key(info), team),
-        ]
-        is_new = etcd.at_revision(f"jobs/{info.job}", 0)
-        return (await self._etcd.txn([is_new, *when], [*writes, *also])).succeeded
+        writes = [*storing(record), etcd.put(f"running/{info.job}", records.encode(info.team))]
+        is_new = [JOBS.absent(info.job), DELETED_JOBS.absent(info.job)]
+        return (await self._etcd.txn([*is_new, *when], [*writes, *also])).succeeded
 
     async def get(self, job: str) -> JobRecord | None:
-        entry = await self._etcd.get(f"jobs/{job}")
-        return records.decode(entry.value, JobRecord) if entry else None
+        return stored.record if (stored := await JOBS.get(self._etcd, job)) else None
+
+    async def keep(self, stored: Stored[JobRecord]) -> bool:
+        """False if the job has changed, or its snapshot is gone."""
+        kept = msgspec.structs.replace(
+            stored.record, info=msgspec.structs.replace(stored.record.info, kept=True)
+        )
+        when = [JOBS.unchanged(stored), SNAPSHOTS.exists(kept.snapshot_key)]
+        return (await self._etcd.txn(when, storing(kept))).succeeded
+
+    async def delete(self, stored: Stored[JobRecord], lease: int) -> bool:
+        """False if the job, which must have ended, has changed."""
+        job = stored.key
+        ops = [
+            JOBS.delete(job),
+            *erasing(stored.record),
+            DELETED_JOBS.put(job, stored.record.info.team, lease),
+        ]
+        return (await self._etcd.txn([JOBS.unchanged(stored)], ops)).succeeded
 
     async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
         """Store a job's last state, unless it has already ended."""
@@ -160,26 +233,9 @@ class JobCatalog:
         record = await self.get(records.decode(entry.value, str)) if entry else None
         return record if record and record.digest == digest and record.info.state == "done" else None
 
-    async def newest(self, limit: int, team: str | None) -> list[JobRecord]:
-        return await self._listed("history/" if team is None else f"teams/{team}/", limit)
-
-    async def folders(self) -> set[str]:
-        return {entry.key.removeprefix("history/") for entry in await self._etcd.scan("history/")}
-
-    async def older_than(self, seconds: float) -> list[JobRecord]:
-        """Some of the jobs that were submitted that long ago."""
-        return await self._listed("history/", 500, _age(time.time() - seconds))
-
-    async def forget(self, record: JobRecord) -> None:
-        job, result = record.info.job, f"results/{record.digest}"
-        await self._etcd.txn([etcd.holds(result, records.encode(job))], [etcd.delete(result)])
-        await self._etcd.txn(
-            [etcd.exists(_history_key(record.info)), etcd.at_revision(f"running/{job}", 0)],
-            [etcd.delete(key) for key in (f"jobs/{job}", _history_key(record.info), _team_key(record.info))],
-        )
-
-    async def _listed(self, prefix: str, limit: int, start: str = "") -> list[JobRecord]:
-        (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit, start)])).reads
+    async def newest(self, limit: int, team: str | None, kept: bool = False) -> list[JobRecord]:
+        prefix = _KEPT * kept + ("history/" if team is None else f"teams/{team}/")
+        (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit)])).reads
         return await self._get_many([_job_of(entry) for entry in entries])
 
     async def _get_many(self, jobs: Sequence[str]) -> list[JobRecord]:

@@ -93,9 +93,10 @@ class Client:
     def job(self, job_id: str) -> Job:
         return Job(self._transport, self._transport.call("GET", path_of("jobs", job_id), JobInfo, expect=2.0))
 
-    def jobs(self) -> list[JobInfo]:
-        """Recent jobs, newest first."""
-        return self._transport.call("GET", "/v1/jobs", list[JobInfo])
+    def jobs(self, *, kept: bool = False) -> list[JobInfo]:
+        """The last 100 jobs, or the last 1,000 of those that are kept, newest first."""
+        query = {"kept": True, "limit": 1_000} if kept else None
+        return self._transport.call("GET", "/v1/jobs", list[JobInfo], query=query)
 
     def import_files(
         self, name: str, paths: Paths, *, progress: Progress | None = None, **options: Unpack[FileOptions]

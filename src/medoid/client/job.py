@@ -42,6 +42,17 @@ class Job:
         self.info = self._transport.call("DELETE", path_of("jobs", self.id), JobInfo, expect=_POLL)
         return self.info
 
+    def keep(self) -> JobInfo:
+        """Wait for the job to end, then keep its result and its snapshot until `delete`."""
+        while self.info.state == "running":
+            self._look(_POLL)
+        self.info = self._transport.call("POST", path_of("jobs", self.id, "keep"), JobInfo, expect=_POLL)
+        return self.info
+
+    def delete(self) -> None:
+        """Remove a job that has ended, kept or not, with its result."""
+        self._transport.call("POST", path_of("jobs", self.id, "delete"), expect=_POLL)
+
     def wait(self, timeout: float | None = None, progress: Callable[[JobInfo], None] | None = None) -> Result:
         """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)

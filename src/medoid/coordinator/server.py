@@ -9,7 +9,6 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
-from medoid.coordinator.jobs.expiry import Expiry
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
@@ -38,7 +37,6 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),
-            every(min(config.job_ttl / 4, 10), Expiry(jobs.catalog, data, config.job_ttl).step),
             data.background(),
             api.run(),
         ):

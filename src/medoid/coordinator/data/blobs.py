@@ -50,12 +50,6 @@ class Blobs:
             raise NotFound(f"nothing is stored under {name!r}")
         return await self._replicas.read(stored.record)
 
-    async def names(self, prefix: str) -> list[str]:
-        return [stored.key for stored in await BLOBS.scan(self._etcd, prefix)]
-
-    async def drop(self, prefix: str) -> None:
-        await self._etcd.txn((), [BLOBS.delete_under(prefix)])
-
     async def _ref(self, file: File) -> FileRef:
         await self._replicas.know([file])
         return self._replicas.ref(file)

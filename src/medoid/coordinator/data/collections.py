@@ -5,7 +5,17 @@ import time
 
 from medoid.api.collections import CreateCollection
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BY_UID, COLLECTIONS, DROPPED, HEADS, PINS, Collection, Dropped, Head
+from medoid.catalog.data import (
+    BY_UID,
+    COLLECTIONS,
+    DROPPED,
+    HEADS,
+    PINS,
+    Collection,
+    Dropped,
+    Head,
+    in_the_way,
+)
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.quota import COLLECTION_BYTES, Quota
@@ -97,4 +107,4 @@ class Collections:
             if outcome.succeeded:
                 return
             if pin := PINS.one(outcome.reads[0]):
-                raise Conflict(f"job {pin.record} is running on {name!r}: wait for it, or cancel it")
+                raise in_the_way(pin, repr(name))

@@ -44,11 +44,6 @@ class Data:
         self.search = Search(context.peers, replicas, self.layouts)
         self._steward = Steward(context, clock, replicas, self.layouts)
 
-    @property
-    def is_steward(self) -> bool:
-        """Whether this coordinator should do the upkeep. For a moment two may think so."""
-        return self._steward.elected
-
     async def health(self) -> Health:
         health = await self._steward.health()
         health.notes += self.quota.notes()

@@ -21,6 +21,7 @@ from medoid.catalog.data import (
     Collection,
     Head,
     SnapshotRecord,
+    in_the_way,
 )
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
@@ -113,9 +114,7 @@ class Snapshots:
 
     async def all(self, collection: Collection) -> list[SnapshotRecord]:
         found = await SNAPSHOTS.scan(self._etcd, collection.uid + "/")
-        return [
-            each.record for each in sorted(found, key=lambda each: each.created) if not each.record.deleted
-        ]
+        return [each.record for each in sorted(found, key=_age) if not each.record.deleted]
 
     async def schema(self, collection: Collection, record: SnapshotRecord) -> Schema:
         async def read() -> Schema:
@@ -212,7 +211,7 @@ class Snapshots:
             if outcome.succeeded:
                 return
             if pin := PINS.one(outcome.reads[0]):
-                raise Conflict(f"job {pin.record} is running on snapshot {name!r}: wait for it, or cancel it")
+                raise in_the_way(pin, f"snapshot {name!r}")
         if not await RETIRED.get(self._etcd, key):
             raise _missing(collection.name, name)
 
@@ -308,6 +307,11 @@ def _record(
         request_id=request_id,
         taken_by=team,
     )
+
+
+def _age(snapshot: Stored[SnapshotRecord]) -> tuple[int, int, float]:
+    """A restore writes many in one revision."""
+    return snapshot.record.epoch, snapshot.created, snapshot.record.created
 
 
 def _missing(collection: str, name: str) -> NotFound:

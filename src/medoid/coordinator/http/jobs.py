@@ -10,7 +10,7 @@ from aiohttp import web
 
 from medoid.api.jobs import ARROW, JobInfo, Result, Submit
 from medoid.api.results import read_result, with_public_names
-from medoid.catalog.jobs import OUTLINES, JobRecord, job_blob
+from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
@@ -25,6 +25,7 @@ from medoid.rows.ipc import decode_table
 
 class Listing(msgspec.Struct, forbid_unknown_fields=True):
     limit: Annotated[int, msgspec.Meta(ge=1, le=1_000)] = 100
+    kept: bool = False
 
 
 class Waiting(msgspec.Struct, forbid_unknown_fields=True):
@@ -51,6 +52,8 @@ class JobRoutes:
             Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
             Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
             Route("DELETE", one, self._cancel, "read", reply=JobInfo),
+            Route("POST", f"{one}/keep", self._keep, "read", reply=JobInfo),
+            Route("POST", f"{one}/delete", self._delete, "read"),
             Route("GET", f"{one}/result", self._result, "read", reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
             Route("GET", f"{one}/report", self._report, "read"),
@@ -65,7 +68,10 @@ class JobRoutes:
         """List the team's jobs, newest first. An admin sees every team's."""
         team = None if call.caller.role == "admin" else call.caller.team
         return await all_of(
-            map(self._jobs.requests.shown, await self._jobs.catalog.newest(call.query.limit, team))
+            map(
+                self._jobs.requests.shown,
+                await self._jobs.catalog.newest(call.query.limit, team, call.query.kept),
+            )
         )
 
     async def _show(self, call: Call) -> JobInfo:
@@ -78,6 +84,17 @@ class JobRoutes:
         """Cancel a job. One that has ended stays as it is."""
         call.means(OUTLINES.prefix + call.path["job"])
         return await self._jobs.cancel(await self._own(call))
+
+    async def _keep(self, call: Call) -> JobInfo:
+        """Keep a finished job's result and its snapshot, in backups too, until the job is deleted."""
+        call.means(OUTLINES.prefix + call.path["job"])
+        return await self._jobs.keep(await self._own(call))
+
+    async def _delete(self, call: Call) -> None:
+        """Delete a job that has ended, kept or not, with its result."""
+        call.means(OUTLINES.prefix + call.path["job"])
+        if not await DELETED_JOBS.get(self._data.context.etcd, call.path["job"]):
+            await self._jobs.delete(await self._own(call))
 
     async def _result(self, call: Call) -> Result | web.Response:
         """A finished job's result, as JSON or Arrow."""

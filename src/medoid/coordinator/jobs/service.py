@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import secrets
 import time
@@ -14,7 +15,8 @@ import pyarrow as pa
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import list_digest
-from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
+from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, job_blob
+from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
@@ -68,6 +70,8 @@ class Jobs:
         try:
             async with asyncio.timeout(asked.timeout):
                 while not (record := await self.catalog.get(job)):
+                    if await DELETED_JOBS.get(self._context.etcd, job):
+                        raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
                     await self._check_room(team)
                     if record := await self._accept(asked, uid, job, team, submitted, submission):
                         break
@@ -116,6 +120,35 @@ class Jobs:
         if run := self._runs.get(record.info.job):
             run.task.cancel()
         return await self.requests.shown(await self.record(record.info.job))
+
+    async def keep(self, record: JobRecord) -> JobInfo:
+        while not (stored := await self._ended(record)).record.info.kept:
+            if stored.record.info.state != "done":
+                raise Conflict(
+                    f"the job {stored.key!r} has no result to keep: it was {stored.record.info.state}"
+                )
+            await self._data.snapshots.of_job(stored.record)
+            await self.catalog.keep(stored)
+        return await self.requests.shown(stored.record)
+
+    async def delete(self, record: JobRecord) -> None:
+        window = math.ceil(self._context.config.request_ttl)
+        with contextlib.suppress(NotFound):  # another copy of this request came first
+            while stored := await self._ended(record):
+                lease = int((await self._context.etcd.call("lease/grant", {"TTL": window}))["ID"])
+                self._data.quota.tally(record.info.team, RECORD_BYTES // 4)
+                if await self.catalog.delete(stored, lease):
+                    return
+
+    async def _ended(self, record: JobRecord) -> Stored[JobRecord]:
+        """That very job as it is now."""
+        job = record.info.job
+        stored = await JOBS.get(self._context.etcd, job)
+        if stored is None or stored.record.info.submitted != record.info.submitted:
+            raise NotFound(f"there is no job {job!r}")
+        if stored.record.info.state == "running":
+            raise Conflict(f"the job {job!r} is still running: wait for it, or cancel it")
+        return stored
 
     async def oversee(self) -> None:
         """Drive the jobs that have no driver, and stop driving those that have ended or have another."""

@@ -1,62 +1,83 @@
-"""Dropping what has had its time: snapshots, the blobs of unnamed epochs, and etcd's history."""
+"""Dropping what has had its time: jobs, snapshots, the blobs that neither needs, and etcd's history."""
 
 import contextlib
 import time
 from collections import deque
+from collections.abc import AsyncIterator
 
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
+from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
 
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
 _DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request ID cannot create it again
+_UNCLAIMED_FOR = 3_600  # seconds; release 0.1.0 stores a job's lists before its record
 _HISTORY = 30.0  # seconds; a scan must finish within it
 
 
 class Expiry:
     def __init__(self, context: Context, clock: Clock) -> None:
         self._etcd = context.etcd
-        self._ttl = context.config.snapshot_ttl
+        self._config = context.config
         self._dropped_for = max(_DROPPED_FOR, 2 * context.config.request_ttl)
         self._clock = clock
+        self._unclaimed_since: dict[str, float] = {}
         self._revisions: deque[tuple[float, int]] = deque()
 
     async def expire(self, stock: Stock) -> None:
-        await self._expire_snapshots(stock)
-        await self._expire_blobs(stock)
-        long_ago = await self._clock.now() - self._dropped_for
-        async for stored in breathing(stock.dropped):
-            if isinstance(stored.record, Dropped) and stored.record.at < long_ago:
-                await self._etcd.txn([DROPPED.unchanged(stored)], [DROPPED.delete(stored.key)])
+        for kind in self._jobs, self._snapshots, self._blobs_of_epochs, self._blobs_of_jobs, self._dropped:
+            await self._etcd.in_batches([op async for op in kind(stock)])
 
-    async def _expire_snapshots(self, stock: Stock) -> None:
+    async def _jobs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        long_ago = time.time() - self._config.job_ttl
+        async for stored in breathing(stock.jobs):
+            info = stored.record.info
+            if info.state != "running" and not info.kept and info.submitted + info.seconds < long_ago:
+                yield etcd.only_if(
+                    [OUTLINES.unchanged(stored)], [OUTLINES.delete(stored.key), *erasing(stored.record)]
+                )
+
+    async def _snapshots(self, stock: Stock) -> AsyncIterator[etcd.Op]:
         """Those that were deleted, or are automatic and old, unless a result names them."""
-        now = await self._clock.now()
+        long_ago = await self._clock.now() - self._config.snapshot_ttl
         async for stored in breathing(stock.snapshots):
             key, record = stored.key, stored.record
-            old = record.name.startswith(AUTOMATIC) and now - record.used > self._ttl
+            old = record.name.startswith(AUTOMATIC) and record.used < long_ago
             if (old or record.deleted) and key not in stock.cited_by:
                 no_new_job = LAST_JOBS.not_written_after(key, stock.revision)
-                await self._etcd.txn(
+                yield etcd.only_if(
                     [SNAPSHOTS.unchanged(stored), PINS.none_under(key + "/"), no_new_job],
                     [SNAPSHOTS.delete(key), LAST_JOBS.delete(key)],
                 )
 
-    async def _expire_blobs(self, stock: Stock) -> None:
-        current = {uid: head.epoch for uid, head in stock.heads.items()}
+    async def _blobs_of_epochs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        heads = stock.heads
         named = {(each.key.partition("/")[0], each.record.epoch) async for each in breathing(stock.snapshots)}
-        dead = []
         async for blob in breathing(stock.blobs):
             if blob.key.startswith(_OF_AN_EPOCH):
                 _, uid, epoch, _ = blob.key.split("/", 3)
-                if uid not in current or (int(epoch) < current[uid] and (uid, int(epoch)) not in named):
-                    dead.append(blob.key)
-        for start in range(0, len(dead), etcd.MAX_OPS):
-            await self._etcd.txn((), [BLOBS.delete(key) for key in dead[start : start + etcd.MAX_OPS]])
+                if uid not in heads or (int(epoch) < heads[uid].epoch and (uid, int(epoch)) not in named):
+                    yield BLOBS.delete(blob.key)
+
+    async def _blobs_of_jobs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        jobs, now = {job.key async for job in breathing(stock.jobs)}, time.monotonic()
+        before, self._unclaimed_since = self._unclaimed_since, {}
+        async for blob in breathing(stock.blobs):
+            if (job := job_of_blob(blob.key)) and job not in jobs:
+                since = self._unclaimed_since[blob.key] = before.get(blob.key, now)
+                if now - since > _UNCLAIMED_FOR:
+                    yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
+
+    async def _dropped(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        long_ago = await self._clock.now() - self._dropped_for
+        async for stored in breathing(stock.dropped):
+            if isinstance(stored.record, Dropped) and stored.record.at < long_ago:
+                yield etcd.only_if([DROPPED.unchanged(stored)], [DROPPED.delete(stored.key)])
 
     async def compact_history(self) -> None:
         self._revisions.append((time.monotonic(), self._etcd.revision))

@@ -8,6 +8,7 @@ from medoid.catalog import etcd
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, RETIRED, SCHEMAS, Collection, SnapshotRecord
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
@@ -56,8 +57,8 @@ class _Count:
             self.record(job.record.info.team, job, _JOB_INDEX_BYTES)
         async for blob in breathing(self.stock.blobs):
             match blob.key.split("/"):
-                case ["jobs", folder, _]:
-                    team = teams.get(folder.partition("-")[2])
+                case ["jobs", *_]:
+                    team = teams.get(job_of_blob(blob.key) or "")
                 case ["epochs" | "frames", uid, epoch, _]:
                     team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid), 0))[0]
                 case _:
