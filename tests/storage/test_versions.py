@@ -123,3 +123,42 @@ def test_the_parts_of_a_split_partition_read_and_count_only_their_own_rows():
         parts = [segment.share_of(segment.within(segments, Span.of(i, 24)), epoch, SCHEMA) for i in range(24)]
         assert pa.concat_tables(parts) == segment.share_of(segments, epoch, SCHEMA)
         assert segment.count_live(segments, epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))
+
+
+WRITES = st.lists(st.tuples(st.sampled_from(["insert", "delete"]), IDS, st.booleans()), max_size=5)
+
+
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(WRITES, IDS, WRITES, st.randoms())
+def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after, random):
+    segments, snapshots, through = [], [], len(before)
+    for epoch, (kind, ids, named) in enumerate([*before, ("delete", purged, True), *after], 1):
+        applied = writes.apply(
+            writes.label([(batch_of(kind, ids, epoch), epoch, 0)]), segments, epoch, SCHEMA
+        )
+        segments += [stored(applied.versions)] if applied.versions else []
+        snapshots += [epoch] * (named and random.random() < 0.8)
+        if segments and random.random() < 0.3 and (merged := segment.merge_and_prune(segments, snapshots)):
+            segments = [stored(merged)]
+    shares = {at: segment.share_of(segments, at, SCHEMA) for at in [*snapshots, epoch]}
+    wanted = last_writes(keys_of(purged))
+    names = set(wanted[ID].to_pylist())
+
+    def old(rows):  # a vector's value is the epoch that wrote it
+        return [row for row in rows.to_pylist() if row[ID] in names and 0 < row[VECTOR][0] <= through]
+
+    changes = segment.lifetimes(segments, wanted, through)
+    for at, share in shares.items():
+        assert sum(by for when, by in changes.items() if when <= at) == len(old(share))
+    while segments and (left := [*map(np.any, masks := segment.to_purge(segments, wanted, through))]).count(
+        True
+    ):
+        at = left.index(True)
+        rest = segment.without(segments[at], masks[at])
+        segments[at : at + 1] = [stored(rest)] if rest else []
+        assert all(
+            segment.share_of(segments, at, SCHEMA) == share for at, share in shares.items() if not old(share)
+        )
+    assert not any(map(old, segments))
+    again = {f"id{one}" for kind, ids, _ in after if kind == "insert" for one in ids}
+    assert not any(names.intersection(each[ID].to_pylist()) - again for each in segments)

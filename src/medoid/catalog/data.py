@@ -111,6 +111,7 @@ UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased fo
 SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
 SCHEMAS = Table("schemas/", Schema)  # uid/digest
 RETIRED = Table("retired-snapshots/", str)  # uid/name
+RETIRED_BY_PURGE = "$purge"  # in place of the name
 PINS = Table("pins/", str)  # uid/snapshot/job while it runs, or uid/snapshot/job/kept
 LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry of a job that it has not seen
 IMPORTS = Table("imports/", Import)  # uid/import

@@ -4,8 +4,10 @@ A hold is a blob that lists a backup's files. One record lists the holds, oldest
 releases nothing: only word that a whole one is safely stored counts against those before it, and only once.
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
@@ -16,9 +18,27 @@ from medoid.errors import NotFound
 
 HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+UNKNOWN = ""
+"""In place of a uid, for files of which it is not known whose they are."""
+_OF = "@"  # in a hold, this and a collection's uid come before that collection's files
 _LEDGER = Table("backups", list[HeldBackup])
 
 Ledger = list[HeldBackup]
+
+
+def encode_hold(files: Mapping[str, Iterable[str]]) -> bytes:
+    """From the names of each collection's files, by uid."""
+    return msgspec.json.encode([name for uid, names in files.items() for name in (_OF + uid, *names)])
+
+
+def decode_hold(hold: memoryview) -> dict[str, frozenset[str]]:
+    files, uid = defaultdict(set), UNKNOWN
+    for name in msgspec.json.decode(hold, type=list[str]):
+        if name.startswith(_OF):
+            uid = name.removeprefix(_OF)
+        else:
+            files[uid].add(name)
+    return {uid: frozenset(names) for uid, names in files.items()}
 
 
 class Holds:

@@ -12,12 +12,13 @@ results/DIGEST          the ID of the last job that answered this very request
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
 """
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from medoid.api.jobs import JobInfo, State
+from medoid.api.jobs import Failure, JobInfo, State
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
@@ -187,6 +188,26 @@ class JobCatalog:
         ]
         return (await self._etcd.txn([JOBS.unchanged(stored)], ops)).succeeded
 
+    async def erase(self, jobs: Sequence[str], failure: Failure) -> None:
+        """Make each of the jobs whose snapshot is gone a refused one, with no files."""
+
+        def refusing(stored: Stored[JobRecord]) -> Op:
+            old, job = stored.record, stored.key
+            seconds = max(0, time.time() - old.info.submitted)  # so that its reason stays for a while
+            info = msgspec.structs.replace(
+                old.info, state="refused", failure=failure, kept=False, seconds=seconds
+            )
+            gone = [f"running/{job}", f"drivers/{job}", *(_KEPT + key for key in _listing_keys(info))]
+            ops = [
+                JOBS.put(job, msgspec.structs.replace(old, info=info, request_in_file=False)),
+                *map(etcd.delete, gone),
+                *map(PINS.delete, (f"{old.snapshot_key}/{job}", _kept_pin(old))),
+                BLOBS.delete_under(job_blob(info, "")),
+            ]
+            return etcd.only_if([JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key)], ops)
+
+        await self._etcd.in_batches(map(refusing, await self._get_many(jobs)))
+
     async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
         """Store a job's last state, unless it has already ended."""
         job = record.info.job
@@ -236,13 +257,13 @@ class JobCatalog:
     async def newest(self, limit: int, team: str | None, kept: bool = False) -> list[JobRecord]:
         prefix = _KEPT * kept + ("history/" if team is None else f"teams/{team}/")
         (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit)])).reads
-        return await self._get_many([_job_of(entry) for entry in entries])
+        return [stored.record for stored in await self._get_many(list(map(_job_of, entries)))]
 
-    async def _get_many(self, jobs: Sequence[str]) -> list[JobRecord]:
+    async def _get_many(self, jobs: Sequence[str]) -> list[Stored[JobRecord]]:
         found = []
         for start in range(0, len(jobs), etcd.MAX_OPS):
             outcome = await self._etcd.txn(
                 (), [etcd.read(f"jobs/{job}") for job in jobs[start : start + etcd.MAX_OPS]]
             )
-            found += [records.decode(entry.value, JobRecord) for read in outcome.reads for entry in read]
+            found += [JOBS.decode(entry) for read in outcome.reads for entry in read]
         return found

@@ -18,7 +18,7 @@ from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
 from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLDS, Holds
+from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.garbage import GRACE
@@ -58,11 +58,10 @@ class Backups:
                 tokens=tokens.by_digest,
                 keep=keep,
             )
-            parts = await asyncio.gather(*map(self._files, backup.collections))
-            files = [file.name for part in parts for file in part]
+            files = await self._names(backup.collections)
             await self._hold(HeldBackup(id=backup.id, left=asked.keep), files)
             if time.monotonic() - began < _HOLD_WITHIN:
-                if (await self._holders()).keys() >= set(files):
+                if (await self._holders()).keys() >= set().union(*files.values()):
                     await self._holds.mark_whole(backup.id)
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
@@ -87,12 +86,12 @@ class Backups:
         if backup.time.catalog in await foreign.abandoned(self._etcd):
             raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
         holders = await self._holders()
-        found = [name for name in holders if name.startswith(f"{backup.time.catalog}-")]
+        found = {name for name in holders if name.startswith(f"{backup.time.catalog}-")}
         whole, lost = await self._locate(backup, holders)
         if lost and not options.skip_lost:
             raise Conflict(
                 f"no running node has all the files of {some_of(lost)}: start every node and try "
-                "again, or leave such collections out with --skip-lost"
+                "again, or leave such collections out with --skip-lost. A purge erases backups' files too"
             )
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
@@ -104,7 +103,8 @@ class Backups:
                 await Tokens(self._etcd).add(hashed, info)
             # This may be the wrong backup, so the others stay usable for a while.
             hold = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
-            await self._hold(hold, found)
+            files = await self._names(whole)
+            await self._hold(hold, files | {UNKNOWN: found.difference(*files.values())})
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
             now = int(backup.time.now) + LEAP
             finish = [
@@ -125,9 +125,14 @@ class Backups:
         segments = [segment.file for partition in layout.partitions for segment in partition.segments]
         return [*filter(None, [saved.head.layout]), *saved.blobs.values(), *segments]
 
-    async def _hold(self, backup: HeldBackup, files: list[str]) -> None:
+    async def _names(self, collections: list[Saved]) -> dict[str, set[str]]:
+        """Of each collection's files, by its uid."""
+        parts = zip(collections, await asyncio.gather(*map(self._files, collections)), strict=True)
+        return {saved.collection.uid: {file.name for file in files} for saved, files in parts}
+
+    async def _hold(self, backup: HeldBackup, files: dict[str, set[str]]) -> None:
         await self._holds.add(backup)
-        await self._data.blobs.put(HOLDS + backup.id, msgspec.json.encode(files))
+        await self._data.blobs.put(HOLDS + backup.id, encode_hold(files))
 
     async def _catalog(self) -> str:
         await self._data.clock.refresh()

@@ -52,6 +52,9 @@ class Files:
         serve(app, calls.REMOVE, self._remove)
         serve(app, calls.INVENTORY, self._inventory)
         serve(app, calls.LIFETIMES, segments.lifetimes)
+        serve(app, calls.TRACE, segments.trace)
+        serve(app, calls.ERASE, segments.erase)
+        serve(app, calls.HOLDING, segments.holding)
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
 

@@ -1,13 +1,14 @@
-"""The node's work on one partition's segments: sealing, compacting and searching them."""
+"""The node's work on one partition's segments: sealing, compacting, searching and purging them."""
 
 import msgspec
 import pyarrow as pa
 
+from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.node.box.board import Board
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, fetch_many
-from medoid.protocol.files import Built, Compact, FileRef, Put, Seal, Spread
+from medoid.protocol.files import Built, Compact, Erase, FileRef, Holding, Put, Seal, Spread, Trace, Traces
 from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all
@@ -72,10 +73,45 @@ class Segments:
         return await self._write(order, *await self._shelf.work(build))
 
     async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
-        keys = [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
-        return await self._shelf.work(segment.lifetimes, keys, decode_table(bulk))
+        return await self._shelf.work(segment.lifetimes, await self._keys(files), decode_table(bulk))
 
-    async def _write(self, order: Seal | Compact, built: Built, file: Packed | None) -> Built:
+    async def trace(self, asked: Trace, bulk: memoryview) -> Traces:
+        keys, wanted = await self._keys(asked.segments), decode_table(bulk)
+
+        def look() -> Traces:
+            masks = segment.to_purge(keys, wanted, asked.through)
+            oldest = next((at for at, mask in enumerate(masks) if mask.any()), None)
+            return Traces(segment.lifetimes(keys, wanted, asked.through), oldest)
+
+        return await self._shelf.work(look)
+
+    async def erase(self, order: Erase, bulk: memoryview) -> Built:
+        file = order.segments[order.at]
+        async with self._board.room(_COPIES_IN_MEMORY * file.size, quick=False):
+            keys, (sections,) = await self._keys(order.segments), await self._shelf.read([file])
+
+            def build() -> tuple[Built, Packed | None]:
+                purged = segment.to_purge(keys, decode_table(bulk), order.through)[order.at]
+                return _pack(segment.without(segment.read_segment(sections), purged))
+
+            return await self._write(order, *await self._shelf.work(build))
+
+    async def holding(self, asked: Holding, bulk: memoryview) -> list[str]:
+        wanted = decode_table(bulk)
+
+        def may_hold(name: str) -> bool:
+            try:
+                (keys,) = self._shelf.disk.read(name, None, (segment.KEYS_SECTION,))
+            except Unavailable:
+                return name in self._shelf.disk.damaged()
+            return any(segment.lifetimes([decode_table(keys)], wanted, asked.through).values())
+
+        return [name for name in asked.names if await self._shelf.work(may_hold, name)]
+
+    async def _keys(self, files: list[FileRef]) -> list[pa.Table]:
+        return [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
+
+    async def _write(self, order: Seal | Compact | Erase, built: Built, file: Packed | None) -> Built:
         if file is None:
             return built
         holders = await self._shelf.spread(

@@ -128,6 +128,37 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     targets: list[Target]
 
 
+class Trace(msgspec.Struct, frozen=True):
+    """Look through one partition for what a purge of the IDs in the bulk must erase."""
+
+    through: int
+    """The last epoch that the purge covers."""
+    segments: list[FileRef]
+
+
+class Traces(msgspec.Struct, frozen=True):
+    changes: dict[int, int]
+    """`segment.lifetimes` of the versions to erase."""
+    oldest: int | None
+    """The first segment that has any."""
+
+
+class Erase(Trace, frozen=True, kw_only=True):
+    """Write one of the segments again, without them."""
+
+    at: int
+    name: str
+    stamp: int
+    targets: list[Target]
+
+
+class Holding(msgspec.Struct, frozen=True):
+    """Which of these segments on the node's disk may have a row of the IDs in the bulk, up to that epoch?"""
+
+    through: int
+    names: list[str]
+
+
 class Built(msgspec.Struct, frozen=True, kw_only=True):
     """A segment that is durable on two machines. One with no versions is not written."""
 
@@ -148,5 +179,8 @@ REMOVE = Rpc("remove", Remove, type(None))
 INVENTORY = Rpc("inventory", str, Inventory)
 LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
 """`segment.lifetimes`, for the table of IDs in the bulk."""
+TRACE = Rpc("trace", Trace, Traces)
+ERASE = Rpc("erase", Erase, Built)
+HOLDING = Rpc("holding", Holding, list[str])
 SEAL = Rpc("seal", Seal, Built)
 COMPACT = Rpc("compact", Compact, Built)

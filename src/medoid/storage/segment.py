@@ -103,14 +103,17 @@ def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> li
     return found
 
 
-def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table) -> dict[int, int]:
-    """By how much each epoch changed the number of live rows among the wanted, sorted (HASH, ID)."""
+def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = np.inf) -> dict[int, int]:
+    """By how much each epoch changed the number of live rows among the wanted, sorted (HASH, ID).
+
+    Only rows that were written `through` that epoch count.
+    """
     if not (found := versions_with(segments, wanted[HASH].to_numpy())):
         return {}
     versions = join(found)
     versions = versions.filter(pc.is_in(versions[ID], wanted[ID].combine_chunks()))
     order, followed = group_by_id(versions)
-    live = ~versions[DELETED].to_numpy()[order]
+    live = (~versions[DELETED].to_numpy() & (versions[EPOCH].to_numpy() <= through))[order]
     change = live.astype(np.int64) - np.roll(live & followed, 1)
     epochs, which = np.unique(versions[EPOCH].to_numpy()[order], return_inverse=True)
     return dict(zip(epochs.tolist(), np.bincount(which, change).astype(np.int64).tolist(), strict=True))
@@ -131,6 +134,29 @@ def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
         hashes = versions[HASH].to_numpy()[_live(versions, epoch)]
         np.add.at(counts, partition_of(hashes, span.partitions) - span.first, 1)
     return counts.tolist()
+
+
+def to_purge(segments: Sequence[pa.Table], wanted: pa.Table, through: int) -> list[np.ndarray]:
+    """Which of each segment's versions a purge erases, once its delete is sealed after the epoch `through`.
+
+    They are the wanted IDs' versions up to that epoch, and their tombstones unless an ID was written again.
+    """
+    ids = wanted[ID].combine_chunks()
+    named = [pc.is_in(keys[ID], ids).to_numpy() for keys in segments]
+    later = [keys[EPOCH].to_numpy() > through for keys in segments]
+    parts = list(zip(segments, named, later, strict=True))
+    again = pa.concat_arrays(
+        [
+            keys[ID].filter(mask & new & ~keys[DELETED].to_numpy()).combine_chunks()
+            for keys, mask, new in parts
+        ]
+    )
+    return [mask & ~(new & pc.is_in(keys[ID], again).to_numpy()) for keys, mask, new in parts]
+
+
+def without(versions: pa.Table, purged: np.ndarray) -> pa.Table:
+    """A copy, so that no byte of those versions stays behind in a buffer."""
+    return versions.take(np.flatnonzero(~purged)).combine_chunks()
 
 
 def share_of(segments: Sequence[pa.Table], epoch: int, schema: Schema) -> pa.Table:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -23,7 +23,7 @@ from medoid.catalog.data import (
     File,
     Receipt,
 )
-from medoid.catalog.etcd import Compare
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
@@ -68,6 +68,7 @@ class _Once(NamedTuple):
     origin: int = 0
     by_name: str | None = None
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
+    along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
 
 
 class Intake:
@@ -96,14 +97,16 @@ class Intake:
         size: int,
         body: str,
         by_name: bool = False,
+        along: tuple[Sequence[Compare], Sequence[Op]] = ((), ()),
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
         `by_name` is for a request that has not said which collection of this name it means.
+        `along` is more for the transaction that commits the write.
         """
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size)
-        once = await self._once(stored.record, write, by_name)
+        once = (await self._once(stored.record, write, by_name))._replace(along=along)
         for attempt in range(_ATTEMPTS):
             collection = stored.record
             if size <= _CHECKED_INLINE:
@@ -164,7 +167,8 @@ class Intake:
         """The receipt that now stands for the write, if one does, and the collection."""
         collection = stored.record
         keys = [once.key, once.by_name] if once.by_name else [once.key]
-        ops = [once.table.put(key, receipt, once.lease) for key in keys]
+        when, also = once.along
+        ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             batch = Batch(file=file, bulk=prepared.bulk, origin=once.origin, stamp=stamp)
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
@@ -175,7 +179,13 @@ class Intake:
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
         outcome = await self._etcd.txn(
-            [*map(once.table.absent, keys), once.guard, floor_allows(stamp), COLLECTIONS.unchanged(stored)],
+            [
+                *map(once.table.absent, keys),
+                once.guard,
+                floor_allows(stamp),
+                COLLECTIONS.unchanged(stored),
+                *when,
+            ],
             ops,
             [COLLECTIONS.read(collection.name), *map(once.table.read, keys)],
         )

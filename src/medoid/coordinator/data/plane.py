@@ -12,6 +12,7 @@ from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import Imports
 from medoid.coordinator.data.intake import Intake
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.purges import Purges
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
@@ -41,12 +42,14 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
+        self.purges = Purges(context.etcd, clock, self.sealer, self.blobs, quota)
         self.search = Search(context.peers, replicas, self.layouts)
         self._steward = Steward(context, clock, replicas, self.layouts)
 
     async def health(self) -> Health:
         health = await self._steward.health()
         health.notes += self.quota.notes()
+        health.notes += await self._steward.purger.notes()
         health.gauges += self.quota.gauges()
         return health
 

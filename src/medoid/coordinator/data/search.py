@@ -1,25 +1,44 @@
-"""Finding the snapshots that hold some IDs."""
+"""Finding the snapshots and segments that hold some IDs."""
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.data import Collection
+from medoid.catalog.layout import Partition
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.protocol.files import LIFETIMES
+from medoid.net.wire import M, Rpc
+from medoid.protocol.files import LIFETIMES, FileRef
 from medoid.rows.ipc import encode_table
-from medoid.rows.placement import arrange
-from medoid.rows.schema import ID
+from medoid.rows.placement import arrange, partition_offsets
+from medoid.rows.schema import HASH, ID
 
 _AT_ONCE = 128
+A = TypeVar("A")
+
+
+class Found(NamedTuple, Generic[A]):
+    index: int  # type: ignore[assignment]
+    partition: Partition
+    wanted: pa.Table
+    """The IDs that belong there."""
+    answer: A
+
+
+def live_at(changes: Mapping[int, int], epochs: Sequence[int]) -> list[int]:
+    """The count at each of the epochs, given by how much each epoch changed it."""
+    when = sorted(changes)
+    live = np.cumsum([0, *(changes[epoch] for epoch in when)])
+    return live[np.searchsorted(when, epochs, "right")].tolist()
 
 
 class Search:
@@ -30,25 +49,35 @@ class Search:
 
     async def count_at(self, collection: Collection, ids: pa.Array, epochs: Sequence[int]) -> list[int]:
         """How many of the IDs are live at each snapshot's epoch, from one pass over their versions."""
+        wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
+        changes: Counter[int] = Counter()
+        for found in await self.ask(collection, wanted, LIFETIMES, lambda files: files):
+            changes.update(found.answer)
+        return live_at(changes, epochs)
+
+    async def ask(
+        self,
+        collection: Collection,
+        wanted: pa.Table,
+        rpc: Rpc[M, A],
+        message: Callable[[list[FileRef]], M],
+    ) -> list[Found[A]]:
+        """Send `message(its segments)` to a holder of each partition that may have some of the sorted IDs."""
         head = await self._layouts.head(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
-        wanted, offsets = await asyncio.to_thread(
-            arrange, pa.table({ID: ids}), collection.partitions, collection.placement_key
-        )
-        changes: Counter[int] = Counter()
+        offsets = partition_offsets(wanted[HASH].to_numpy(), len(layout.partitions))
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 
-        async def search(index: int) -> None:
-            if files := [self._replicas.ref(segment.file) for segment in layout.partitions[index].segments]:
-                async with turns:
-                    bulk = [encode_table(wanted[offsets[index] : offsets[index + 1]])]
-                    urls = sorted(files[0].urls, key=lambda url: not self._peers.is_up(url))
-                    attempts = (partial(self._peers.call, url, LIFETIMES, files, bulk) for url in urls)
-                    changes.update(
-                        await hedges.first_answer(attempts, 1, f"partition {index} cannot be searched")
-                    )
+        async def search(index: int) -> Found[A]:
+            partition = layout.partitions[index]
+            files = [self._replicas.ref(segment.file) for segment in partition.segments]
+            async with turns:
+                ids = wanted[offsets[index] : offsets[index + 1]]
+                bulk = [encode_table(ids)]
+                urls = sorted(files[0].urls, key=lambda url: not self._peers.is_up(url))
+                attempts = (partial(self._peers.call, url, rpc, message(files), bulk) for url in urls)
+                answer = await hedges.first_answer(attempts, 1, f"partition {index} cannot be searched")
+            return Found(index, partition, ids, answer)
 
-        await all_of(map(search, np.flatnonzero(np.diff(offsets)).tolist()))
-        when = sorted(changes)
-        live = np.cumsum([0, *(changes[epoch] for epoch in when)])
-        return live[np.searchsorted(when, epochs, "right")].tolist()
+        indexes = np.flatnonzero(np.diff(offsets)).tolist()
+        return await all_of(search(at) for at in indexes if layout.partitions[at].segments)

@@ -16,6 +16,7 @@ from medoid.catalog.data import (
     LAST_JOBS,
     PINS,
     RETIRED,
+    RETIRED_BY_PURGE,
     SCHEMAS,
     SNAPSHOTS,
     Collection,
@@ -109,6 +110,9 @@ class Snapshots:
     async def get(self, collection: Collection, name: str) -> SnapshotRecord:
         stored = await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
         if stored is None or stored.record.deleted:
+            retired = await RETIRED.get(self._etcd, f"{collection.uid}/{name}")
+            if retired and retired.record == RETIRED_BY_PURGE:
+                raise NotFound(f"snapshot {name!r} of {collection.name!r} held purged rows, and was retired")
             raise _missing(collection.name, name)
         return stored.record
 
@@ -315,5 +319,5 @@ def _age(snapshot: Stored[SnapshotRecord]) -> tuple[int, int, float]:
 
 
 def _missing(collection: str, name: str) -> NotFound:
-    hint = " (automatic snapshots expire)" if name.startswith(AUTOMATIC) else ""
+    hint = " (automatic snapshots expire, and a purge retires them)" if name.startswith(AUTOMATIC) else ""
     return NotFound(f"{collection!r} has no snapshot {name[:200]!r}{hint}")

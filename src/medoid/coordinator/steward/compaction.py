@@ -16,6 +16,7 @@ from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.tiers import to_merge
+from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
@@ -24,11 +25,11 @@ from medoid.protocol.files import COMPACT, Compact, Target
 log = logging.getLogger(__name__)
 
 _QUIET_AFTER = 15.0  # seconds without a seal
-_RATE = 40e6
+RATE = 40e6  # bytes a second, on each box
 _REST_AFTER_FAILURE = 30.0
 
 
-class _Merged(NamedTuple):
+class Merged(NamedTuple):
     partition: int
     inputs: tuple[Segment, ...]
     output: tuple[Segment, ...]
@@ -62,14 +63,14 @@ class Compaction:
         return progress
 
     async def _compact(self, collection: Collection, head: Head, quiet: bool, importing: bool) -> bool:
-        uid, nodes = collection.uid, self._context.members.nodes
+        uid = collection.uid
         layout = await self._layouts.load(uid, head)
         epochs: list[int] = []
         if any(partition.dead for partition in layout.partitions):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({s.record.epoch for s in await SNAPSHOTS.scan(self._context.etcd, uid + "/")})
         builds = Builds(self._context.peers, self._clock, self._replicas)
-        merged: list[_Merged] = []
+        merged: list[Merged] = []
 
         async def merge(index: int, partition: Partition, run: range, size: int) -> None:
             inputs = partition.segments[run.start : run.stop]
@@ -89,24 +90,28 @@ class Compaction:
             dead = partition.dead - sum(segment.versions for segment in inputs) + built.versions
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
             output = (Segment(file, built.versions, inputs[0].first_epoch),) if built.versions else ()
-            merged.append(_Merged(index, inputs, output, pruned))
+            merged.append(Merged(index, inputs, output, pruned))
 
         work = []
         async for index, partition in breathing(enumerate(layout.partitions)):
             if (run := to_merge(partition, epochs, quiet, importing)) and (uid, index) not in self._resting:
                 size = sum(partition.segments[at].file.size for at in run)
-                box = next((nodes[name].box for name in partition.homes if name in nodes), "")
+                box = home_box(self._context.members, partition)
                 work.append((box, size, partial(merge, index, partition, run, size)))
         if not work:
             return False
         async with self._clock.stamp() as stamp:
-            await in_waves(work, _RATE, lanes=1)
+            await in_waves(work, RATE, lanes=1)
             return bool(merged) and await self._layouts.update(
-                collection, partial(_with_merged, merged), stamp
+                collection, partial(with_merged, merged), stamp
             )
 
 
-def _with_merged(merged: list[_Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
+def home_box(members: Members, partition: Partition) -> str:
+    return next((members.nodes[name].box for name in partition.homes if name in members.nodes), "")
+
+
+def with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
     """A merge whose inputs are no longer all there is left out, and its file becomes garbage."""
     partitions = list(layout.partitions)
     for index, inputs, output, pruned in merged:

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-
-import msgspec
+from typing import NamedTuple
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS
-from medoid.catalog.holds import HOLDS
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.holds import HOLDS, decode_hold
+from medoid.catalog.purges import UNHELD
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -22,14 +23,40 @@ GRACE = 30.0  # seconds in which running jobs and backups can still use a file t
 _ANY_STAMP = 1 << 62  # another catalog's clock says nothing about ours
 
 
+class Held(NamedTuple):
+    """The files of one collection that the nodes keep for one backup."""
+
+    backup: str
+    uid: str
+    files: frozenset[str]
+
+
+class HeldFiles:
+    def __init__(self, store: Etcd, replicas: Replicas) -> None:
+        self._etcd = store
+        self._replicas = replicas
+        self._holds: dict[str, dict[str, frozenset[str]]] = {}
+
+    async def read(self) -> list[Held]:
+        unheld = {stored.key for stored in await UNHELD.scan(self._etcd)}
+        holds, held = {}, []
+        for stored in await BLOBS.scan(self._etcd, HOLDS):
+            file, backup = stored.record, stored.key.removeprefix(HOLDS)
+            holds[file.name] = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
+            held += [Held(backup, uid, files) for uid, files in holds[file.name].items()]
+        self._holds = holds
+        keys = [f"{each.backup}/{each.uid}" for each in held]
+        await self._etcd.in_batches(map(UNHELD.delete, unheld.difference(keys)))  # of released backups
+        return [each for each, key in zip(held, keys, strict=True) if key not in unheld]
+
+
 class Garbage:
-    def __init__(self, context: Context, clock: Clock, replicas: Replicas, survey: Survey) -> None:
+    def __init__(self, context: Context, clock: Clock, held: HeldFiles, survey: Survey) -> None:
         self._context = context
         self._clock = clock
-        self._replicas = replicas
+        self._held = held
         self._survey = survey
         self._unlisted_since: dict[str, dict[str, float]] = {}
-        self._holds: dict[str, frozenset[str]] = {}
 
     def forget(self) -> None:
         """Start every grace period again, since a file may be listed while nobody looks."""
@@ -60,7 +87,7 @@ class Garbage:
                 due[node] = names
             await asyncio.sleep(0)
         if due:
-            spared = await self._held() - listed
+            spared = set[str]().union(*(each.files for each in await self._held.read())) - listed
             await asyncio.gather(
                 *(
                     self._remove(node, {name for name in names if name.startswith(prefix)} - spared, floor)
@@ -68,16 +95,6 @@ class Garbage:
                     for prefix, floor in ((ours, listing.floor), (abandoned, _ANY_STAMP))
                 )
             )
-
-    async def _held(self) -> set[str]:
-        holds = {}
-        for stored in await BLOBS.scan(self._context.etcd, HOLDS):
-            file = stored.record
-            holds[file.name] = self._holds.get(file.name) or msgspec.json.decode(
-                await self._replicas.read(file), type=frozenset[str]
-            )
-        self._holds = holds
-        return set().union(*holds.values())
 
     async def _remove(self, node: str, names: set[str], floor: int) -> None:
         if names:

@@ -9,6 +9,7 @@ from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, RETIRED, SCHEMAS, Collection, SnapshotRecord
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
+from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
@@ -20,7 +21,7 @@ from medoid.protocol.copies import COPIES
 
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
-_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS)
+_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, PURGES)
 
 
 class _Count:
@@ -61,6 +62,8 @@ class _Count:
                     team = teams.get(job_of_blob(blob.key) or "")
                 case ["epochs" | "frames", uid, epoch, _]:
                     team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid), 0))[0]
+                case ["purges", uid, _]:
+                    team = self.owners.get(uid)
                 case _:
                     continue
             self.record(team, blob)

@@ -17,10 +17,13 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
+from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.expiry import Expiry
-from medoid.coordinator.steward.garbage import Garbage
+from medoid.coordinator.steward.garbage import Garbage, HeldFiles
 from medoid.coordinator.steward.health import check_health
 from medoid.coordinator.steward.ledger import Accountant
+from medoid.coordinator.steward.purger import Purger
+from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
@@ -45,11 +48,15 @@ class Steward:
         self._health_survey = Survey(context, clock, layouts, blobs)
         self._health_lock = asyncio.Lock()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
-        self._garbage = Garbage(context, clock, replicas, self._survey)
+        held = HeldFiles(context.etcd, replicas)
+        self._garbage = Garbage(context, clock, held, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs)
+        erasure = Erasure(context, clock, replicas, layouts, self._stocktaker, self._expiry)
+        survey = Survey(context, clock, layouts, blobs)
+        self.purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -60,6 +67,7 @@ class Steward:
             every(0.2, self._mend),
             every(0.2, self._compact),
             every(2, self._expire),
+            every(0.2, self._purge),
             every(60, self._forget_dropped),
             every(10, self._erase_credentials),
         )
@@ -124,6 +132,11 @@ class Steward:
     async def _erase_credentials(self) -> None:
         if self.elected:
             await erase_credentials(self._context.etcd)
+
+    async def _purge(self) -> None:
+        start = time.monotonic()
+        if self.elected and not await self.purger.run():
+            await asyncio.sleep(_rest_since(start, 1))
 
     async def _forget_dropped(self) -> None:
         self._layouts.forget_all_but({head.key for head in await HEADS.scan(self._context.etcd)})

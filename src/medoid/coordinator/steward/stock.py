@@ -32,14 +32,15 @@ class Stocktaker:
         self._dropped = Mirror(store, DROPPED)
         self._jobs = Mirror(store, OUTLINES)
 
-    async def take(self) -> Stock:
+    async def take(self, exactly: bool = False) -> Stock:
+        """If `exactly`, with no record that was deleted before the call."""
         revision = (await self._etcd.txn((), ())).revision
         batches = await BATCHES.scan(self._etcd)  # before the heads, so no row is in neither
         # In this order, an epoch that is neither the head nor named can never be named again.
-        blobs = await self._blobs.refresh()
+        blobs = await self._blobs.refresh(exactly)
         heads = {head.key: head.record for head in await HEADS.scan(self._etcd)}
-        snapshots = await self._snapshots.refresh()
-        jobs, cited_by = await self._jobs.refresh(), defaultdict(set)
+        snapshots = await self._snapshots.refresh(exactly)
+        jobs, cited_by = await self._jobs.refresh(exactly), defaultdict(set)
         async for job in breathing(jobs):
             if job.record.info.state in ("running", "done"):
                 cited_by[job.record.snapshot_key].add(job.record.info.team)

@@ -1,0 +1,69 @@
+"""Starting a purge, and looking one up. The steward does the work."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import AsyncIterator
+
+import pyarrow as pa
+
+from medoid.api.collections import Write
+from medoid.api.purges import PurgeInfo
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import Collection
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.layout import digest_of
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
+from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.quota import RECORD_BYTES, Quota
+from medoid.coordinator.data.sealer import Sealer
+from medoid.errors import Busy, NotFound
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import arrange
+from medoid.rows.schema import ID
+
+MAX_UNFINISHED = 100
+
+
+def purge_id(write: Write) -> str:
+    """The same for every copy of a request that has an ID."""
+    return digest_of(write.ticket, write.request_id or secrets.token_hex())[:16]
+
+
+class Purges:
+    def __init__(self, store: Etcd, clock: Clock, sealer: Sealer, blobs: Blobs, quota: Quota) -> None:
+        self._etcd = store
+        self._clock = clock
+        self._sealer = sealer
+        self._blobs = blobs
+        self._quota = quota
+
+    @contextlib.asynccontextmanager
+    async def starting(
+        self, collection: Collection, purge: str, ids: pa.Array
+    ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+        """What the transaction that commits the delete must also do."""
+        key = f"{collection.uid}/{purge}"
+        unfinished = {stored.key for stored in await PURGES.scan(self._etcd, collection.uid + "/")}
+        if len(unfinished - {key}) >= MAX_UNFINISHED:
+            raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
+        wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
+        if key not in unfinished:
+            self._quota.admit(collection.owner, catalog=RECORD_BYTES)
+            self._quota.tally(collection.owner, RECORD_BYTES)
+        record = Purge(
+            info=PurgeInfo(purge=purge, collection=collection.name, state="erasing"),
+            uid=collection.uid,
+            owner=collection.owner,
+            through=(await self._sealer.seal(collection)).record.epoch,
+            at=await self._clock.now(),
+        )
+        async with self._blobs.staged({ids_name(key): encode_table(wanted)}) as (in_time, named):
+            yield in_time, [PURGES.put(key, record), *named]
+
+    async def get(self, uid: str, purge: str) -> PurgeInfo:
+        key = f"{uid}/{purge}"
+        unfinished, finished = (await self._etcd.txn((), [PURGES.read(key), FINISHED_PURGES.read(key)])).reads
+        if stored := PURGES.one(unfinished or finished):
+            return stored.record.info
+        raise NotFound(f"there is no purge {purge[:64]!r}")
