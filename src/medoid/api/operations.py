@@ -49,6 +49,10 @@ class Health(msgspec.Struct, kw_only=True):
 class StatusQuery(msgspec.Struct, forbid_unknown_fields=True):
     brief: bool = False
     """Look only at the processes, not at data and jobs."""
+    nodes: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """It is not healthy until at least this many nodes have joined."""
+    wait: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0
+    """Answer when it is healthy, or after this many seconds."""
 
 
 class Status(msgspec.Struct, kw_only=True):

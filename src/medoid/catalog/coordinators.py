@@ -1,4 +1,4 @@
-"""The coordinators that have ever started, so that status can name one that is down."""
+"""The coordinators that have started and not been told to stop, so that status can name one that is down."""
 
 import msgspec
 

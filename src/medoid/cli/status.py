@@ -11,31 +11,41 @@ from medoid.api.operations import Process, Status, some_of
 from medoid.cli.launcher import pids
 from medoid.client.discovery import connect
 from medoid.client.layout import Home, Layout
-from medoid.errors import Unavailable
+from medoid.client.status import WAIT, ask, unreachable, until_healthy
+from medoid.errors import BadRequest, Unavailable
 
 _PLURALS = {"etcd": "etcd members", "spare": "etcd spares", "coordinator": "coordinators", "node": "nodes"}
 
 
 @click.command()
 @click.option("--json", "as_json", is_flag=True, help="Print everything, each process included, as JSON.")
-def status(as_json: bool) -> None:
+@click.option("--wait", is_flag=True, help="Return once the cluster is healthy.")
+@click.option(
+    "--nodes", type=click.IntRange(min=1), metavar="N", help="It is not healthy until N nodes have joined."
+)
+@click.option(
+    "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help=f"For --wait.  [default: {WAIT:.0f}]"
+)
+def status(as_json: bool, wait: bool, nodes: int | None, timeout: float | None) -> None:
     """Show what is up, and name what is wrong. Exit 3 if the cluster is not healthy."""
-    found = look()
+    if timeout is not None and not wait:
+        raise BadRequest("--timeout goes with --wait")
+    found = until_healthy(lambda: look(nodes), WAIT if timeout is None else timeout) if wait else look(nodes)
     click.echo(msgspec.json.format(msgspec.json.encode(found)) if as_json else describe(found))
     if not found.healthy:
         raise click.exceptions.Exit(Unavailable.exit_code)
 
 
-def look() -> Status:
+def look(nodes: int | None = None) -> Status:
     home = Home()
     layout = None if os.environ.get("MEDOID_URL") else home.read()
     try:
         if layout and not any(pids.pids_of(home, slot) for slot in layout.of("coordinator")):
             raise Unavailable("no coordinator is running: `medoid up` starts what is dead")
         with contextlib.closing(connect()) as transport:
-            found = transport.call("GET", "/v1/status", Status, patience=2, limit=15)
+            found = ask(transport, nodes)
     except Unavailable as error:
-        found = Status(healthy=False, problems=[str(error)], notes=[], gauges=[], processes=[])
+        found = unreachable(str(error))
     if layout:
         found.processes = _local_processes(home, layout, found.processes)
         found.healthy &= all(process.up for process in found.processes)

@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from medoid.api.operations import Gauge, Health, Process, Status, some_of
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
@@ -15,6 +17,7 @@ from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.addresses import Address
 from medoid.net.loops import SingleFlight
+from medoid.protocol.copies import COPIES
 
 Check = Callable[[], Awaitable[Health]]
 
@@ -30,6 +33,18 @@ class Surveyor:
         self._surveys = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
 
+    async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float) -> Status:
+        """The cluster cannot know how many nodes are yet to join, so the caller says."""
+        deadline = time.monotonic() + seconds
+        while True:
+            began, found = time.monotonic(), await self.survey(checks)
+            if (joined := sum(each.role == "node" for each in found.processes)) < nodes:
+                problems = [*found.problems, f"{joined:,} of {nodes:,} nodes have joined"]
+                found = replace(found, healthy=False, problems=problems)
+            if found.healthy or (now := time.monotonic()) >= deadline:
+                return found
+            await asyncio.sleep(min(0.25 + now - began, deadline - now))
+
     async def survey(self, checks: Sequence[Check]) -> Status:
         """Callers at the same moment share one survey, for it asks every node."""
         return await self._surveys.run(tuple(checks), lambda: self._survey(checks))
@@ -44,6 +59,9 @@ class Surveyor:
             parts += await asyncio.gather(*map(_run, checks))
         processes = [*members, *others]
         problems = [line for part in parts for line in part.problems]
+        machines = {each.machine for each in others if each.role == "node"}
+        if len(machines) < COPIES and not catalog_health.problems:
+            problems.append(f"nodes have joined from {len(machines)} machines, and copies need {COPIES}")
         return Status(
             healthy=all(process.up for process in processes) and not problems,
             problems=problems,
@@ -82,7 +100,11 @@ class Surveyor:
             if process.up and delay > usual + _SLOW
         ]
         other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
+        named = [each for each in processes if each.role == "coordinator"]
+        silent = [each.name for each in named if not each.up]
         remarks = {
+            "if gone for good, forget with `medoid nodes remove NAME`": silent,
+            "the only coordinator that is running": [each.name for each in named if len(named) == 1],
             "slow to answer": slow,
             f"running another algorithm than version {ALGORITHM_VERSION}, so left out of jobs": other,
         }

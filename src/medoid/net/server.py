@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from medoid.errors import Error, Unauthorized
+from medoid.net.hangups import is_hangup
 from medoid.net.security import Security
 from medoid.net.wire import SLICE, Body, M, R, Rpc, WithBulk, read_body
 
@@ -57,8 +58,16 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
     try:
         return await handler(request)
     except Exception as error:
-        if request.writer.output_size:  # part of a reply has left: only a broken connection can say so
-            raise
+        transport = request.transport
+        if transport is None or transport.is_closing() or request.writer.output_size:
+            # Nobody listens, or part of a reply has left and only a broken connection can say so.
+            if isinstance(error, Error | TimeoutError) or is_hangup(error):
+                log.debug("%s %s broke off: %r", request.method, request.path, error)
+            else:
+                log.exception("%s %s failed", request.method, request.path)
+            if transport:
+                transport.abort()
+            raise asyncio.CancelledError from None  # as when aiohttp itself sees the caller go
         if isinstance(error, Error):
             status, message = error.status, str(error)
         elif isinstance(error, web.HTTPError):

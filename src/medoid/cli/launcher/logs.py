@@ -7,6 +7,8 @@ import logging.handlers
 import os
 from pathlib import Path
 
+from medoid.net.hangups import worth_logging
+
 _FILE_BYTES = 2 << 20  # and one older file is kept
 _LONGEST_MESSAGE = 4000
 _STANDARD = {*vars(logging.makeLogRecord({})), "message"}
@@ -46,6 +48,7 @@ def start_logging(process: str, file: Path | None = None) -> None:
     """Log to `file`, or else to standard error."""
     handler = _RotatingFile(file, maxBytes=_FILE_BYTES, backupCount=1) if file else logging.StreamHandler()
     handler.setFormatter(JsonLines(process))
+    handler.addFilter(worth_logging)
     logging.basicConfig(level=os.environ.get("MEDOID_LOG", "info").upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
     logging.raiseExceptions = False  # a full disk costs log lines and nothing else

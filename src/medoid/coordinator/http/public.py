@@ -1,5 +1,7 @@
 """The public API as a whole: everyone's routes behind one door, and the operator's beside them."""
 
+import asyncio
+import contextlib
 import functools
 from collections.abc import Sequence
 
@@ -18,9 +20,11 @@ from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Surveyor
+from medoid.errors import Error
 from medoid.net.loops import every
 
 _ANNOUNCE_EVERY = 1.0
+_SIGN_OFF_WITHIN = 1.5
 
 
 class PublicApi:
@@ -45,7 +49,13 @@ class PublicApi:
         app.router.add_get("/ping", _ping)
 
     async def run(self) -> None:
-        await every(_ANNOUNCE_EVERY, self._announce)
+        try:
+            await every(_ANNOUNCE_EVERY, self._announce)
+        finally:
+            # It holds nothing, so one that was told to stop is not missed. One that dies is.
+            with contextlib.suppress(Error, TimeoutError):
+                async with asyncio.timeout(_SIGN_OFF_WITHIN):
+                    await coordinators.forget(self._context.etcd, self._context.config.name)
 
     async def _announce(self) -> None:
         config = self._context.config
@@ -55,7 +65,8 @@ class PublicApi:
 
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""
-        return await self._surveyor.survey(() if call.query.brief else self._checks)
+        checks = () if call.query.brief else self._checks
+        return await self._surveyor.await_health(checks, call.query.nodes, call.query.wait)
 
     async def _metrics(self, _: Call) -> web.Response:
         """This coordinator's requests and the cluster's state, for Prometheus."""

@@ -1,0 +1,32 @@
+"""Ask how a cluster is, or wait until it is well."""
+
+import time
+from collections.abc import Callable
+
+from medoid.api.operations import Status
+from medoid.client.transport import Transport
+from medoid.errors import Unavailable
+
+WAIT = 600.0  # seconds; a thousand nodes on new machines join in about one minute
+
+
+def ask(transport: Transport, nodes: int | None) -> Status:
+    try:
+        return transport.call("GET", "/v1/status", Status, query={"nodes": nodes}, patience=2, limit=15)
+    except Unavailable as error:
+        return unreachable(str(error))
+
+
+def unreachable(why: str) -> Status:
+    return Status(healthy=False, problems=[why], notes=[], gauges=[], processes=[])
+
+
+def until_healthy(look: Callable[[], Status], timeout: float) -> Status:
+    """The first healthy status, or the last one when time is up."""
+    deadline = time.monotonic() + timeout
+    while True:
+        began = time.monotonic()
+        if (found := look()).healthy or time.monotonic() >= deadline:
+            return found
+        # A look asks every node, so rest for longer than it took.
+        time.sleep(max(0, min(0.25 + time.monotonic() - began, deadline - time.monotonic())))

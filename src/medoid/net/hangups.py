@@ -1,0 +1,26 @@
+"""Tell a connection that ended, or a caller that spoke nonsense, from a fault of this process.
+
+Callers hang up all the time: a second attempt won, a job was cancelled, a user pressed Ctrl-C.
+"""
+
+import logging
+import ssl
+
+import aiohttp
+from aiohttp.http import HttpProcessingError
+
+_HARMLESS = ConnectionError, ssl.SSLError, aiohttp.ClientConnectionError, HttpProcessingError
+_LIBRARIES = "asyncio", "aiohttp"
+
+
+def is_hangup(error: BaseException | None) -> bool:
+    # uvloop's TLS layer goes on writing to a socket that the other end has just closed.
+    closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return closed or isinstance(error, _HARMLESS)
+
+
+def worth_logging(record: logging.LogRecord) -> bool:
+    """A filter. The libraries log a hang-up as an error with a traceback, which only debugging needs."""
+    if record.name.startswith(_LIBRARIES) and record.exc_info and is_hangup(record.exc_info[1]):
+        return logging.getLogger().isEnabledFor(logging.DEBUG)
+    return True
