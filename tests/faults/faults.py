@@ -5,12 +5,13 @@ import functools
 import shutil
 import signal
 import subprocess
+import time
 
 import numpy as np
 
 from tests.faults import network
 from tests.faults.late import HOLD
-from tests.faults.rig import MACHINES
+from tests.faults.rig import MACHINES, TAKEOVER_AFTER
 
 _CALLS = "tcp dport 7400-7402"  # packets from a caller, as against replies to one
 
@@ -138,6 +139,17 @@ def replace_node(rig, seats, rng):
     old.name = None
 
 
+@contextlib.contextmanager
+def unseat(rig, seats, rng):
+    """An etcd machine stays away until the spare has its seat. Other faults may rightly prevent that."""
+    (seat,) = seats
+    with rng.choice([kill, pause, wipe])(rig, seats, rng):
+        yield
+        deadline = time.monotonic() + 5 * TAKEOVER_AFTER
+        while rig.has_etcd_seat(seat) and time.monotonic() < deadline:
+            time.sleep(0.2)
+
+
 CUTS = {
     "cut": functools.partial(_cut, out="", back=""),
     "cut_link": functools.partial(_cut, out="", back="", link=True),
@@ -148,8 +160,20 @@ CUTS = {
 }
 FAULTS = CUTS | {
     fault.__name__: fault
-    for fault in (kill, restart, pause, wipe, old_disk, flip, flip_offline, full_disk, replace_node, late)
+    for fault in (
+        kill,
+        restart,
+        pause,
+        wipe,
+        old_disk,
+        flip,
+        flip_offline,
+        full_disk,
+        replace_node,
+        late,
+        unseat,
+    )
 }
 NEED_ISOLATION = {*CUTS, "full_disk"}
-LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline"}
+LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat"}
 NEED_A_DISK = LOSE_DATA | {"full_disk"}

@@ -23,6 +23,7 @@ from tests.support.cluster import MEDOID, clean_env, run_medoid
 MACHINES = ("m0", "m1", "m2", "m3")
 NODES_EACH = 2
 HEAL_LIMIT = 300
+TAKEOVER_AFTER = 4
 
 
 class NotHealed(Exception):
@@ -55,13 +56,14 @@ class Rig:
     """With `isolated`, each process has its own network namespace and tmpfs; see `network`.
 
     With `postal`, the requests of nodes and coordinators can be held back; see `late`.
+    With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
     """
 
-    def __init__(self, folder, isolated, postal=False):
+    def __init__(self, folder, isolated, postal=False, spare=False):
         self.folder, self._home, self._postal = folder, Home(folder), postal
         self._serials = itertools.count()
         (folder / "logs").mkdir(parents=True)
-        places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[:3]]
+        places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[: 3 + spare]]
         places += [("coordinator", machine, f"coordinator-{machine}") for machine in MACHINES[1:]]
         places += [("node", machine, self.new_name(machine)) for machine in MACHINES * NODES_EACH]
         places += [("node", machine, None) for machine in MACHINES]
@@ -125,7 +127,7 @@ class Rig:
         )
         labels = ["--machine", seat.machine, "--name", seat.name]
         own = {
-            "etcd": ["--members", members, "--data-dir", seat.data],
+            "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
             "coordinator": ["--etcd", members, *labels],
             "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
         }[seat.role] + ["--cores", 1, "--memory", "2G"] * (seat.role == "node")
@@ -164,6 +166,15 @@ class Rig:
             streak = 0 if problems else streak + 1
             if problems and time.monotonic() > deadline:
                 raise NotHealed(problems)
+
+    def has_etcd_seat(self, seat):
+        """True also if the cluster cannot say."""
+        with contextlib.suppress(medoid.Unavailable):
+            status = self._transport.call("GET", "/v1/status", query={"brief": True}, patience=2, limit=15)
+            return any(
+                each["url"].endswith(seat.address) and not each["spare"] for each in status["processes"]
+            )
+        return True
 
     def _problems(self):
         if ended := [seat.name for seat in self.seats() if seat.process.poll() is not None]:

@@ -109,8 +109,8 @@ def take_step(rig, workload, step, rng):
 
 
 def run(folder, seed, steps, isolated, **sizes):
-    postal = any(strike.kind == "late" for step in steps for strike in step.strikes)
-    with Rig(folder, isolated, postal) as rig:
+    kinds = {strike.kind for step in steps for strike in step.strikes}
+    with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")

@@ -70,6 +70,8 @@ def draw_schedule(seed, count, kinds, overlap=False, hold=0):
 def _targets(kind):
     if kind == "replace_node":
         return ["node"]
+    if kind == "unseat":
+        return ["etcd"]
     if kind == "late":  # etcd sends no requests of medoid's
         return ["node", "coordinator", "coordinator", "machine"]
     return [target for target in TARGETS if target != "coordinator" or kind not in NEED_A_DISK]

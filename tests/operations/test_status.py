@@ -10,6 +10,7 @@ import time
 import numpy as np
 
 import medoid
+from medoid.api.jobs import ARROW
 from tests.operations.load import fill
 from tests.support.cluster import MEDOID, eventually, run_medoid
 from tests.support.foreground import Machines
@@ -80,9 +81,7 @@ def test_a_run_with_no_fault_logs_no_error(start_cluster):
         job.cancel()
 
     head = f"HTTP/1.1\nHost: x\nAuthorization: Bearer {cluster.token}\n"
-    export = (
-        f"GET /v1/collections/wide/snapshots/v1/rows {head}Accept: application/vnd.apache.arrow.stream\n\n"
-    )
+    export = f"GET /v1/collections/wide/snapshots/v1/rows {head}Accept: {ARROW}\n\n"
     for read in range(0, 4_000_000, 200_000):
         hang_up(cluster, export, read)
     hang_up(cluster, f"POST /v1/collections/small/rows {head}Content-Length: 1000000\n\nonly this", 0)
