@@ -6,12 +6,13 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 
-find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module Development.SABIModule)
 find_package(nanobind CONFIG REQUIRED)
 find_package(Threads REQUIRED)
 
 set(native src/medoid/kernels/_native)
-nanobind_add_module(_loops NOMINSIZE ${native}/module.cpp)
+# What depends on Python's version is in the nanobind-backend package, so one wheel serves 3.11 and later.
+nanobind_add_module(_loops NOMINSIZE BACKEND_MODULE nanobind_backend ${native}/module.cpp)
 target_link_libraries(_loops PRIVATE Threads::Threads)
 
 # Every other source is compiled once for each instruction set, which simd.h switches on by pragma.
@@ -25,11 +26,11 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
 endif()
 foreach(set IN LISTS instruction_sets)
   add_library(loops_${set} OBJECT ${loops})
-  target_compile_definitions(loops_${set} PRIVATE MEDOID_${set})
+  target_compile_definitions(loops_${set} PRIVATE MEDOID_${set} $<TARGET_PROPERTY:_loops,COMPILE_DEFINITIONS>)
+  target_include_directories(loops_${set} PRIVATE $<TARGET_PROPERTY:_loops,INCLUDE_DIRECTORIES>)
   # A fused multiply-add rounds once instead of twice, and would change the bytes between CPUs.
   target_compile_options(loops_${set} PRIVATE -O3 -ffp-contract=off -fno-math-errno -fno-trapping-math
                                               -fno-strict-aliasing)
-  target_link_libraries(loops_${set} PRIVATE nanobind-static Python::Module)
   target_link_libraries(_loops PRIVATE loops_${set})
 endforeach()
 

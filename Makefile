@@ -1,19 +1,30 @@
 PYTHON ?= python3
 EXTRAS ?= test
+PYTHONS ?= 3.11 3.12 3.13 3.14
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest
+.PHONY: setup demo test lint pytest lock wheels
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
 
 .venv/bin/uv:
 	$(PYTHON) -m venv .venv
-	.venv/bin/pip install --quiet uv
+	.venv/bin/pip install --quiet --constraint constraints.txt uv
 
-.venv/installed-$(EXTRAS): .venv/bin/uv pyproject.toml CMakeLists.txt $(wildcard src/medoid/kernels/_native/*.cpp src/medoid/kernels/_native/*.h)
-	.venv/bin/uv pip install --quiet --python .venv/bin/python --compile-bytecode --reinstall-package medoid --editable ".[$(EXTRAS)]"
+.venv/installed-$(EXTRAS): .venv/bin/uv constraints.txt pyproject.toml CMakeLists.txt $(wildcard src/medoid/kernels/_native/*.cpp src/medoid/kernels/_native/*.h)
+	.venv/bin/uv pip install --quiet --python .venv/bin/python --constraint constraints.txt --build-constraint constraints.txt \
+		--compile-bytecode --reinstall-package medoid --editable ".[$(EXTRAS)]"
 	@touch $@
+
+# Pins every package, for every Python and platform. `make lock UPGRADE=--upgrade` moves the pins on.
+lock: .venv/bin/uv
+	.venv/bin/uv pip compile --quiet pyproject.toml --all-extras --group build --universal --python-version 3.11 \
+		--no-annotate --custom-compile-command "make lock" --output-file constraints.txt $(UPGRADE)
+
+# All that a machine with no compiler and no package index needs.
+wheels: .venv/bin/uv
+	sh scripts/build-wheels.sh dist $(PYTHONS)
 
 demo: setup
 	.venv/bin/python -m bench.demo
