@@ -4,9 +4,12 @@ import json
 import os
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
 
 import medoid
 from bench.corpus import Corpus
@@ -26,7 +29,8 @@ def call(*command, **options):
 def wheel(folder):
     # This builds from the sdist, and so tests that too.
     call(*UV, "build", "--python", sys.executable, "--out-dir", folder, ROOT)
-    return next(folder.glob("*.whl"))
+    (built,) = folder.glob("medoid-*-cp311-abi3-*.whl")
+    return built
 
 
 def git_url(folder):
@@ -70,3 +74,13 @@ def test_an_installed_copy_runs_the_main_job(source, tmp_path):
         json.loads(here)["ids"] == json.loads(there)["ids"] == medoid.select(vectors, 500, partitions=4).ids
     )
     assert "<svg" in (tmp_path / "report.html").read_text()
+
+
+def test_every_requirement_is_pinned():
+    lines = (ROOT / "constraints.txt").read_text().splitlines()
+    pinned = {Requirement(line).name for line in lines if not line.startswith("#")}
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())
+    lists = [project["project"]["dependencies"], project["build-system"]["requires"]]
+    lists += project["project"]["optional-dependencies"].values()
+    wanted = {canonicalize_name(Requirement(each).name) for some in lists for each in some}
+    assert wanted <= pinned, "run `make lock`"
