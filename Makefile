@@ -23,7 +23,7 @@ lock: .venv/bin/uv
 		--no-annotate --custom-compile-command "make lock" --output-file constraints.txt $(UPGRADE)
 
 # All that a machine with no compiler and no package index needs.
-wheels: .venv/bin/uv
+wheels: setup
 	sh scripts/build-wheels.sh dist $(PYTHONS)
 
 demo: setup

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Fill a folder with medoid's wheel, and the pinned wheels that it needs on each of the given Python versions.
+# Fill a folder with medoid's wheel, the pinned wheels that it needs on each given Python, etcd and the units.
 # Run it through `make wheels`.
 set -eu
 target=$1
@@ -22,4 +22,6 @@ for python in "$@"; do
     .venv/bin/pip download --quiet --dest "$target" --no-deps --only-binary :all: --python-version "$python" \
         $platforms --platform "manylinux2014_$(uname -m)" --requirement "$work/pins"
 done
-echo "Copy $target/ to each machine, and install $(basename "$wheel") from it."
+install "$(command -v etcd)" "$target/etcd"
+cp deploy/* "$target/"
+echo "Built $wheel"

@@ -19,6 +19,6 @@ elif conda=$(command -v micromamba || command -v mamba || command -v conda); the
     "$conda" create --yes --quiet --prefix "$work/env" --override-channels --channel conda-forge etcd
     cp env/bin/etcd "$target/"
 else
-    echo "etcd is missing, and neither apt-get nor conda is here to fetch it. Put etcd 3.4 or later on PATH." >&2
+    echo "etcd is missing, and neither apt-get nor conda is here to fetch it. Put etcd 3.4.7 to 3.7 on PATH." >&2
     exit 1
 fi
