@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from medoid.errors import BadRequest
 from medoid.rows.attributes import Column, decoded
 from medoid.rows.schema import ARROW_TYPES, AttributeType
+from medoid.rows.times import ISO_DATE, ISO_TIME, times_in_text
 
 NUMBER = r"(?i:[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|nan|inf|infinity))"
 
@@ -22,15 +23,14 @@ _NOT_IN_A_VECTOR = re.compile(r"[^\s0-9eE+\-.,;|\[\](){}…]")
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
 _MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
-_DATE = "[0-9]{4}-[0-9]{2}-[0-9]{2}"
 # A code such as 007, or one with more digits than a float keeps, is text.
 _PATTERNS: dict[AttributeType, str] = {
     "int64": r"[+-]?(0|[1-9][0-9]*)",
     "float64": r"[+-]?((0|[1-9][0-9]{0,14})|((0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?"
     r"|[0-9]e[+-][0-9]+|inf|infinity)",
     "bool": "true|false",
-    "date": _DATE,
-    "timestamp": _DATE + r"([ t][0-9]{2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?(z|[+-][0-9]{2}(:?[0-9]{2})?)?)?",
+    "date": ISO_DATE,
+    "timestamp": ISO_TIME.lower(),
 }
 
 
@@ -134,9 +134,5 @@ def _parse(values: pa.Array, kind: AttributeType) -> pa.Array:
     if kind == "int64":  # pandas writes 3.0 for 3 once a value is missing
         values = pc.replace_substring_regex(values, r"^\+?(-?[0-9]+)(\.0*)?$", r"\1")
     if kind == "timestamp":
-        # Arrow wants a zone on all values or on none, and no digits past the unit. No zone means UTC.
-        values = pc.replace_substring_regex(pc.ascii_upper(values), f"^({_DATE})$", r"\1T00:00")
-        values = pc.replace_substring_regex(values, r"(\.[0-9]{6})[0-9]+", r"\1")
-        values = pc.replace_substring_regex(values, r"([ T][0-9:.]+)$", r"\1Z")
-        values = values.cast(pa.timestamp("us", "UTC"))
+        return times_in_text(pc.ascii_upper(values))
     return values.cast(ARROW_TYPES[kind])

@@ -22,7 +22,7 @@ from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
 
-_HEAD_BYTES = 1 << 16
+_HEAD_BYTES = 512
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 _TIME_KEYS = ("mtime", "LastModified", "last_modified", "updated", "ETag", "etag", "sha")
 # What the libraries raise on a file that is damaged or is not what its name says.
@@ -79,8 +79,11 @@ class File:
 
     @cached_property
     def head(self) -> bytes:
+        return self.first(_HEAD_BYTES)
+
+    def first(self, size: int) -> bytes:
         with reading(self.name), self.open() as source:
-            return source.read(_HEAD_BYTES)
+            return source.read(size)
 
     def open(self) -> Any:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""

@@ -54,8 +54,6 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
     kind = format_of(file)
     try:
         with reading(file.name):
-            if not file.compression and file.head.startswith(b"\x1f\x8b\x08") and kind != "arrays":
-                raise BadRequest("it is compressed with gzip, so its name must end in .gz")
             if kind is None:
                 raise BadRequest(f"its name must end in one of {', '.join(FORMATS)}")
             if file.compression and kind not in ("JSON", "CSV", "text") and not _match(_SIGNATURES, file):
@@ -72,6 +70,8 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
     except BadRequest:
         if kind and not file.head:
             raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None
+        if file.head.startswith(b"\x1f\x8b\x08") and not file.compression:
+            raise BadRequest(f"{file.name} is compressed with gzip, so its name must end in .gz") from None
         if actual := _match(_OTHER_SIGNATURES, file):
             raise BadRequest(f"{file.name} is {actual}") from None
         if (actual := _match(_SIGNATURES, file)) not in (None, kind):
@@ -80,4 +80,4 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
 
 
 def _match(signatures: dict[bytes, str], file: File) -> str | None:
-    return next((what for start, what in signatures.items() if re.match(start, file.head[:512], re.S)), None)
+    return next((what for start, what in signatures.items() if re.match(start, file.head, re.S)), None)

@@ -16,6 +16,8 @@ _DEEPEST = 8
 
 def rows_in(value: Any, place: str, alone: bool, has_vectors: bool) -> Iterable[Row]:
     """`alone` says that the value is the whole file, and not one of its lines."""
+    if not alone and type(value) is dict and FAULT not in value and not any(map(_is_nested, value.values())):
+        return (value,)  # the usual line, for which the tests below would double the time
     if isinstance(value, list) and not (has_vectors and _is_vector(value)):
         return (_row(each, f"an entry in {place}", has_vectors) for each in value)
     row = _row(value, place, has_vectors)
@@ -86,6 +88,10 @@ def _flattened(row: Row, prefix: str = "") -> Row:
 
 def _is_spark_vector(value: Row) -> bool:
     return value.keys() == set(SPARK_FIELDS)
+
+
+def _is_nested(value: Any) -> bool:
+    return type(value) is dict or (type(value) is list and not (value and type(value[0]) is float))
 
 
 def _is_rows(value: Any) -> bool:
