@@ -10,6 +10,7 @@ POST   C/snapshots                    CreateSnapshot -> SnapshotInfo
 GET    C/snapshots                    -> list[SnapshotInfo], oldest first
 DELETE C/snapshots/{snapshot}         -> null
 GET    C/snapshots/{snapshot}/rows    ?Export -> an Arrow stream with the columns "$id", "$vector", attributes
+GET    C/snapshots/{snapshot}/export  ?Export -> a Parquet file, as `medoid export` writes
 POST   C/imports                      BeginImport -> ImportInfo
 GET    C/imports                      -> list[ImportInfo], the unfinished ones
 POST   C/imports/{import_id}/finish   -> ImportInfo

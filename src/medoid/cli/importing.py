@@ -1,9 +1,9 @@
-"""`medoid import` and `medoid imports`."""
+"""`medoid import`, `medoid imports` and `medoid export`."""
 
 import contextlib
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import click
@@ -12,7 +12,8 @@ from tqdm import tqdm
 from medoid.cli import options
 from medoid.cli.display import clock, counted, list_skipped, note, print_json, print_table
 from medoid.client.client import Client
-from medoid.client.importer import Imported, Progress
+from medoid.client.exporter import Exported
+from medoid.client.importer import Imported
 
 _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a terminal
 
@@ -76,14 +77,38 @@ def abandon(collection: str, import_id: str) -> None:
     click.echo(f"abandoned import {import_id}; the rows that it wrote stay in {collection}")
 
 
+@click.command()
+@click.argument("target", metavar="COLLECTION[@SNAPSHOT]")
+@click.argument("folder")
+@click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished.")
+@options.as_json
+def export(target: str, folder: str, partial: bool, as_json: bool) -> None:
+    """Write a snapshot's rows as Parquet files, which `import` reads back to the same digest.
+
+    Without a snapshot's name a fresh one is taken. Run a stopped export again to resume.
+    """
+    name, snapshot = options.split_target(target)
+    began = time.monotonic()
+    with row_progress() as progress:
+        done = Client().export(name, folder, snapshot=snapshot, partial=partial, progress=progress)
+    if as_json:
+        return print_json(done)
+    earlier = f"; {done.resumed:,} were written by an earlier run" if done.resumed else ""
+    click.echo(
+        f"exported {counted(done.rows, 'row')} of {name}@{done.snapshot} as {counted(done.files, 'file')} "
+        f"in {time.monotonic() - began:.1f} s, digest {done.digest}{earlier}"
+    )
+
+
 @contextlib.contextmanager
-def row_progress() -> Iterator[Progress]:
+def row_progress() -> Iterator[Callable[[Imported | Exported], None]]:
     pause = 0.2 if sys.stderr.isatty() else _LOG_EVERY
     with tqdm(unit=" rows", unit_scale=True, mininterval=pause, delay=pause, leave=False) as bar:
 
-        def show(state: Imported) -> None:
+        def show(state: Imported | Exported) -> None:
             bar.total = max(state.expected_rows, state.rows)
-            bar.set_postfix_str(f"{state.bytes_sent / 1e6:,.0f} MB sent", refresh=False)
+            if isinstance(state, Imported):
+                bar.set_postfix_str(f"{state.bytes_sent / 1e6:,.0f} MB sent", refresh=False)
             bar.update(state.rows - bar.n)
 
         yield show

@@ -15,6 +15,7 @@ from medoid.errors import BadRequest, Error, Unavailable, without_credentials
 USER_COMMANDS = {
     "import": ("importing:import_", "Load files of embeddings into a collection."),
     "imports": ("importing:imports", "List or abandon unfinished imports."),
+    "export": ("importing:export", "Write a snapshot's rows as Parquet files."),
     "snapshot": ("collections:snapshot", "Create, list or delete snapshots."),
     "select": ("selecting:select", "Pick the k most representative points."),
     "score": ("selecting:score", "Compute the exact value of any subset."),

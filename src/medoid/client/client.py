@@ -2,21 +2,25 @@
 
 import hashlib
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Self, Unpack
+
+import pyarrow as pa
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
+from medoid.client.exporter import Export, Exported
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
-from medoid.client.readers.files import shown
-from medoid.client.streams import PIECE_BYTES, regroup
+from medoid.client.readers.files import PathLike, shown
+from medoid.client.readers.reader import in_batches
+from medoid.client.streams import PIECE_BYTES
 from medoid.client.transport import PATIENCE, path_of
-from medoid.errors import Conflict, NotFound
+from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -108,6 +112,10 @@ class Client:
         placing = {key: options.get(key) for key in ("partitions", "placement_key")}
         if expected := options.get("expected_rows"):
             placing["partitions"] = default_partitions(expected)
+        if collection is None:
+            placing = {
+                key: source.placing.get(key) if value is None else value for key, value in placing.items()
+            }
         collection = self._target(name, collection, source.schema, source.expected_rows, placing)
 
         def feed(index: int) -> Iterator[Part]:
@@ -118,6 +126,28 @@ class Client:
         done = Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
         done.ignored_columns = source.ignored_columns
         return done
+
+    def export(
+        self,
+        name: str,
+        folder: PathLike,
+        *,
+        snapshot: str | None = None,
+        partial: bool = False,
+        progress: Callable[[Exported], None] | None = None,
+    ) -> Exported:
+        """Write a snapshot, by default a fresh one, as Parquet files that import to the same digest."""
+        if partial and snapshot is not None:
+            raise BadRequest("partial applies to a fresh snapshot, not to a named one")
+        collection = self.collection(name)
+        info = (
+            collection.snapshot(partial=partial) if snapshot is None else collection.snapshot_info(snapshot)
+        )
+
+        def read(partition: int) -> Iterator[pa.Table]:
+            return collection.read_rows(info.name, partition, self._transport.patience * PATIENCE_FACTOR)
+
+        return Export(info, collection.info.placement_key, read, folder).run(progress)
 
     def copy_collection(
         self,
@@ -142,7 +172,7 @@ class Client:
         def feed(partition: int) -> Iterator[Part]:
             patience = self._transport.patience * PATIENCE_FACTOR
             tables = original.read_rows(info.name, partition, patience)
-            return ((table, ()) for table in regroup(tables, rows))
+            return ((table, ()) for table in in_batches(tables, rows))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]
         return Import(self._transport, target, begin).run(feeds, info.rows, progress)

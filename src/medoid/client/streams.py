@@ -1,6 +1,6 @@
 """Tables too large for one message: received a piece at a time, and cut into pieces to send."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import pyarrow as pa
@@ -65,17 +65,3 @@ def in_pieces(table: pa.Table) -> list[pa.Table]:
     return [
         piece for part in slices for piece in (in_pieces(part) if part.nbytes > 2 * PIECE_BYTES else [part])
     ]
-
-
-def regroup(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:
-    """The same rows in tables of `rows` each, and one with the rest."""
-    held: list[pa.Table] = []
-    for table in tables:
-        held.append(table)
-        if sum(map(len, held)) >= rows:
-            joined = pa.concat_tables(held)
-            whole = len(joined) // rows * rows
-            yield from (joined.slice(start, rows) for start in range(0, whole, rows))
-            held = [joined.slice(whole)]
-    if sum(map(len, held)):
-        yield pa.concat_tables(held)

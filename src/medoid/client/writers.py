@@ -31,7 +31,7 @@ def check_table_path(path: PathLike) -> None:
 
 
 def check_writable(path: PathLike) -> None:
-    with _plain_errors(path):
+    with plain_errors(path):
         draft = _draft_of(_target(path))
         draft.touch()
         draft.unlink()
@@ -55,7 +55,7 @@ def write_text(path: PathLike, text: str) -> None:
 
 @contextlib.contextmanager
 def whole_file(path: PathLike) -> Iterator[BinaryIO]:
-    with _plain_errors(path):
+    with plain_errors(path):
         target = _target(path)
         draft = _draft_of(target)
         try:
@@ -82,7 +82,7 @@ def _draft_of(target: Path) -> Path:
 
 
 @contextlib.contextmanager
-def _plain_errors(path: PathLike) -> Iterator[None]:
+def plain_errors(path: PathLike) -> Iterator[None]:
     try:
         yield
     except OSError as error:

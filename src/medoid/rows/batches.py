@@ -53,6 +53,9 @@ def from_table(
     if VECTOR in table.column_names:  # checked before, perhaps by a release that kept no origins
         known = origins_in(table)
         table = labelled(table, {name: known.get(name, "unknown") for name in table.column_names})
+    else:
+        named = (id_column, vector_column)
+        table = table.drop_columns([n for n in table.column_names if is_frame_index(n) and n not in named])
     ranks = {name: likeness(name, table[name][:SAMPLE_ROWS], for_collection) for name in table.column_names}
     vector_column = choose_vectors(ranks, vector_column)
     id_column = find_id_column(table.column_names, id_column)
@@ -65,7 +68,7 @@ def from_table(
     table = table.rename_columns({id_column: ID, vector_column: VECTOR})
     for name, plain in (ID, as_id_column), (VECTOR, unwrapped):
         table = table.set_column(table.column_names.index(name), name, plain(table[name]))
-    return table.drop_columns([name for name in table.column_names if is_frame_index(name)])
+    return table
 
 
 def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = None) -> pa.Table:

@@ -89,7 +89,7 @@ class Disk:
                 unfinished.rename(self._path(name, copy))
                 self._copies[name] = copy
             try:
-                _sync_folder(self._folder)
+                sync_path(self._folder)
             except OSError:
                 if not old:  # a copy that may not be durable must not be counted as one
                     self.delete([name], stamp + 1)
@@ -108,7 +108,7 @@ class Disk:
             with self._lock:
                 self._copies[name].damaged = False
                 self._restamp(name, self._copies[name], stamp)
-            _sync_folder(self._folder)
+            sync_path(self._folder)
         except (Unavailable, KeyError, OSError):
             return False
         return True
@@ -200,7 +200,7 @@ class Disk:
             made = [folder for folder in (self._folder, *self._folder.parents) if not folder.exists()]
             self._folder.mkdir(parents=True, exist_ok=True)
             for folder in (*made, self._folder.parent):
-                _sync_folder(folder.parent)
+                sync_path(folder.parent)
 
 
 def _reader(descriptor: int, size: int, digest: str | None) -> Container:
@@ -216,8 +216,8 @@ def _reader(descriptor: int, size: int, digest: str | None) -> Container:
     return Container(read, size, digest)
 
 
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -8,7 +8,7 @@ from medoid.rows.schema import Schema
 
 
 def summary(shards: Sequence[Shard], schema: Schema, id_column: str | None, prefix: str | None) -> str:
-    first = next(shard for shard in shards if shard.rows)
+    first = next((shard for shard in shards if shard.rows), shards[0])
     files = first.name if len(shards) == 1 else f"{len(shards):,} files such as {first.name}"
     facts = [f"reading {sum(shard.rows for shard in shards):,} rows of {schema.dim:,} values from {files}"]
     if first.vectors.vector is not None:

@@ -5,9 +5,10 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import pyarrow as pa
 
+from medoid.api.export import Stamp
 from medoid.client.readers.files import File
 from medoid.errors import BadRequest
-from medoid.rows.schema import AttributeType, IdType, VectorType
+from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
 # An optional text column: why the reader could make no vector of this row.
 FAULT = "$fault"
@@ -20,6 +21,7 @@ class Reader(ABC):
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
     is_one_vector = False
+    stamp: Stamp | None = None  # of a file that `medoid export` wrote
 
     def __init__(self, file: File) -> None:
         self.file = file
@@ -29,6 +31,7 @@ class Reader(ABC):
         self.unusable: dict[str, str] = {}  # what the others hold
         self.all_null: set[str] = set()
         self.vector: str | None = None  # the column's name; in metadata, of one that looks like vectors
+        self.origins: dict[str, Origin] = {}  # of columns that medoid had stored before
         self.dim: int | None = None
         self.vector_type: VectorType = "float32"
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about

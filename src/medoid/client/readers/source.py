@@ -22,6 +22,7 @@ from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
 from medoid.rows.batches import is_frame_index, listed
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
+from medoid.rows.origins import joined, labelled
 from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema
 
 BATCH_BYTES = 1 << 24
@@ -73,7 +74,7 @@ class Source:
         self.options = options
         self.expected_rows = sum(shard.rows for shard in files)
         self._first_rows = [0, *accumulate(shard.rows for shard in files)]
-        shards = [shard for shard in files if shard.rows]
+        shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
         if len(files) == 1 and shards[0].vectors.is_one_vector:
@@ -94,6 +95,12 @@ class Source:
         self.notes = account.notes(
             shards, {*attributes, self.id_column}, self.ignored_columns, options.attributes is None, numbered
         )
+        stamps = {shard.vectors.stamp for shard in shards}
+        self.stamp = stamps.pop() if len(stamps) == 1 else None
+        if self.stamp and self.stamp.rows != self.expected_rows:
+            self.notes.append(
+                f"these are {self.expected_rows:,} rows, of an export that had {self.stamp.rows:,}"
+            )
         all_half = all(shard.vectors.vector_type == "float16" for shard in shards)
         self.schema = check_schema(
             Schema(
@@ -105,14 +112,22 @@ class Source:
         )
 
     @property
+    def placing(self) -> dict[str, int]:
+        """How to place the rows unless the user says otherwise: for an export, as they were."""
+        if self.stamp is None:
+            return {}
+        return {"partitions": self.stamp.partitions, "placement_key": self.stamp.placement_key}
+
+    @property
     def fingerprint(self) -> str:
         """Changes when the files or the options do."""
         files = [reader.file for shard in self.files for reader in shard.readers]
         # Credentials come and go, so a URL that has some is told from others by how its file starts.
         facts = [
-            (name.encode(errors="replace"), file.size, file.changed, b"" if name == file.path else file.head)
+            (name.encode(errors="replace"), file.size, file.changed, start)
             for file in files
             for name in [shown(file.path)]
+            for start in [name != file.path and xxhash.xxh3_128_hexdigest(file.first(1 << 16))]
         ]
         options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
         return xxhash.xxh3_128_hexdigest(msgspec.json.encode([facts, options, BATCH_BYTES, _READING]))
@@ -142,7 +157,8 @@ class Source:
         with ThreadPoolExecutor(_THREADS) as pool:
             by_file = pool.map(lambda index: list(self.batches(index)), range(len(self.files)))
             batches = [batch for batches in by_file for batch in batches]
-        return pa.concat_tables(b.rows for b in batches), [row for b in batches for row in b.skipped]
+        rows = joined(batch.rows for batch in batches) if batches else pa.table({})
+        return rows, [row for b in batches for row in b.skipped]
 
     def _check(self, file_index: int, number: int, start: int, table: pa.Table) -> Batch:
         name = self.files[file_index].name
@@ -151,8 +167,9 @@ class Source:
         ids = (
             self._made_ids(file_index, start, len(table)) if self.id_column is None else table[self.id_column]
         )
+        batch = pa.table({ID: ids, VECTOR: table[VECTOR], **columns})
         with reading(name):
-            rows, bad = split_rows(pa.table({ID: ids, VECTOR: table[VECTOR], **columns}), self.schema)
+            rows, bad = split_rows(labelled(batch, self.files[file_index].vectors.origins), self.schema)
         skipped = []
         for row in bad:
             skipped.append(BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name))
@@ -206,7 +223,9 @@ class Source:
 
     def _wanted(self, names: list[str]) -> list[str]:
         if self.options.attributes is None:
-            return [name for name in names if not (name.startswith("$") or is_frame_index(name))]
+            stored = {name for shard in self.files if shard.vectors.stamp for name in shard.columns}
+            names = [name for name in names if name in stored or not is_frame_index(name)]
+            return [name for name in names if not name.startswith("$")]
         unknown = [name for name in self.options.attributes if name not in names]
         if unknown:
             raise BadRequest(f"there is no column {listed(unknown)} to keep; the choices are {listed(names)}")

@@ -17,7 +17,8 @@ def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
     found: dict[str | None, Shard] = {}
     for shard in shards:
         with reading(shard.readers[-1].file.name):
-            name = find_id_column(list(shard.columns), named)
+            stamp = shard.vectors.stamp
+            name = find_id_column(list(shard.columns), named or (stamp.id_column if stamp else None))
         found.setdefault(name, shard)
     if len(found) > 1:
         cases = [f"{s.name} has {'none' if name is None else repr(name)}" for name, s in found.items()]

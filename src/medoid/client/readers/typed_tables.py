@@ -7,12 +7,14 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from medoid.api.export import stamp_in
 from medoid.client.readers.files import File
 from medoid.client.readers.reader import MOST_NESTED, Reader
 from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import SAMPLE_ROWS, check_distinct
 from medoid.rows.ids import as_id_column
+from medoid.rows.origins import origins_in
 from medoid.rows.schema import AttributeType, IdType
 from medoid.rows.vector_shapes import is_spark_vector
 from medoid.rows.vectors import usual_length, vector_type_of
@@ -25,12 +27,14 @@ class _TypedReader(Reader):
         super().__init__(file)
         self._vectors: VectorColumns | None = None
         self._schema = self._survey()
-        empty = _flattened(pa.Table.from_batches([], self._schema))
+        empty = pa.Table.from_batches([], self._schema)
+        self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
+        empty = _flattened(empty)
         check_distinct(empty.column_names)
         if not has_vectors:
             self.vector = spare_vectors({name: empty[name] for name in empty.column_names})
-        elif self.rows:
-            self._find_vectors(empty, vector_column)
+        elif self.rows or self.stamp:
+            self._find_vectors(empty, vector_column or (self.stamp.vector_column if self.stamp else None))
         for field in empty.schema:
             if self._vectors is None or field.name not in self._vectors.columns:
                 self.names.append(field.name)
@@ -76,7 +80,7 @@ class _TypedReader(Reader):
             named,
         )
         self.vector = self._vectors.name
-        for table in self._read(self._vectors.columns, SAMPLE_ROWS):
+        for table in self._read(self._vectors.columns, SAMPLE_ROWS) if self.rows else [empty]:
             vectors = self._vectors.lists(table)
             self.vector_type, self.dim = vector_type_of(vectors.type), usual_length(vectors)
             if pa.types.is_integer(vectors.type.value_type):

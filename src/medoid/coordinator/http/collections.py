@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+from collections.abc import AsyncIterator
 
 import msgspec
 import pyarrow as pa
@@ -9,15 +10,17 @@ from aiohttp import web
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
+from medoid.api.export import Stamp
 from medoid.api.jobs import ARROW
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.messages import read_json
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import stream_tables
+from medoid.coordinator.http.tables import stream_parquet, stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.rows.batches import from_ipc, from_json_rows, from_table
@@ -70,7 +73,8 @@ def collection_routes(data: Data) -> list[Route]:
         ),
         Route("GET", snapshots, on.list_snapshots, "read", reply=list[api.SnapshotInfo]),
         Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
-        Route("GET", snapshots + "/{snapshot}/rows", on.export_snapshot, "read", query=api.Export),
+        Route("GET", snapshots + "/{snapshot}/rows", on.stream_rows, "read", query=api.Export),
+        Route("GET", snapshots + "/{snapshot}/export", on.export_snapshot, "read", query=api.Export),
         Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
         Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
         Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
@@ -196,8 +200,20 @@ class _Handlers:
         call.means(f"{SNAPSHOTS.prefix}{collection.uid}/{name}")
         await self._data.snapshots.delete(collection, name)
 
-    async def export_snapshot(self, call: Call) -> web.StreamResponse:
+    async def stream_rows(self, call: Call) -> web.StreamResponse:
         """Stream a snapshot's rows, or one partition's."""
+        async with self._exporting(call) as (_, tables):
+            return await stream_tables(call.request, tables)
+
+    async def export_snapshot(self, call: Call) -> web.StreamResponse:
+        """A snapshot's rows, or one partition's, as a Parquet file. All of them import to the same digest."""
+        async with self._exporting(call) as (snapshot, tables):
+            rows, schema = snapshot.rows, snapshot.schema
+            stamp = Stamp.of(schema, snapshot.digest, sum(rows), len(rows), snapshot.placement_key)
+            return await stream_parquet(call.request, tables, schema, stamp)
+
+    @contextlib.asynccontextmanager
+    async def _exporting(self, call: Call) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table]]]:
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.path["snapshot"], uid=call.uid
         )
@@ -206,8 +222,7 @@ class _Handlers:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
         wanted = partitions if only is None else [only]
         with self._exports.hold(call.caller.team, export_memory(snapshot)):
-            tables = export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
-            return await stream_tables(call.request, tables)
+            yield snapshot, export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""

@@ -1,15 +1,19 @@
 """Replies too large to hold at once."""
 
 import asyncio
-from collections.abc import AsyncIterator
+import functools
+import io
+from collections.abc import AsyncIterator, Callable
 
 import pyarrow as pa
 from aiohttp import HttpVersion11, web
 
+from medoid.api.export import PARQUET, ExportWriter, Stamp
 from medoid.api.jobs import ARROW
 from medoid.api.results import json_lines
 from medoid.errors import BadRequest
 from medoid.net.wire import SLICE
+from medoid.rows.schema import Schema
 
 _ROWS_AT_ONCE = 8_192
 _STALLED = 120.0  # seconds for a reader to take one slice
@@ -21,9 +25,7 @@ async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -
     Nothing is sent before the first table is there, so an early error is an ordinary reply.
     A later one breaks the connection.
     """
-    if request.version < HttpVersion11:
-        raise BadRequest("this needs HTTP/1.1, since under 1.0 a reply that broke off would look whole")
-    table = await anext(tables)
+    table = await _first(request, tables)
     as_arrow = ARROW in request.headers.get("Accept", "")
     response = web.StreamResponse(headers={"Content-Type": ARROW if as_arrow else "application/jsonl"})
     await response.prepare(request)
@@ -34,6 +36,35 @@ async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -
             await _send(request, response, batch.serialize() if as_arrow else json_lines(batch))
         table = await anext(tables, None)
     return response
+
+
+async def stream_parquet(
+    request: web.Request, tables: AsyncIterator[pa.Table], schema: Schema, stamp: Stamp
+) -> web.StreamResponse:
+    """Send a snapshot's rows as one file of an export. Errors go as in `stream_tables`."""
+    table = await _first(request, tables)
+    response = web.StreamResponse(headers={"Content-Type": PARQUET})
+    await response.prepare(request)
+    unsent = io.BytesIO()
+    writer = ExportWriter(unsent, schema, stamp)
+
+    async def send_after(step: Callable[[], None]) -> None:
+        await asyncio.to_thread(step)
+        await _send(request, response, unsent.getvalue())
+        unsent.seek(0)  # Arrow counts the file's offsets itself
+        unsent.truncate()
+
+    while table is not None:
+        await send_after(functools.partial(writer.write, table))
+        table = await anext(tables, None)
+    await send_after(writer.finish)
+    return response
+
+
+async def _first(request: web.Request, tables: AsyncIterator[pa.Table]) -> pa.Table:
+    if request.version < HttpVersion11:
+        raise BadRequest("this needs HTTP/1.1, since under 1.0 a reply that broke off would look whole")
+    return await anext(tables)
 
 
 async def _send(request: web.Request, response: web.StreamResponse, data: pa.Buffer | bytes) -> None:

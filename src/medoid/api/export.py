@@ -1,0 +1,80 @@
+"""An export: a snapshot's rows as Parquet, with what an import needs to give the same digest."""
+
+from typing import Any, Self
+
+import msgspec
+import pyarrow as pa
+
+from medoid.errors import BadRequest
+from medoid.rows.origins import labelled
+from medoid.rows.schema import ID, VECTOR, Schema
+
+PARQUET = "application/vnd.apache.parquet"
+
+_KEY = b"medoid.export"
+
+
+class Stamp(msgspec.Struct, frozen=True, kw_only=True):
+    """In the metadata of each file. All but the two names are those of the whole snapshot."""
+
+    id_column: str
+    vector_column: str
+    digest: str
+    rows: int
+    partitions: int
+    placement_key: int
+
+    @classmethod
+    def of(cls, schema: Schema, digest: str, rows: int, partitions: int, placement_key: int) -> Self:
+        taken = {name.lower() for name in schema.attributes}  # SQL engines ignore case
+        return cls(
+            id_column=ID if "id" in taken else "id",
+            vector_column=VECTOR if "vector" in taken else "vector",
+            digest=digest,
+            rows=rows,
+            partitions=partitions,
+            placement_key=placement_key,
+        )
+
+
+def stamp_in(columns: pa.Schema) -> Stamp | None:
+    """Arrow hands metadata on to any table that is made from an export, which may lack its columns."""
+    if _KEY not in (columns.metadata or {}):
+        return None
+    try:
+        stamp = msgspec.json.decode(columns.metadata[_KEY], type=Stamp)
+    except msgspec.DecodeError as error:
+        raise BadRequest(f"its record of an export is damaged: {error}") from None
+    return stamp if {stamp.id_column, stamp.vector_column} <= set(columns.names) else None
+
+
+class ExportWriter:
+    """One file. It is whole only after `finish`."""
+
+    def __init__(self, sink: Any, schema: Schema, stamp: Stamp) -> None:
+        import pyarrow.parquet as pq  # slow to import
+
+        self._names = {ID: stamp.id_column, VECTOR: stamp.vector_column}
+        self._own = [ID, VECTOR, *sorted(schema.attributes)]
+        empty = schema.arrow().empty_table().select(self._own).rename_columns(self._names)
+        origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}
+        self._columns = labelled(empty, origins).schema.with_metadata({_KEY: msgspec.json.encode(stamp)})
+        scalars = [stamp.id_column, *schema.attributes]
+        self._writer = pq.ParquetWriter(
+            sink,
+            self._columns,
+            # Embeddings hardly shrink. A dictionary of floats might take -0.0 for 0.0.
+            compression=dict.fromkeys(scalars, "snappy"),
+            use_dictionary=[name for name, kind in schema.attributes.items() if kind == "string"],
+            write_statistics=scalars,
+            write_page_checksum=True,
+        )
+
+    def write(self, rows: pa.Table) -> None:
+        if len(rows):
+            self._writer.write_table(
+                pa.Table.from_arrays(rows.select(self._own).columns, schema=self._columns)
+            )
+
+    def finish(self) -> None:
+        self._writer.close()
