@@ -144,6 +144,9 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select("`--exclude` 10% of the rows", ["--exclude", "many.txt"], exclude=lists["many"])
     select("`--weight`", ["--weight", "day"], weight="day")
     select("`--columns`", ["--columns", "source,day"], columns=["source", "day"])
+    select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")
+    least = float(np.median(points.select(k, snapshot="v1").gains))
+    select("`--min-gain`, the median gain", ["--min-gain", str(least)], min_gain=least)
     row(
         f"score {k:,}",
         lambda: command("score c@v1 --recompute --ids few.txt"),
@@ -164,6 +167,12 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
         lambda: command(f"report {jobs[0].id}"),
         lambda: jobs[1].wait().write_report("report.html"),
         lambda: curl(f"jobs/{jobs[2].id}/report", out="report.html"),
+    )
+    row(
+        "report `--image-column`",
+        lambda: command(f"report {jobs[0].id} --image-column source"),
+        lambda: jobs[1].write_report("report.html", image_column="source"),
+        lambda: curl(f"jobs/{jobs[2].id}/report?image_column=source", out="report.html"),
     )
     row(
         "select --from",

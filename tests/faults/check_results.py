@@ -36,7 +36,11 @@ def check_result(shape, rows, op):
 def _check_picks(rows, op, eligible, picks):
     request = op["request"]
     candidates = eligible & ~np.isin(rows.numbers, request.get("given", []))
-    if len(picks) != min(request["k"], candidates.sum()) or not candidates[picks].all():
+    most = min(request["k"], candidates.sum())
+    # With a least gain, the checker's run in process says how many there must be.
+    if min(op["gains"], default=np.inf) < request.get("min_gain", 0):
+        yield "3", f"a pick gains {min(op['gains'])}, less than {request['min_gain']}"
+    if len(picks) > most or (len(picks) < most and "min_gain" not in request) or not candidates[picks].all():
         yield (
             "3",
             f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
@@ -48,9 +52,14 @@ def _check_picks(rows, op, eligible, picks):
 
 
 def _check_figures(rows, op, eligible, given, picks):
-    request, chosen = op["request"], np.concatenate([given, picks])
+    request = {name: op["used"][name] if value == "auto" else value for name, value in op["request"].items()}
+    chosen = np.concatenate([given, picks])
     if not len(op["gains"]) == len(op["represents"]) == len(picks):
         yield "3", "its lists differ in length"
+        return
+    if not len(chosen):
+        if op["value"] or op["given_value"]:
+            yield "3", f"its value is {op['value']!r}, with no pick"
         return
     # Equal vectors tie exactly, and the first takes all. So each distinct vector is computed once.
     first = np.sort(np.unique(rows.vectors[chosen].astype(np.float64), axis=0, return_index=True)[1])

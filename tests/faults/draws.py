@@ -1,6 +1,7 @@
 """The random rows and requests of the workload's users."""
 
 import math
+import random
 
 from tests.faults import model
 
@@ -37,10 +38,24 @@ def draw_request(rng, shape):
     }
     request |= {name: value for name, (chance, value) in extras.items() if rng.random() < chance}
     if rng.random() < 0.15:
-        return request | {"ids": rng.sample(range(model.PERMANENT // 2, model.PERMANENT), rng.randint(1, 40))}
+        ids = rng.sample(range(model.PERMANENT // 2, model.PERMANENT), rng.randint(1, 40))
+        return _varied(request | {"ids": ids}, shape)
     if rng.random() < 0.3:
         request["columns"] = ["version"]
-    return request | draw_picking(rng, shape, rng.choice([1, 5, 10, 10, 30, 30, 100, 300]))
+    return _varied(request | draw_picking(rng, shape, rng.choice([1, 5, 10, 10, 30, 30, 100, 300])), shape)
+
+
+def _varied(request, shape):
+    """With `auto`, a least gain or missing given points. Their own dice leave a seed's other draws alone."""
+    rng = random.Random(repr(request))
+    for name in request.keys() & {"gamma", "threshold"}:
+        request[name] = "auto" if rng.random() < 0.3 else request[name]
+    if "given" in request and rng.random() < 0.5:  # writers delete these, and some were never there
+        request["given"] += rng.sample(range(model.PERMANENT, 2 * shape.rows), 5)
+        request["allow_missing_given"] = True
+    if "k" in request and rng.random() < 0.15:
+        request["min_gain"] = rng.choice([1.5, 10.0, 100.0])
+    return request
 
 
 def draw_picking(rng, shape, k):

@@ -93,3 +93,10 @@ def test_what_cannot_be_checked_does_not_pass(good):
     never_repeated = [op | {"recompute": False} for op in good]
     for ops in (good[:1], good[:-1], good[:20] + good[21:], unread, never_repeated):
         assert "history" in broken(ops)
+
+
+def test_a_least_gain_or_an_auto_that_is_not_honoured_is_caught(good):
+    last = next(op for op in reversed(good) if op["kind"] == "select")
+    assert "3" in broken(changed(good, "select", request=last["request"] | {"min_gain": last["value"] + 1}))
+    auto = {"objective": "rbf", "gamma": "auto"}
+    assert "3" in broken(changed(good, "select", request=last["request"] | auto, used={"gamma": 0.123}))

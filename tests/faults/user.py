@@ -153,6 +153,7 @@ class User:
             reply["job"] = job.id
             result = _outcome(job, progress)
             reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
+            reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
             reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
         return reply
 

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from medoid.errors import BadRequest
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.request import Request, resolve, with_default_parameter
 from medoid.rows.schema import Schema
 
 SCHEMA = Schema(dim=4, attributes={"source": "string", "clicks": "int64"})
@@ -24,6 +24,9 @@ SCHEMA = Schema(dim=4, attributes={"source": "string", "clicks": "int64"})
         ({"objective": "rbf", "threshold": 0.5}, "threshold belongs to the coverage objective"),
         *(({"objective": "rbf", "gamma": bad}, "above 0") for bad in (0, -1, math.nan, math.inf)),
         *(({"objective": "coverage", "threshold": bad}, "from -1 to 1") for bad in (-2, 1.01, math.nan)),
+        ({"gamma": "auto"}, "gamma belongs to the rbf objective"),
+        ({"objective": "rbf", "gamma": "best"}, "gamma cannot be 'best'"),
+        *(({"min_gain": bad}, "least gain must be") for bad in (-1, math.nan, math.inf)),
         ({"seed": -1}, "seed must be"),
         ({"seed": 2**64}, "seed must be"),
         ({"merge_capacity": 0}, "merge capacity must be"),
@@ -45,7 +48,8 @@ def test_a_bad_request_is_refused_with_its_cause(fields, message):
 def test_a_resolved_request_is_complete_and_stays_as_it_is(objective):
     request = resolve(Request(k=5, objective=objective), "select", SCHEMA)
     assert request.routing and request.merge_capacity
-    assert (request.gamma is not None, request.threshold is not None) == (
+    recorded = with_default_parameter(request)
+    assert (recorded.gamma is not None, recorded.threshold is not None) == (
         objective == "rbf",
         objective == "coverage",
     )

@@ -105,6 +105,8 @@ class Result(msgspec.Struct, kw_only=True):
     points: int
     excluded: int = 0
     """Rows of the snapshot that the list `exclude` names."""
+    given_points: int = 0
+    """Rows of the snapshot that the list `given` names; 0 in results of algorithm 1."""
     rounds: int
     seconds: float
     value: float

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, Result, StageTrace
+from medoid.jobs.request import with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.tasks import Job
 
@@ -41,7 +42,7 @@ def result_table(
         snapshot_digest=snapshot_digest,
         algorithm=algorithm,
         partitions=len(job.rows),
-        request=job.request,
+        request=with_default_parameter(job.request),
         lists=dict(lists),
         seed=job.request.seed,
         k=job.request.k or picks.num_rows,

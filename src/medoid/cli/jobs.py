@@ -68,7 +68,7 @@ def show(job_id: str, as_json: bool) -> None:
         "snapshot": f"{info.collection}@{info.snapshot}",
         "submitted": clock(info.submitted),
         "seconds": f"{info.seconds:.2f}",
-        **msgspec.structs.asdict(info.request),
+        **msgspec.to_builtins(info.request),
         "columns": ", ".join(info.request.columns) or None,
     }
     for name, value in facts.items():

@@ -22,6 +22,13 @@ def _names(context: click.Context, option: click.Parameter, text: str | None) ->
     return None if text is None else [name.strip() for name in text.split(",") if name.strip()]
 
 
+def _number_or_auto(text: str) -> float | str:
+    try:
+        return text if text == "auto" else float(text)
+    except ValueError:
+        raise ValueError(f"{text!r} is neither a number nor 'auto'") from None
+
+
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 reading = together(
@@ -49,8 +56,15 @@ placing = together(
 
 request = together(
     click.option("--objective", type=click.Choice(["cosine", "rbf", "coverage"]), help="Default: cosine."),
-    click.option("--gamma", type=float, metavar="G", help="For rbf: exp(-G * squared distance)."),
-    click.option("--threshold", type=float, metavar="T", help="For coverage: the least cosine that covers."),
+    click.option(
+        "--gamma", type=_number_or_auto, metavar="G|auto", help="For rbf: exp(-G * squared distance)."
+    ),
+    click.option(
+        "--threshold",
+        type=_number_or_auto,
+        metavar="T|auto",
+        help="For coverage: the least cosine that covers.",
+    ),
     click.option("--seed", type=int, metavar="S", help="Default: 0."),
     click.option(
         "--where",
@@ -72,6 +86,8 @@ request = together(
         help="Points that are neither picked nor counted. May be repeated.",
     ),
     click.option("--allow-unmatched-exclude", is_flag=True, help="Go ahead if --exclude names no point."),
+    click.option("--allow-missing-given", is_flag=True, help="Go ahead if some --given points are gone."),
+    click.option("--min-gain", type=float, metavar="G", help="Leave out picks that gain less."),
     click.option("--columns", metavar="A,B", callback=_names, help="Attributes to return with the picks."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
     click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),

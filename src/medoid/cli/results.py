@@ -14,6 +14,8 @@ from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
 from medoid.client.result import Result
 from medoid.errors import BadRequest
+from medoid.jobs.prefixes import is_prefix
+from medoid.jobs.request import PARAMETERS
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,13 @@ class Destinations:
         if "exclude" in result.lists:
             listed = counted(list_size(result.lists["exclude"]), "ID")
             note(f"--exclude matched {result.excluded:,} of its {listed}")
+        if "given" in result.lists and result.request.allow_missing_given:
+            listed = counted(list_size(result.lists["given"]), "ID")
+            note(f"--given matched {result.given_points:,} of its {listed}")
+        if is_prefix(result.finalist):
+            note(
+                "--min-gain ended the list before its first pick that gains less; later ones may gain enough"
+            )
         if self.out:
             result.write(self.out)
         if self.report:
@@ -67,9 +76,11 @@ class Destinations:
 
 def _summary(result: Result) -> str:
     given = f", of which {result.given_value:,.6f} from the given points" if result.given_value else ""
+    name = PARAMETERS.get(result.request.objective)
+    used = f", with {name} {getattr(result.request, name)!r}" if name else ""
     return (
         f"{counted(len(result.ids), 'pick')} for {counted(result.points, 'point')} of "
-        f"{harmless(result.collection)}@{result.snapshot}\n"
+        f"{harmless(result.collection)}@{result.snapshot}{used}\n"
         f"value {result.value:,.6f}{given}; a random subset: about {result.random_value_estimate:,.1f}\n"
         f"job {result.job}: {counted(result.rounds, 'round')}, {result.seconds:.2f} s"
     )

@@ -22,7 +22,7 @@ _FILE_OPTIONS = (
     "placement_key",
 )
 _ID_LISTS = ("given", "exclude")
-_PICKING_OPTIONS = ("seed", "routing", "merge_capacity")
+_PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain")
 _TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
 _FROM = click.option(
     "--from", "paths", multiple=True, metavar="PATH...", help="Read these files or folders; needs no cluster."
@@ -115,6 +115,7 @@ def _run_here(
         run = points.select if "k" in request else points.score
         result = run(**request, progress=progress.show_stages)
     same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout")}
+    same |= {"gamma": result.request.gamma, "threshold": result.request.threshold}  # in place of "auto"
     destinations.deliver(result, lambda: [points.assignments(result, **same)], list_picks="k" in request)
 
 

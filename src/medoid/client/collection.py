@@ -225,7 +225,7 @@ class Collection:
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
-        for name in ("gamma", "threshold", "timeout"):
+        for name in ("gamma", "threshold", "min_gain", "timeout"):
             # JSON would carry these as null, which stands for the default.
             if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
                 raise BadRequest(f"{name} must be a finite number, not {value}")

@@ -25,7 +25,7 @@ from medoid.client.options import (
 )
 from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
-from medoid.jobs import local
+from medoid.jobs import local, parameter
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Kind, resolve
 from medoid.jobs.summary import Summary
@@ -166,6 +166,12 @@ class Points:
             return self._rows.slice(self._offsets[partition], rows[partition])
 
         attachments = {name: pa.table({ID: ids}) for name, ids in lists.items()}
+        if parameter.is_auto(job.request):
+            frame = local.frame_of(job, share, self.threads, trace.begin_stage)
+            job = msgspec.structs.replace(
+                job, request=parameter.without_auto(job.request, lists.get("ids"), frame)
+            )
+            attachments["frame"] = frame
         return job, lists, local.run(job, share, attachments, self.threads, trace.begin_stage)
 
     @cached_property

@@ -36,8 +36,8 @@ class IdFile(os.PathLike[str]):
 
 class Options(TypedDict, total=False):
     objective: Literal["cosine", "rbf", "coverage"]
-    gamma: float | None
-    threshold: float | None
+    gamma: float | Literal["auto"] | None
+    threshold: float | Literal["auto"] | None
     seed: int
     where: str | Sequence[str] | None
     weight: str | None
@@ -47,6 +47,8 @@ class Options(TypedDict, total=False):
     given: IdLists | None
     exclude: IdLists | None
     allow_unmatched_exclude: bool
+    allow_missing_given: bool
+    min_gain: float | None
 
 
 class JobOptions(Options, total=False):

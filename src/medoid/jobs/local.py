@@ -31,8 +31,7 @@ def run(
     tables = dict(attachments or {})
     job = msgspec.structs.replace(job, request=resolve(job.request, job.kind, job.schema))
     if job.kind == "select" and "frame" not in tables:
-        frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
-        tables["frame"] = run(frame_job, shares, None, threads, on_stage).table
+        tables["frame"] = frame_of(job, shares, threads, on_stage)
     lists = {name: len(table) for name, table in tables.items() if name != "frame"}
     job = msgspec.structs.replace(job, attachments=lists)
 
@@ -61,6 +60,13 @@ def run(
                 for name in outputs.keys() - plan.CHECKPOINTS:
                     del outputs[name]
     return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
+
+
+def frame_of(
+    job: Job, shares: Shares, threads: int | None, on_stage: Callable[[Stage], None] | None
+) -> pa.Table:
+    frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
+    return run(frame_job, shares, None, threads, on_stage).table
 
 
 def _threads_for(index: int, tasks: int, threads: int) -> int:

@@ -1,7 +1,7 @@
 """Finding the rows that the lists "given" and "ids" name.
 
-Every listed ID must exist. The last task's output has a part for each list, with the stored vectors: "ids"
-keeps its order; "given" is a set, and comes in the snapshot's order.
+Every listed ID must exist, unless the request lets given ones be missing. The last task's output has a part
+for each list, with the stored vectors: "ids" keeps its order; "given" is a set, in the snapshot's order.
 """
 
 import msgspec
@@ -85,7 +85,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         asked = pc.unique(inputs.attachments[name].column(0))  # in order of first appearance
         rows = positions(asked, replies[name])
         parts[name] = replies[name] if name == "given" else replies[name].take(rows.drop_null())
-        if rows.null_count:
+        if rows.null_count and not (name == "given" and job.request.allow_missing_given):
             problem = _unknown(name, asked.filter(rows.is_null()))
     points, candidates = (sum(column.to_pylist()) for column in replies["counts"].columns)
     report = Found(points, candidates, len(parts.get("ids", ())), problem)
@@ -95,7 +95,9 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 def _unknown(name: str, ids: pa.Array) -> str:
     examples = ", ".join(map(repr, ids[:5].to_pylist())) + (", ..." if len(ids) > 5 else "")
     subject = "given ID" if name == "given" else "listed ID"
-    return f"{len(ids):,} {subject}{' is' if len(ids) == 1 else 's are'} not in the snapshot: {examples}"
+    advice = ". If that is expected, add --allow-missing-given (allow_missing_given in Python and over HTTP)"
+    problem = f"{len(ids):,} {subject}{' is' if len(ids) == 1 else 's are'} not in the snapshot: {examples}"
+    return problem + advice if name == "given" else problem
 
 
 SWEEP = Sweep("find", _scan, _finish)

@@ -1,16 +1,21 @@
 """The stages of every kind of job. Both functions are pure.
 
 frame      draw, frame
-select     [find ... find.end,] leaf, [merge,] root, score ... score.end
+select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, rescore ... rescore.end]
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
 """
 
+from dataclasses import replace
+
+import pyarrow as pa
+
 from medoid import tree
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs import describe, lookup, picking, score
+from medoid.jobs import describe, lookup, parameter, picking, score
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.rows.schema import VECTOR, to_matrix
 
 ALGORITHM_VERSION = 2
 """Raised by any change that alters some task's output."""
@@ -21,7 +26,7 @@ TASK_MEMORY = 16 * 2**30
 CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
-_SWEEPS = {sweep.name: sweep for sweep in (lookup.SWEEP, score.SWEEP, describe.SWEEP)}
+_SWEEPS = {sweep.name: sweep for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP)}
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -37,12 +42,20 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if job.kind == "frame":
-        return tree.run_frame(job, stage_name, task, inputs)
+        return _run_frame(job, stage_name, task, inputs)
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
     return picking.run_task(job, stage_name, task, inputs)
+
+
+def _run_frame(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    output = tree.run_frame(job, stage_name, task, inputs)
+    if stage_name != "frame":
+        return output
+    sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
+    return replace(output, table=parameter.with_spacing(output.table, sample, inputs.threads))
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:

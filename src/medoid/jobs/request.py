@@ -1,9 +1,10 @@
 """What a user asks for, and the checks and defaults that complete it."""
 
 import math
-from typing import Literal
+from typing import Any, Final, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
@@ -14,8 +15,9 @@ Kind = Literal["frame", "select", "score", "assign", "describe"]
 Routing = Literal["hash", "region"]
 
 MAX_K = 200_000
-DEFAULT_GAMMA = 1.0
-DEFAULT_THRESHOLD = 0.9
+AUTO: Final = "auto"
+PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}
+DEFAULTS: dict[str, Any] = {"gamma": 1.0, "threshold": 0.9}
 DEFAULT_ROUTING: Routing = "region"
 DEFAULT_CAPACITY = 1_000_000
 
@@ -25,8 +27,9 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
     k: int = 0
     objective: Literal["cosine", "rbf", "coverage"] = "cosine"
-    gamma: float | None = None
-    threshold: float | None = None
+    gamma: float | Literal["auto"] | None = None
+    threshold: float | Literal["auto"] | None = None
+    """For both, null is the default, which is refused if it does not suit. A result has the number used."""
     seed: int = 0
     where: str | None = None
     weight: str | None = None
@@ -35,13 +38,20 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     merge_capacity: int | None = None
     allow_unmatched_exclude: bool = False
     """Go ahead although no ID of the list "exclude" is in the snapshot."""
+    # The first release refuses a request with a field that it does not know. So later fields are UNSET unless
+    # they are used, which leaves them out of every record and reply.
+    allow_missing_given: bool | UnsetType = UNSET
+    """Go ahead although some IDs of the list "given" are not in the snapshot."""
+    min_gain: float | UnsetType | None = UNSET
+    """Leave out picks that gain less."""
 
 
 def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     """The request, checked against the schema, with its defaults filled in.
 
     Options that only steer picking are cleared for the other kinds of job, so that equal work has an equal
-    request. Resolving a resolved request changes nothing.
+    request. A default gamma or threshold stays null, since it has yet to prove that it suits. Resolving a
+    resolved request changes nothing.
     """
     request = _check_types(request)
     if request.where is not None:
@@ -54,27 +64,35 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
             raise BadRequest(
                 f"the weight column {request.weight!r} must hold numbers, but its type is {found}"
             )
+    _check_parameters(request)
     request = msgspec.structs.replace(
         request,
-        gamma=_gamma(request),
-        threshold=_threshold(request),
         columns=tuple(dict.fromkeys(request.columns)),
+        allow_missing_given=request.allow_missing_given or UNSET,
     )
     if kind == "select":
         return _resolve_picking(request)
-    return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None)
+    return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, min_gain=UNSET)
+
+
+def with_default_parameter(request: Request) -> Request:
+    name = PARAMETERS.get(request.objective)
+    if name is None or getattr(request, name) is not None:
+        return request
+    return msgspec.structs.replace(request, **{name: DEFAULTS[name]})
 
 
 def objective_of(request: Request) -> Objective:
-    """The objective of a request whose defaults are resolved."""
+    """The objective of a request that has no `auto` left."""
+    request = with_default_parameter(request)
     match request.objective, request.gamma, request.threshold:
         case "cosine", _, _:
             return Cosine()
-        case "rbf", gamma, _ if gamma is not None and 0 < gamma < math.inf:
+        case "rbf", float() | int() as gamma, _ if 0 < gamma < math.inf:
             return Rbf(float(gamma))
         case "rbf", _, _:
             raise BadRequest("the rbf objective needs a gamma above 0")
-        case "coverage", _, threshold if threshold is not None and -1 <= threshold <= 1:
+        case "coverage", _, float() | int() as threshold if -1 <= threshold <= 1:
             return Coverage(float(threshold))
     raise BadRequest("the coverage objective needs a threshold from -1 to 1")
 
@@ -84,8 +102,9 @@ def _check_types(request: Request) -> Request:
     fields = {
         name: value.tolist() if hasattr(value, "tolist") else value
         for name, value in msgspec.structs.asdict(request).items()
+        if value is not UNSET
     }
-    for field in msgspec.structs.fields(Request):
+    for field in (field for field in msgspec.structs.fields(Request) if field.name in fields):
         try:
             fields[field.name] = msgspec.convert(fields[field.name], field.type)
         except msgspec.ValidationError as error:
@@ -99,26 +118,16 @@ def _check_attribute(name: str, schema: Schema) -> None:
         raise BadRequest(f"unknown column {name!r}; the columns are: {known}")
 
 
-def _gamma(request: Request) -> float | None:
-    if request.gamma is None:
-        return DEFAULT_GAMMA if request.objective == "rbf" else None
-    if request.objective != "rbf":
-        raise BadRequest(f"gamma belongs to the rbf objective, but the objective is {request.objective}")
-    if not 0 < request.gamma < math.inf:
+def _check_parameters(request: Request) -> None:
+    for objective, name in PARAMETERS.items():
+        if getattr(request, name) is not None and request.objective != objective:
+            raise BadRequest(
+                f"{name} belongs to the {objective} objective, but the objective is {request.objective}"
+            )
+    if isinstance(request.gamma, float) and not 0 < request.gamma < math.inf:
         raise BadRequest(f"gamma must be a finite number above 0, not {request.gamma}")
-    return request.gamma
-
-
-def _threshold(request: Request) -> float | None:
-    if request.threshold is None:
-        return DEFAULT_THRESHOLD if request.objective == "coverage" else None
-    if request.objective != "coverage":
-        raise BadRequest(
-            f"threshold belongs to the coverage objective, but the objective is {request.objective}"
-        )
-    if not -1 <= request.threshold <= 1:
+    if isinstance(request.threshold, float) and not -1 <= request.threshold <= 1:
         raise BadRequest(f"threshold is a cosine, so it must be from -1 to 1, not {request.threshold}")
-    return request.threshold
 
 
 def _resolve_picking(request: Request) -> Request:
@@ -130,6 +139,9 @@ def _resolve_picking(request: Request) -> Request:
     capacity = DEFAULT_CAPACITY if request.merge_capacity is None else request.merge_capacity
     if not 1 <= capacity < 2**63:
         raise BadRequest(f"merge capacity must be from 1 to 2**63 - 1, not {capacity}")
+    min_gain = request.min_gain or UNSET
+    if min_gain is not UNSET and not 0 < min_gain < math.inf:
+        raise BadRequest(f"the least gain must be a finite number from 0 up, not {min_gain}")
     return msgspec.structs.replace(
-        request, routing=request.routing or DEFAULT_ROUTING, merge_capacity=capacity
+        request, routing=request.routing or DEFAULT_ROUTING, merge_capacity=capacity, min_gain=min_gain
     )

@@ -2,6 +2,9 @@
 
 Every task here first pulls packed parts: "given", if the job has any, and one part for each finalist, each
 with IDs and stored vectors in rank order.
+
+Picks that gain less than the request's `min_gain` go. If the job has a round to spare, the rest are
+scored again, which can only raise their gains. If not, the first finalist's prefixes are finalists too.
 """
 
 import math
@@ -12,8 +15,8 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible, estimates, examples, groups, lookup
-from medoid.jobs.parts import Parts, unpack
+from medoid.jobs import eligible, estimates, examples, groups, lookup, parameter, prefixes
+from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
 from medoid.jobs.request import objective_of
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
@@ -21,6 +24,8 @@ from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover, cover_bytes, cover_seconds
 from medoid.rows.schema import ID, VECTOR, to_matrix
+
+_MOST_ROUNDS = 3
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -32,9 +37,28 @@ class Round(msgspec.Struct, frozen=True):
     """The length of a finalist."""
     finalists: int = 1
     number: int = 2
+    thinned: bool = False
+    """The picks that gain too little have gone."""
+
+
+class _Verdict(msgspec.Struct, frozen=True):
+    """The report of the last task, unless that is a Summary."""
+
+    again: Round | None = None
 
 
 def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]) -> Stage | None:
+    """The first of `pulls` has the finalists."""
+    if stage := _next_stage(SWEEP, job, reports, round, pulls):
+        return stage
+    if job.request.min_gain and (again := msgspec.msgpack.decode(reports[SWEEP.end][0], type=_Verdict).again):
+        return _next_stage(AGAIN, job, reports, again, (Pull(SWEEP.end, (0, 1)), *pulls[1:]))
+    return None
+
+
+def _next_stage(
+    sweep: Sweep, job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
+) -> Stage | None:
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
     sample = estimates.sample_size(round.picks) + len(job.rows)
@@ -44,7 +68,8 @@ def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
 
     @cache  # partitions are nearly equal, so there are few sizes
     def cost(rows: int) -> tuple[int, float]:
-        seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
+        passes = round.finalists + 2 * _scores_prefixes(job, round)
+        seconds = passes * cover_seconds(int(rows * share_counted), centres, dim)
         return _memory(job, rows, centres * round.finalists), seconds + rows * 3e-8 + 0.001
 
     def scan_task(partition: int) -> Task:
@@ -59,14 +84,16 @@ def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
             seconds=seconds,
         )
 
+    lists_summed = round.finalists + prefixes.STEP * _scores_prefixes(job, round)
     last_task = Task(
         index=0,
         pulls=pulls,
+        attachments=("frame",) if _tries_default(job, round) else (),
         params=params,
-        memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * round.finalists,
+        memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * lists_summed,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
-    return SWEEP.next_stage(job, reports, round.number, scan_task, last_task)
+    return sweep.next_stage(job, reports, round.number, scan_task, last_task)
 
 
 def assign_stage(job: Job, round: int) -> Stage:
@@ -118,6 +145,14 @@ def _after(given: pa.Table, picks: pa.Table) -> pa.Table:
     return pa.concat_tables([given, picks]) if len(given) else picks
 
 
+def _scores_prefixes(job: Job, round: Round) -> bool:
+    return bool(job.request.min_gain) and round.number >= _MOST_ROUNDS and not round.thinned
+
+
+def _tries_default(job: Job, round: Round) -> bool:
+    return job.kind == "select" and parameter.is_default(job.request) and not round.thinned
+
+
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     share, round = inputs.share, msgspec.msgpack.decode(task.params, type=Round)
     assert share is not None
@@ -128,11 +163,23 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         points, weights, eligible.given(inputs)[keep], round.picks, round.candidates
     )
     reply["excluded"] = pa.table({"rows": [eligible.excluded(inputs).sum()]})
-    for name, picks in finalists.items():
-        centres = to_matrix(_after(given, picks)[VECTOR])
-        result = cover(objective_of(job.request), to_matrix(points[VECTOR]), centres, weights, inputs.threads)
+    objective, vectors = objective_of(job.request), to_matrix(points[VECTOR])
+
+    def note(name: str, result: Cover) -> None:
         reply[f"sums.{name}"] = _sums(result, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), job.request.columns)
+
+    for place, (name, picks) in enumerate(finalists.items()):
+        centres = to_matrix(_after(given, picks)[VECTOR])
+        note(name, whole := cover(objective, vectors, centres, weights, inputs.threads))
+        if place == 0 and _tries_default(job, round):
+            covered = parameter.covered_points(job.request, whole)
+            reply["sums.$default"] = pa.table({"covered": [covered], "first_gain": [whole.gains[:1].sum()]})
+        if place == 0 and _scores_prefixes(job, round):
+            for length, part in prefixes.covers(
+                objective, vectors, centres, len(given), whole, inputs.threads
+            ):
+                note(prefixes.name_of(name, length), part)
     for column in _grouped(job):
         reply[f"groups.{column}"] = groups.of_share(share[column], keep)
     if job.request.columns:
@@ -170,9 +217,30 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs.pulled[:-1])
+    drawn, (first, first_picks) = estimates.Sample.of(replies), next(iter(finalists.items()))
+    if _tries_default(job, round):
+        (tried,) = replies["sums.$default"].to_pylist()
+        parameter.check_default(
+            request,
+            inputs.attachments["frame"],
+            points=drawn.points,
+            chosen=drawn.points - drawn.candidates + len(first_picks),
+            covered=tried["covered"],
+            first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
+        )
+
+    def gains_enough(name: str) -> np.ndarray:
+        return replies[f"sums.{name}"]["gain"].to_numpy()[1:] >= (request.min_gain or 0)
+
+    if _scores_prefixes(job, round):
+        finalists |= {prefixes.name_of(first, n): first_picks[:n] for n in prefixes.lengths(len(first_picks))}
+        finalists = {name: picks for name, picks in finalists.items() if gains_enough(name).all()}
     values = {name: math.fsum(replies[f"sums.{name}"]["gain"].to_numpy().tolist()) for name in finalists}
     winner = max(values, key=values.__getitem__)  # the first, in a tie
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
+    if request.min_gain and not round.thinned and not (enough := gains_enough(winner)).all():
+        again = Round(round.candidates, picks=int(enough.sum()), number=round.number + 1, thinned=True)
+        return Output(pack({winner: picks.filter(enough)}), msgspec.msgpack.encode(_Verdict(again)))
 
     table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
     if request.columns:
@@ -182,11 +250,11 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
     excluded = sum(replies["excluded"]["rows"].to_pylist())
     eligible.check_exclude_matched(job, excluded, picks[ID])
-    drawn = estimates.Sample.of(replies)
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
+        given_points=len(given),
         value=values[winner],
         given_value=sums["gain"][0].as_py(),
         rounds=round.number,
@@ -209,3 +277,4 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 
 SWEEP = Sweep("score", _scan, _finish, _combine)
+AGAIN = Sweep("rescore", _scan, _finish, _combine)

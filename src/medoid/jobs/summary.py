@@ -40,6 +40,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Rows that passed the filter and were not excluded."""
     excluded: int = 0
     """Rows of the snapshot that the list "exclude" names, whatever the filter says."""
+    given_points: int = 0
+    """Rows of the snapshot that the list "given" names."""
     value: float
     given_value: float = 0.0
     rounds: int

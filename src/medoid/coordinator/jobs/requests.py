@@ -27,7 +27,7 @@ def set_aside(request: Request) -> tuple[Request, bytes | None]:
         return request, None
     outline: dict = {}
     for name, value in msgspec.structs.asdict(request).items():
-        if len(msgspec.json.encode(value)) > _LONGEST_FIELD:
+        if value is not msgspec.UNSET and len(msgspec.json.encode(value)) > _LONGEST_FIELD:
             # This is no filter and no column, so nothing can mistake it for one.
             is_text = isinstance(value, str)
             outline[name] = f"$({len(value):,} characters)" if is_text else (f"$({len(value)} names)",)

@@ -26,13 +26,14 @@ from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, Unavailable
+from medoid.jobs.parameter import is_auto, without_auto
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Kind
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
-from medoid.rows.ipc import encode_table
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
@@ -215,6 +216,9 @@ class Jobs:
         request = Request(**fields)
         request = resolve(request, kind, snapshot.schema)
         lists = await asyncio.to_thread(_lists, asked, snapshot)
+        if is_auto(request):
+            frame = decode_table(await self._data.blobs.read(await self._queries.frame(snapshot)))
+            request = without_auto(request, lists["ids"][0] if kind == "score" else None, frame)
         outline, long_request = set_aside(request)
         info = JobInfo(
             job=job,

@@ -1,0 +1,51 @@
+# Parameters that need no guess
+
+## What `auto` is
+
+With the default gamma on vectors of length 5, every pick covers only itself, and the subset is as good as a random one. The value k said so, but only to a reader
+who knew. The right scale depends on k: the more picks, the nearer each point's pick. So `auto` is the median distance to the nearest of k random points.
+The usual median of all pairwise distances is this rule at k = 1, and at large k it makes every score nearly 1.
+
+| where to measure it | why or why not |
+|---|---|
+| In each job, on its eligible rows | would follow the filter, but costs an exchange before the leaves can start |
+| Send the frame's sample to whoever needs it | up to 32 MB with every frame |
+| **Once, with the frame, for k = 1, 2, 4, ...** | chosen: 28 numbers. The coordinator fixes the number when it accepts the job, so records, stored results and assignments never see `auto` |
+
+It adds 0.03 CPU s to a frame at 64 dimensions, and 0.26 s at 768. Only 8,192 rows are measured, and the trend is carried on from there. The share of 500,000 points
+that k random picks really cover at `--threshold auto`, where the aim is a half:
+
+| k | 10 | 1,000 | 50,000 | 200,000 |
+|---|---|---|---|---|
+| the benchmark corpus, 32 dimensions | 0.48 | 0.54 | 0.51 | 0.49 |
+| 64 dimensions | 0.48 | 0.55 | 0.56 | 0.58 |
+| normal, 8 dimensions | 0.49 | 0.55 | 0.51 | 0.46 |
+
+Measuring 32,256 rows was no better (0.45 to 0.59) and took 0.36 s at 768 dimensions.
+
+## Refusing a default
+
+The spacing could predict a bad default before the job runs. But it cannot see a filter, or the few dense clusters that make a threshold of 0.9 useful on data where
+the median point has no neighbour. So the exact scores decide, and a refused job has used its whole time. Weights are left out of the test: with them, one heavy cluster
+looks like a pick that covers everything.
+
+## The least gain, in three rounds
+
+Exact gains exist only after the last round. Dropping a pick from the middle changes later gains, and dropping any changes what the others represent. Two ways were built.
+On 2M points of the corpus in 32 dimensions, k = 10,000, with the median gain as the least, one run each on a busy machine:
+
+| | rounds | picks | value | scoring, CPU s (4.0 without) |
+|---|---|---|---|---|
+| cosine: drop those picks, and score again | one more | 5,000 | 1,385,717 | 6.9 |
+| cosine: score prefixes in the same pass, and return the longest sound one | the same | 3,438 | 1,361,619 | 18.6 |
+| coverage: score again | one more | 5,031 | 860,613 | 6.9 |
+| coverage: prefixes | the same | 1,544 | 538,653 | 18.8 |
+
+Scoring again wins on everything but the round, and is used whenever the job has one to spare. A job with a middle level has none, and never taking a fourth is a
+rule of the design, so it gets prefixes, and says so. Their loss comes from the ranking, not from the steps between them: the first pick below the median was at rank 3,458
+for cosine and 1,748 for coverage. A better ranking would shrink it. If the rule is ever relaxed, `jobs/prefixes.py` can go.
+
+## New fields in a request
+
+The first release refuses to decode a request with an unknown field. A plain `min_gain: null` would have stopped every earlier client from reading any job, and every earlier
+coordinator too during an upgrade. Such fields default to `UNSET`, which is never written.

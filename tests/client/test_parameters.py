@@ -1,0 +1,185 @@
+"""`auto`, defaults that do not suit, the least gain, and given points that are gone."""
+
+import re
+
+import msgspec
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from medoid.jobs import prefixes
+from medoid.jobs.request import Request, resolve
+from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
+from tests.support import plain
+
+NORMAL = np.random.default_rng(0).normal(size=(900, 24)).astype(np.float32)
+SIZES = [300, 200, 100, 50, 20, 8, 4, 1, 1]
+CLUSTERED, LABELS = clusters(SIZES)
+AUTO = [{"objective": "rbf", "gamma": "auto"}, {"objective": "coverage", "threshold": "auto"}]
+MISFITS = [
+    (NORMAL, "rbf", "gamma", "only itself"),
+    (NORMAL, "coverage", "threshold", "only itself"),
+    (NORMAL / 1000, "rbf", "gamma", "one pick covers everything"),
+    (NORMAL + 30, "coverage", "threshold", "one pick covers everything"),
+]
+
+
+def greedy_gains(request, vectors, k, given=()):
+    scores = plain.scores(request, vectors, vectors)
+    best, gains = scores[:, list(given)].max(axis=1, initial=0), []
+    for _ in range(k):
+        each = (scores - best[:, None]).clip(0).sum(axis=0)
+        gains.append(each.max())
+        best = np.maximum(best, scores[:, each.argmax()])
+    return np.array(gains)
+
+
+def assert_exact(result, vectors, given=()):
+    centres = vectors[[*given, *result.ids]]
+    gains = plain.gains(result.request, vectors, centres)
+    assert result.value == pytest.approx(gains.sum(), rel=1e-9)
+    np.testing.assert_allclose(result.gains, gains[len(given) :], rtol=1e-9, atol=1e-9)
+    nearest = plain.similarities(result.request, vectors, centres).argmax(axis=1)
+    assert result.represents == np.bincount(nearest, minlength=len(centres))[len(given) :].tolist()
+
+
+@pytest.mark.parametrize("options", AUTO)
+@pytest.mark.parametrize(
+    "vectors", [NORMAL, NORMAL / 1000, NORMAL * 1000 + 20_000, NORMAL[:300].repeat(3, 0)]
+)
+def test_auto_suits_any_scale_and_reaches_greedy(vectors, options):
+    result = medoid.select(vectors, 20, **options)
+    assert_exact(result, vectors)
+    assert 0.3 < result.random_value_estimate / len(vectors) < 0.65
+    assert result.value >= 0.98 * greedy_gains(result.request, vectors, 20).sum()
+    assert medoid.select(vectors, **msgspec.to_builtins(result.request)).ids == result.ids
+
+
+def test_auto_follows_from_the_snapshot_and_k_alone():
+    points = medoid.Points(NORMAL)
+    gammas = [points.select(k, **AUTO[0]).request.gamma for k in (1, 10, 100, 800)]
+    assert gammas == sorted(set(gammas))
+    assert points.select(10, seed=5, where="id < 400", given=[1], **AUTO[0]).request.gamma == gammas[1]
+    assert points.score(range(10), **AUTO[0]).request.gamma == gammas[1]
+
+
+@pytest.mark.parametrize("vectors", [NORMAL[:1], NORMAL[:2], np.ones((40, 3))])
+@pytest.mark.parametrize("options", [*AUTO, {"objective": "rbf"}, {"objective": "coverage"}])
+def test_data_with_nothing_to_measure_is_not_refused(vectors, options):
+    assert medoid.select(vectors, 2, **options).value == pytest.approx(len(vectors))
+
+
+@pytest.mark.parametrize(("vectors", "objective", "name", "fault"), MISFITS)
+def test_a_meaningless_default_is_refused_with_what_auto_would_use(vectors, objective, name, fault):
+    points = medoid.Points(vectors, attributes={"w": 1e-3}, partitions=3)
+    number = getattr(points.select(10, objective=objective, **{name: "auto"}).request, name)
+    for options in {}, {"weight": "w"}, {"given": [0]}, {"min_gain": 2}:
+        with pytest.raises(medoid.BadRequest, match=f"{fault}.*--{name} auto.* {re.escape(repr(number))},"):
+            points.select(10, objective=objective, **options)
+    asked_for = {"gamma": 1.0, "threshold": 0.9}[name]
+    assert len(points.select(10, objective=objective, **{name: asked_for}).ids) == 10
+    assert getattr(points.score([1, 2], objective=objective).request, name) == asked_for
+
+
+@pytest.mark.parametrize("objective", ["rbf", "coverage"])
+def test_a_default_that_suits_is_used(objective):
+    points = medoid.Points(CLUSTERED, attributes={"w": np.where(LABELS == 0, 1.0, 1e-6)})
+    for k, options in (1, {}), (30, {}), (5, {"weight": "w"}), (600, {}), (2, {"given": [0, 300, 500]}):
+        request = points.select(k, objective=objective, **options).request
+        assert (request.gamma or request.threshold) in (1.0, 0.9)
+
+
+@pytest.mark.parametrize("least", [0.5, 4, 30, 250])
+def test_the_least_gain_stops_where_greedy_would(least):
+    options = {"objective": "coverage", "threshold": 0.9, "given": [650]}
+    result = medoid.select(CLUSTERED, 30, min_gain=least, partitions=3, **options)
+    expected = greedy_gains(result.request, CLUSTERED, 30, options["given"])
+    assert result.gains == expected[expected >= least].tolist()
+    assert (result.k, result.rounds) == (30, 3)
+    assert_exact(result, CLUSTERED, options["given"])
+
+
+@pytest.mark.parametrize("merge_capacity", [None, 400])
+def test_the_least_gain_is_exact_within_three_rounds(merge_capacity):
+    points = medoid.Points(NORMAL, attributes={"n": np.arange(900) % 3}, partitions=12)
+    options = {"routing": "hash", "merge_capacity": merge_capacity, "columns": ["n"], "given": [5]}
+    whole = points.select(60, **options)
+    assert whole.rounds == (3 if merge_capacity else 2)
+    assert points.select(60, min_gain=min(whole.gains), **options).ids == whole.ids
+    for least in np.quantile(whole.gains, [0.1, 0.5, 0.9]):
+        result = points.select(60, min_gain=least, **options)
+        enough = np.array(whole.gains) >= least
+        if merge_capacity:
+            assert result.value >= whole.given_value + sum(
+                whole.gains[: enough.argmin() * 7 // prefixes.STEP]
+            )
+        else:
+            assert result.ids == np.array(whole.ids)[enough].tolist()
+        assert min(result.gains) >= least
+        assert max(stage.round for stage in result.trace) == result.rounds == 3
+        assert result.columns == {"n": [row % 3 for row in result.ids]}
+        assert result.examples == points.score(result, given=[5], columns=["n"]).examples
+        assert_exact(result, NORMAL, [5])
+    del options["given"]
+    nothing = points.select(60, min_gain=1e6, **options)
+    assert (nothing.ids, nothing.value, nothing.points) == ([], 0, 900)
+
+
+@pytest.mark.parametrize("there", [[0, 7], []])
+def test_given_points_may_be_gone(there):
+    points = medoid.Points(NORMAL, partitions=2)
+    with pytest.raises(medoid.BadRequest, match="allow-missing-given"):
+        points.select(5, given=[*there, 5000])
+    result = points.select(5, given=[*there, 5000], allow_missing_given=True)
+    assert result.given_points == len(there)
+    assert sum(result.gains) >= 0.98 * greedy_gains(result.request, NORMAL, 5, there).sum()
+    assert_exact(result, NORMAL, there)
+    with pytest.raises(medoid.BadRequest, match="listed ID"):
+        points.score([5000], allow_missing_given=True)
+
+
+def test_a_request_without_them_has_only_the_fields_that_the_first_release_knows():
+    request = resolve(
+        Request(k=1, min_gain=None, allow_missing_given=False), "select", medoid.Points(NORMAL).schema
+    )
+    assert not {"min_gain", "allow_missing_given"} & msgspec.to_builtins(request).keys()
+
+
+@pytest.mark.parametrize("auto", AUTO)
+def test_every_interface_gives_the_same(cluster, client, name, tmp_path, auto):
+    rows, given = write_parquet(tmp_path / "rows.parquet", NORMAL), tmp_path / "given.txt"
+    given.write_text("3\n5000\n")
+    client.import_files(name, rows, partitions=3)
+    options = auto | {"given": [3, 5000], "allow_missing_given": True, "min_gain": 4}
+    expected = medoid.Points(NORMAL, partitions=3).select(100, **options)
+    assert 0 < len(expected.ids) < 100
+    assert expected.gains == client.collection(name).select(100, **options).gains
+
+    http = cluster.transport()
+    job = http.call("POST", "/v1/jobs", message={"collection": name, "k": 100, "recompute": True, **options})
+    assert job["request"] == msgspec.json.decode(msgspec.json.encode(expected.request))
+    assert client.job(job["job"]).wait().ids == expected.ids
+    assert "min_gain" in http.call("GET", "/openapi.json")["components"]["schemas"]["Submit"]["properties"]
+
+    (_, objective), (parameter, _) = auto.items()
+    for target in (name,), ("--from", rows, "--partitions", 3):
+        select = ("select", *target, "-k", 100, "--objective", objective)
+        words = (
+            *select,
+            f"--{parameter}",
+            "auto",
+            "--given",
+            given,
+            "--allow-missing-given",
+            "--min-gain",
+            4,
+        )
+        assert cli_json(*words)["ids"] == expected.ids
+        said = cli(*words, "--assignments", tmp_path / "assignments.parquet").err
+        assert "--given matched 1 of its 2 IDs" in said
+        assert f"{parameter} {getattr(expected.request, parameter)!r}" in said
+        similarities = pq.read_table(tmp_path / "assignments.parquet")["similarity"].to_numpy()
+        scores = similarities if objective == "rbf" else similarities >= expected.request.threshold
+        assert scores.sum() == pytest.approx(expected.value)
+        assert f"which here is {getattr(expected.request, parameter)!r}" in refusal(*select)
