@@ -49,7 +49,9 @@ def test_the_tutorial(tmp_path):
     assert both == value(eligible, picks.id)
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
-    assert result["snapshot_digest"] in (tmp_path / "january.html").read_text()
+    page = (tmp_path / "january.html").read_text()
+    assert result["snapshot_digest"] in page
+    assert f'<img src="{rows.picture[result["ids"][0]]}"' in page
 
 
 def test_the_python_page(client, tmp_path, monkeypatch):

@@ -99,6 +99,28 @@ def test_a_saved_result_is_reported_with_no_cluster(page, site, tmp_path, monkey
     assert {headers["Referer"] for headers in requests} == {None}
 
 
+def test_a_job_is_reported_with_columns_that_it_did_not_ask_for(page, site, cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("MEDOID_DIR", str(cluster.dir))
+    urls, requests = site
+    images = cluster.client().create_collection("images", 16, partitions=40)
+    images.insert(range(len(DATA)), DATA, url=urls, kind=KINDS, size=0.5)
+    job = images.submit(4)
+    ids, out = job.wait().ids, tmp_path / "report.html"
+    images.insert([ids[0]], DATA[:1], url="a later picture")
+    cli("report", job.id, "--image-column", "url", "--out", out)
+    job.write_report(tmp_path / "python.html", image_column="url", group_column="kind")
+    served = cluster.transport().request("GET", f"/v1/jobs/{job.id}/report?image_column=url").data
+    assert served == out.read_bytes() == (tmp_path / "python.html").read_bytes()
+    assert requests == []
+    assert_shows_the_clusters(page, out, urls, ids)
+    for option, column, cause in [
+        ("--image-column", "link", "unknown column 'link'"),
+        ("--image-column", "size", "must hold text"),
+        ("--group-column", "size", "no groups of 'size'"),
+    ]:
+        assert cause in refusal("report", job.id, option, column, "--out", out)
+
+
 def test_paths_load_from_beside_the_page_whatever_their_characters(page, tmp_path):
     names = [draw(tmp_path, f"a b#{row}?50%é.svg", row) for row in range(len(DATA))]
     medoid.select(DATA, 4, ids=names).write_report(tmp_path / "report.html", image_column="id")

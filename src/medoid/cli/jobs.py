@@ -121,7 +121,8 @@ def report(source: str, out: str | None, **columns: str | None) -> None:
         Result.read(source).write_report(out, **columns)
     else:
         job = Client().job(source)
-        _wait(job).write_report(out, **columns)
+        result = _wait(job)
+        (job if options.chosen(columns) else result).write_report(out, **columns)
     click.echo(out)
 
 

@@ -10,7 +10,7 @@ from medoid.api.jobs import ARROW, JobInfo
 from medoid.client.result import Result
 from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
-from medoid.client.writers import PathLike, write_tables
+from medoid.client.writers import PathLike, write_tables, write_text
 from medoid.errors import Cancelled, Unavailable, from_status
 from medoid.rows.ipc import decode_table
 
@@ -82,6 +82,16 @@ class Job:
     def write_assignments(self, path: PathLike) -> None:
         """Save `assignments` as .parquet, .csv or .jsonl, in bounded memory."""
         write_tables(path, self.assignments())
+
+    def write_report(
+        self, path: PathLike, *, image_column: str | None = None, group_column: str | None = None
+    ) -> None:
+        """Save one HTML page about the finished job. The columns may be any that its snapshot has."""
+        query = {"image_column": image_column, "group_column": group_column}
+        write_text(
+            path,
+            self._transport.request("GET", path_of("jobs", self.id, "report"), query=query).data.decode(),
+        )
 
     def _look(self, wait: float) -> JobInfo:
         query = {"wait": wait, "after": self.info.step} if wait else None

@@ -14,6 +14,7 @@ from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
+from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Conflict, Forbidden, from_status
@@ -38,6 +39,13 @@ class Describing(msgspec.Struct, forbid_unknown_fields=True):
     partial: bool = False
 
 
+class Reporting(msgspec.Struct, forbid_unknown_fields=True):
+    image_column: str | None = None
+    """Show pictures, whose URLs or paths are in this column."""
+    group_column: str | None = None
+    """Show the shares of this column's values."""
+
+
 class JobRoutes:
     def __init__(self, data: Data, queries: Queries, jobs: Jobs) -> None:
         self._data = data
@@ -56,7 +64,7 @@ class JobRoutes:
             Route("POST", f"{one}/delete", self._delete, "read"),
             Route("GET", f"{one}/result", self._result, "read", reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
-            Route("GET", f"{one}/report", self._report, "read"),
+            Route("GET", f"{one}/report", self._report, "read", query=Reporting),
             Route("GET", described, self._describe, "read", query=Describing, reply=Description),
         ]
 
@@ -104,20 +112,28 @@ class JobRoutes:
         return read_result(decode_table(stored), Result)
 
     async def _report(self, call: Call) -> web.Response:
-        """A finished job as one HTML page."""
-        result = read_result(decode_table(await self._stored(await self._own(call))), Result)
-        return web.Response(text=await asyncio.to_thread(render, result), content_type="text/html")
+        """A finished job as one HTML page. For a column that the job did not return, it is scored again."""
+        record, columns = await self._own(call), (call.query.image_column, call.query.group_column)
+        result = read_result(decode_table(await self._stored(record)), Result)
+        if reports.lacks(result, *columns):
+            snapshot = await self._data.snapshots.of_job(record)
+            request, lists = (
+                reports.widened(result, snapshot.schema, *columns),
+                _with_picks(record, len(result.ids)),
+            )
+            (scored,) = [
+                each
+                async for each in self._queries.stream(record.info.team, "score", snapshot, request, lists)
+            ]
+            result = await asyncio.to_thread(reports.completed, result, scored, *columns)
+        return web.Response(text=await asyncio.to_thread(render, result, *columns), content_type="text/html")
 
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call)
-        info, picks = record.info, decode_table(await self._stored(record)).num_rows
-        snapshot = await self._data.snapshots.of_job(record)
-        lists = {name: (job_blob(info, name), rows) for name, rows in record.attachments.items()}
-        lists["ids"] = job_blob(info, "result"), picks  # a list is read from its table's first column
-        outputs = self._queries.stream(
-            info.team, "assign", snapshot, await self._jobs.requests.whole(record), lists
-        )
+        lists = _with_picks(record, decode_table(await self._stored(record)).num_rows)
+        snapshot, request = await self._data.snapshots.of_job(record), await self._jobs.requests.whole(record)
+        outputs = self._queries.stream(record.info.team, "assign", snapshot, request, lists)
         async with contextlib.aclosing(outputs):
             return await stream_tables(
                 call.request, (with_public_names(output.table) async for output in outputs)
@@ -143,3 +159,9 @@ class JobRoutes:
         if info.state == "running":
             raise Conflict(f"the job {info.job!r} is still running")
         return await self._data.blobs.read(job_blob(info, "result"))
+
+
+def _with_picks(record: JobRecord, picks: int) -> dict[str, tuple[str, int]]:
+    """A finished job's lists, with its result as "ids": a list is read from its table's first column."""
+    lists = {name: (job_blob(record.info, name), rows) for name, rows in record.attachments.items()}
+    return lists | {"ids": (job_blob(record.info, "result"), picks)}
