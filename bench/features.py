@@ -128,17 +128,19 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     for name, ids in lists.items():
         Path(f"{name}.txt").write_text("".join(f"{one}\n" for one in ids))
 
-    def select(feature: str, flags: list[str], **options: object) -> None:
+    def select(feature: str, flags: list[str], picks: int = k, **options: object) -> None:
         row(
             feature,
-            lambda: command(["select", "c@v1", "--recompute", "--out", "picks.csv", "-k", str(k), *flags]),
-            lambda: points.select(**{"k": k, **options}, snapshot="v1", recompute=True).write("picks.csv"),
-            lambda: curl.job(**{"k": k, **options}),
+            lambda: command(
+                ["select", "c@v1", "--recompute", "--out", "picks.csv", "-k", str(picks), *flags]
+            ),
+            lambda: points.select(picks, **options, snapshot="v1", recompute=True).write("picks.csv"),
+            lambda: curl.job(k=picks, **options),
         )
 
     points.select(1, snapshot="v1")  # so that the first row does not pay alone for reading the disks
     select(f"select, k = {k:,}", [])
-    select("select, k = 50,000", ["-k", "50000"], k=50_000)
+    select("select, k = 50,000", [], picks=50_000)
     select("`--where`, 9% of the rows", ["--where", "day >= 330"], where="day >= 330")
     select(f"`--given` {k:,}", ["--given", "few.txt"], given=lists["few"])
     select("`--exclude` 10% of the rows", ["--exclude", "many.txt"], exclude=lists["many"])
