@@ -6,11 +6,15 @@ import ssl
 import struct
 import subprocess
 import time
+import tomllib
+from pathlib import Path
 
 import numpy as np
+import pytest
 
 import medoid
 from medoid.api.jobs import ARROW
+from medoid.catalog import records
 from tests.operations.load import fill
 from tests.support.cluster import MEDOID, eventually, run_medoid
 from tests.support.foreground import Machines
@@ -34,10 +38,14 @@ def test_waiting_ends_only_when_the_last_node_has_joined_and_a_stopped_coordinat
             late = run_medoid("status", "--wait", "--nodes", 4, "--timeout", 1, env=env, code=3)
             assert "3 of 4 nodes have joined" in late.stdout
             client = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
+            assert not client.status(nodes=4).healthy
+            with pytest.raises(medoid.Unavailable, match="3 of 4 nodes"):
+                client.status(wait=True, nodes=4, timeout=0.5)
             assert waiting.poll() is None
 
             machines.start("node", 3)
             assert client._transport.call("GET", "/v1/status", query={"nodes": 4, "wait": 60})["healthy"]
+            assert client.status(wait=True, nodes=4).healthy
             assert b"4 of 4 nodes up" in waiting.communicate(timeout=60)[0]
             assert waiting.returncode == 0
         finally:
@@ -90,3 +98,10 @@ def test_a_run_with_no_fault_logs_no_error(start_cluster):
     lines = cluster.log("node", "coordinator", "etcd")
     assert lines
     assert [line for line in lines if "traceback" in line or line["level"] == "error"] == []
+
+
+def test_the_version_names_the_release_the_algorithm_and_the_format():
+    release = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]["version"]
+    algorithm = medoid.select(np.eye(3, dtype="f4"), 1).algorithm
+    expected = f"medoid, version {release} (algorithm {algorithm}, format {records.FORMAT})\n"
+    assert run_medoid("--version", env=None).stdout == expected

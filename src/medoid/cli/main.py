@@ -59,10 +59,30 @@ class _LazyGroup(click.Group):
                 formatter.write_dl([(name, summary) for name, (_, summary) in commands.items()])
 
 
+def _print_version(context: click.Context, _: click.Parameter, asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        from medoid.catalog import records
+        from medoid.jobs.plan import ALGORITHM_VERSION
+        from medoid.storage import container
+
+        stored = max(records.FORMAT, container.FORMAT)
+        click.echo(f"medoid, version {version('medoid')} (algorithm {ALGORITHM_VERSION}, format {stored})")
+        context.exit()
+
+
 @click.group(
     cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110}
 )
-@click.version_option(package_name="medoid")
+@click.option(
+    "--version",
+    is_flag=True,
+    is_eager=True,
+    expose_value=False,
+    callback=_print_version,
+    help="Show the release, the algorithm's version and the latest format of stored data.",
+)
 def medoid() -> None:
     """Pick the k points that best represent a collection of embeddings.
 

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
+from medoid.api.operations import Status, some_of
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
 from medoid.client.exporter import Export, Exported
@@ -18,9 +19,10 @@ from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
 from medoid.client.readers.files import PathLike, shown
 from medoid.client.readers.reader import in_batches
+from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import PIECE_BYTES
 from medoid.client.transport import PATIENCE, path_of
-from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -101,6 +103,17 @@ class Client:
         """The last 100 jobs, or the last 1,000 of those that are kept, newest first."""
         query = {"kept": True, "limit": 1_000} if kept else None
         return self._transport.call("GET", "/v1/jobs", list[JobInfo], query=query)
+
+    def status(self, *, wait: bool = False, nodes: int | None = None, timeout: float = WAIT) -> Status:
+        """What is up, and what is wrong. It is not healthy until `nodes` nodes have joined.
+
+        With `wait`, return only once it is healthy, or raise `Unavailable` after `timeout` seconds.
+        """
+        found = until_healthy(partial(ask, self._transport, nodes), timeout if wait else 0)
+        if wait and not found.healthy:
+            silent = [f"{each.name} does not answer" for each in found.processes if not each.up]
+            raise Unavailable(f"the cluster is not healthy: {some_of([*found.problems, *silent])}")
+        return found
 
     def import_files(
         self, name: str, paths: Paths, *, progress: Progress | None = None, **options: Unpack[FileOptions]
