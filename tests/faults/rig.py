@@ -177,8 +177,8 @@ class Rig:
         return True
 
     def _problems(self):
-        if ended := [seat.name for seat in self.seats() if seat.process.poll() is not None]:
-            raise NotHealed(f"{ended} ended by themselves")
+        if ended := {seat.name: code for seat in self.seats() if (code := seat.process.poll()) is not None}:
+            raise NotHealed(f"ended by themselves, with these codes: {ended}")
         try:
             status = self._transport.call("GET", "/v1/status", patience=2, limit=15)
         except medoid.Unavailable as error:

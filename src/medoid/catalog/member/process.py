@@ -45,7 +45,9 @@ async def etcd_process(command: list[str]) -> AsyncIterator[asyncio.subprocess.P
 async def _relay(process: asyncio.subprocess.Process) -> None:
     assert process.stdout
     async for line in process.stdout:
-        log.warning("%s", line.decode(errors="replace").rstrip())
+        # etcd's gRPC library ignores --log-level, and warns of every caller that hangs up.
+        level = logging.DEBUG if line.startswith(b"WARNING:") and b"grpc" in line else logging.WARNING
+        log.log(level, "%s", line.decode(errors="replace").rstrip())
 
 
 def common_flags(config: MemberConfig, cluster: Mapping[str, str], founding: bool) -> dict[str, object]:
