@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from tests.client.helpers import cli, cli_json, refusal
+from tests.client.helpers import PROGRAM, cli, cli_json, refusal
 
 ROWS = 300
 X = np.random.default_rng(0).normal(size=(ROWS, 5))
@@ -160,3 +160,24 @@ def test_refusals(client, name, tmp_path):
     assert "no snapshot 'v2'" in refusal("export", f"{name}@v2", tmp_path / "out")
     assert "partial" in refusal("export", f"{name}@v1", tmp_path / "out", "--partial")
     assert not (tmp_path / "out").exists()
+
+
+def test_a_machine_may_die_meanwhile(client, name, tmp_path, cluster):
+    collection = client.create_collection(name, 5, partitions=40)
+    collection.insert(IDS["int64"], X)
+    digest, doomed = collection.snapshot("v1").digest, [cluster.slots("coordinator")[0].machine]
+    try:
+        client.export(name, tmp_path, snapshot="v1", progress=lambda _: doomed and cluster.kill(doomed.pop()))
+    finally:
+        cluster.up()
+    assert not doomed
+    assert imported(client, f"{name}-2", tmp_path).digest == digest
+
+
+def test_a_full_disk_gives_one_message(client, name, tmp_path):
+    filled(client, name)
+    command = ["sh", "-c", 'ulimit -f 2; exec "$@"', "sh", PROGRAM, "export", name, tmp_path]
+    ran = subprocess.run(command, capture_output=True, text=True)
+    assert (ran.returncode, len(ran.stderr.splitlines())) == (2, 1), ran.stderr
+    assert "cannot write" in ran.stderr
+    assert client.export(name, tmp_path).rows == ROWS

@@ -1,5 +1,6 @@
 """Inputs as other programs save them. Each gives exactly the rows saved, or is refused with its cause."""
 
+import contextlib
 import decimal
 import gzip
 import json
@@ -7,6 +8,7 @@ import logging
 import os
 import re
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -34,6 +36,7 @@ from tests.client.readers.saving import (
     table,
     text,
 )
+from tests.support.memory import memory_cap
 
 HUGE = [2**63 + n for n in IDS]
 UUIDS = [uuid.UUID(int=n) for n in IDS]
@@ -444,3 +447,21 @@ def test_a_list_may_be_named_like_the_rows_id_column():
     table("bad.csv", [("id", "key"), (1, NAMES[0])])
     picked = cli_json("select", "--from", "a.parquet", "--id-column", "key", "--exclude", "bad.csv", "-k", 12)
     assert sorted(picked["ids"]) == NAMES[1:]
+
+
+@pytest.mark.parametrize("kind", READ)
+@memory_cap()
+def test_damage_gives_sound_rows_or_a_refusal(kind):
+    write, _, _, options = READ[kind]
+    write()
+    paths = sorted(path for path in Path().rglob("*") if path.is_file() and path.stat().st_size < 1e5)
+    generator = np.random.default_rng(0)
+    for path in generator.choice(paths, 15) if paths else ():
+        whole = path.read_bytes()
+        data = bytearray(whole)
+        for place in generator.integers(len(data), size=generator.integers(1, 4)):
+            data[place] = generator.choice([*b'\0\xff\n",[]{}-9', generator.integers(256)])
+        path.write_bytes(data)
+        with contextlib.suppress(BadRequest):
+            assert np.isfinite(read(**options, skip_bad_rows=True)[VECTOR]).all()
+        path.write_bytes(whole)

@@ -7,6 +7,7 @@ import os
 import posixpath
 import re
 import stat
+import tokenize
 import zipfile
 import zlib
 from collections.abc import Iterator
@@ -35,6 +36,8 @@ _READ_ERRORS = (
     csv.Error,
     zipfile.BadZipFile,
     zlib.error,
+    SyntaxError,  # these two from a .npy header
+    tokenize.TokenError,
 )
 
 
@@ -54,7 +57,8 @@ class File:
     @property
     def place(self) -> str:
         """The path without a URL's query."""
-        return self.path if self.is_local else re.sub(r"[?#].*", "", self.path)
+        query = r"[?#].*" if "http" in self.filesystem.protocol else r"\?[^/]*=.*"
+        return self.path if self.is_local else re.sub(query, "", self.path)
 
     @property
     def compression(self) -> str | None:

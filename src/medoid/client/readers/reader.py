@@ -42,6 +42,10 @@ class Reader(ABC):
             raise BadRequest(f"column {name!r} cannot be the ID: it holds {self.unusable[name]}")
         return "string" if self.kinds.get(name) == "string" else "int64"
 
+    def is_empty(self, name: str) -> bool:
+        """Writers guess the type of a column with no values, so it must not count against other shards."""
+        return name in self.all_null
+
     def note_integers(self, dtype: object) -> None:
         self.notes["$integers"] = (
             f"its vectors are integers ({dtype}), read as numbers and not as bits or bytes"

@@ -64,7 +64,8 @@ def common_attributes(
         readers = [shard.columns[name] for shard in shards if name in shard.columns]
         typed = [reader for reader in readers if name in reader.kinds]
         by_kind: dict[AttributeType, list[Reader]] = defaultdict(list)
-        for reader in [reader for reader in typed if name not in reader.all_null]:
+        agree = len({reader.kinds[name] for reader in typed} | {required.get(name)} - {None}) == 1
+        for reader in [reader for reader in typed if agree or not reader.is_empty(name)]:
             by_kind[reader.kinds[name]].append(reader)
         if not typed:
             continue

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from medoid.api.export import stamp_in
-from medoid.client.readers.files import File
+from medoid.client.readers.files import File, reading
 from medoid.client.readers.reader import MOST_NESTED, Reader
 from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.rows.attributes import attribute_type
@@ -42,6 +42,8 @@ class _TypedReader(Reader):
                     self.kinds[field.name] = kind
                 elif not pa.types.is_null(field.type):
                     self.unusable[field.name] = str(field.type)
+                else:
+                    self.all_null.add(field.name)
 
     @abstractmethod
     def _survey(self) -> pa.Schema:
@@ -54,6 +56,11 @@ class _TypedReader(Reader):
     def id_type(self, name: str) -> IdType:
         is_bytes = self.unusable.get(name, "").startswith(("binary", "large_binary", "fixed_size_binary"))
         return "string" if is_bytes else super().id_type(name)
+
+    def is_empty(self, name: str) -> bool:
+        # Parquet's statistics would tell, but Arrow ends the process on a footer that is damaged there.
+        with reading(self.file.name):
+            return all(table[name].null_count == len(table) for table in self._read([name], _SCAN_ROWS))
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for table in self._read([*columns, *(self._vectors.columns if self._vectors else ())], rows):
@@ -103,14 +110,7 @@ class ParquetReader(_TypedReader):
     def _survey(self) -> pa.Schema:
         with self.file.open() as source:
             parquet = _open(source)
-        metadata = parquet.metadata
-        self.rows = metadata.num_rows
-        groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
-        # Writers guess the type of a column with no values, so it must not count against other shards.
-        for column in range(metadata.num_columns):
-            counts = ((group.column(column).statistics, group.num_rows) for group in groups)
-            if all(statistics is not None and statistics.null_count == rows for statistics, rows in counts):
-                self.all_null.add(metadata.schema.column(column).path)
+        self.rows = parquet.metadata.num_rows
         return parquet.schema_arrow
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
@@ -122,10 +122,7 @@ class ArrowReader(_TypedReader):
     def _survey(self) -> pa.Schema:
         with self.file.open() as source:
             schema = self._opened(source).schema
-        self.all_null = set(schema.names)
-        for batch in self._batches([], 0):
-            self.rows += len(batch)
-            self.all_null -= {name for name in self.all_null if batch[name].null_count < len(batch)}
+        self.rows = sum(map(len, self._batches([], 0)))
         return schema
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
