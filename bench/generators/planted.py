@@ -32,9 +32,12 @@ class Planted(Stream):
     optimum: int
     optimal_ids: np.ndarray
 
+    def centres(self, groups: np.ndarray) -> np.ndarray:
+        return self.direction("centre", groups)
+
     def around(self, groups: np.ndarray, ids: np.ndarray, cosine: np.ndarray | float) -> np.ndarray:
         """Random unit vectors with the given cosine to their groups' centres."""
-        centres, noise = self.direction("centre", groups), self.normal("noise", ids)
+        centres, noise = self.centres(groups), self.normal("noise", ids)
         across = unit(noise - centres * (noise * centres).sum(1, keepdims=True))
         cosine = np.asarray(cosine, np.float32).reshape(-1, 1)
         return cosine * centres + np.sqrt(1 - cosine * cosine) * across

@@ -33,12 +33,15 @@ class Recipe:
     merge_capacity: int = 0
     routing: str = "region"
     objective: str = "coverage"
-    cosine: float = 0.71  # of a spoke to its hub; the threshold lies just under it
+    cosine: float = 0.71  # of a spoke to its hub
+    margin: float = 0.04  # the threshold lies this part of 1 - cosine under it
     reach: float = 0.2  # a spoke's score under rbf, which sets gamma
     star: int = 20  # points in each of k stars, with the hub
     taper: float = 0.0  # the i-th star has (k / i) ** taper times as many
+    huddle: float = 0.0  # the cosine between hubs; every group shrinks to match
     clump: int = 1  # each spoke is one of so many near copies
     hollow: int = 0  # further stars, twice as large, with no hub
+    misses: int = 0  # further stars, four times as large, whose spokes lie the margin under the threshold
     taken: int = 0  # further stars, twice as large, whose hubs are given
     decoys: int = 0  # tight clusters, which any member serves
     decoy_size: int = 2
@@ -100,6 +103,11 @@ def draw(seed: int, /, **fixed) -> Recipe:
     one_of("hub_weight", 1.0, 1.0, 1.0, 0.0)
     one_of("tail", 0.0, 0.0, 0.0, 0.3, 0.7)
     one_of("noise_kept", 1.0, 1.0, 1.0, 0.6, 0.05)
+    if objective != "cosine":
+        one_of("huddle", 0.0, 0.0, 0.0, 0.6, 0.99)
+    if objective == "coverage":
+        one_of("margin", 0.04, 0.04, 0.002)
+        one_of("misses", 0, 0, min(k, int(room / 40 / star)))
     return Recipe(**recipe)
 
 
@@ -109,10 +117,11 @@ class Trap(Planted):
     def __init__(self, recipe: Recipe) -> None:
         super().__init__(recipe.rows, recipe.dim, recipe.seed, "float16")
         self.recipe, self.k = recipe, recipe.k
-        self.tight = 1 - (1 - recipe.cosine) / 60
+        self.gap = (1 - recipe.cosine) * (1 - recipe.huddle)  # 1 - a spoke's cosine to its hub
         sizes = {
             "star": recipe.star * (recipe.k / np.arange(1, recipe.k + 1)) ** recipe.taper,
             "hollow": np.full(recipe.hollow, 2 * recipe.star),
+            "miss": np.full(recipe.misses, 4 * recipe.star),
             "taken": np.full(recipe.taken, 2 * recipe.star),
             "decoy": np.full(recipe.decoys, recipe.decoy_size),
             "blob": np.full(recipe.blobs, recipe.blob_share * recipe.rows / max(1, recipe.blobs)),
@@ -122,14 +131,21 @@ class Trap(Planted):
         if self.starts[-1] > recipe.rows:
             raise ValueError(f"the groups need {self.starts[-1]:,} rows, and there are {recipe.rows:,}")
         parameters = {
-            "coverage": {"threshold": recipe.cosine - (1 - recipe.cosine) / 25},
-            "rbf": {"gamma": -math.log(recipe.reach) / (2 - 2 * recipe.cosine)},
+            "coverage": {"threshold": 1 - self.gap * (1 + recipe.margin)},
+            "rbf": {"gamma": -math.log(recipe.reach) / (2 * self.gap)},
             "cosine": {},
         }
         self.objective = {"objective": recipe.objective, **parameters[recipe.objective]}
 
     def _group_of(self, ids: np.ndarray) -> np.ndarray:
         return np.searchsorted(self.starts, ids, "right") - 1
+
+    def centres(self, groups: np.ndarray) -> np.ndarray:
+        centres, huddle = super().centres(groups), self.recipe.huddle
+        if huddle:
+            is_star, axis = (groups >= 0) & (groups < self.k), self.direction("huddle", np.arange(1))
+            centres[is_star] = unit(huddle**0.5 * axis + (1 - huddle) ** 0.5 * centres[is_star])
+        return centres
 
     def make(self, ids: np.ndarray) -> np.ndarray:
         groups = self._group_of(ids)
@@ -138,10 +154,10 @@ class Trap(Planted):
             return self.direction("centre", -1 - ids)
         is_centre = (kinds == "noise") | ((ids == starts) & (kinds != "hollow"))
         is_tight = (kinds == "decoy") | (kinds == "blob")
-        cosine = np.select([is_centre, is_tight], [1, self.tight], self.recipe.cosine)
+        gaps = np.select([is_centre, is_tight, kinds == "miss"], [0, 1 / 60, 1 + 2 * self.recipe.margin], 1)
         originals = np.where(is_centre | is_tight, ids, ids - (ids - starts) % self.recipe.clump)
-        vectors = self.around(np.where(kinds == "noise", -1 - ids, groups), originals, cosine)
-        edits = (originals != ids)[:, None] * np.float32(0.005) * self.direction("edit", ids)
+        vectors = self.around(np.where(kinds == "noise", -1 - ids, groups), originals, 1 - gaps * self.gap)
+        edits = np.float32(self.recipe.margin * self.gap**0.5 / 4) * self.direction("edit", ids)
         return np.where((originals != ids)[:, None], unit(vectors + edits), vectors)
 
     def attributes(self, ids: np.ndarray) -> dict[str, np.ndarray]:
@@ -174,9 +190,12 @@ class Trap(Planted):
         """The k picks that are worth most, each taken alone: a group's centre, or a heavy point."""
         recipe, groups = self.recipe, self._group_of(np.arange(self.points))
         counted = weight * kept * ~self.is_given()[groups]
-        spoke = {"coverage": 1, "rbf": recipe.reach, "cosine": recipe.cosine}[recipe.objective]
+        spoke = {"coverage": 1, "rbf": recipe.reach, "cosine": 1 - self.gap}[recipe.objective]
         sibling = 0 if recipe.objective == "coverage" else spoke**2
-        member = np.select([self.kinds == "star", self.kinds == "hollow"], [spoke, sibling], 1)
+        missed = 0 if recipe.objective == "coverage" else spoke
+        member = np.select(
+            [self.kinds == kind for kind in ("star", "hollow", "miss")], [spoke, sibling, missed], 1
+        )
         worth = np.where(kept, counted, -1)
         centres = self.starts[:-1]
         others = np.bincount(groups, counted)[: len(centres)] - counted[centres]
