@@ -20,14 +20,15 @@ _JOB = click.argument("job_id", metavar="JOB")
 
 @click.group()
 def jobs() -> None:
-    """List, show or cancel jobs, or fetch a result."""
+    """List, show, cancel, keep or delete jobs, or fetch a result."""
 
 
 @jobs.command("list")
+@click.option("--kept", is_flag=True, help="Only those that are kept.")
 @options.as_json
-def list_jobs(as_json: bool) -> None:
+def list_jobs(kept: bool, as_json: bool) -> None:
     """List recent jobs, newest first."""
-    infos = Client().jobs()
+    infos = Client().jobs(kept=kept)
     if as_json:
         return print_json(infos)
     print_table(
@@ -35,7 +36,7 @@ def list_jobs(as_json: bool) -> None:
         (
             (
                 info.job,
-                info.state,
+                "kept" if info.kept else info.state,
                 info.kind,
                 f"{info.collection}@{info.snapshot}",
                 info.request.k or None,
@@ -62,6 +63,7 @@ def show(job_id: str, as_json: bool) -> None:
     facts = {
         "job": info.job,
         "state": info.state,
+        "kept": info.kept and "until it is deleted",
         "reason": info.failure and info.failure.error,
         "waiting for": info.waiting_for,
         "team": info.team,
@@ -89,6 +91,22 @@ def show(job_id: str, as_json: bool) -> None:
 def cancel(job_id: str) -> None:
     """Stop a job. One that has ended stays as it is."""
     click.echo(f"job {job_id} is {Client().job(job_id).cancel().state}")
+
+
+@jobs.command()
+@_JOB
+def keep(job_id: str) -> None:
+    """Keep a job's result and its snapshot, in backups too, until `jobs delete`."""
+    info = Client().job(job_id).keep()
+    click.echo(f"job {job_id} is kept, with {info.collection}@{info.snapshot}")
+
+
+@jobs.command()
+@_JOB
+def delete(job_id: str) -> None:
+    """Delete a job that has ended, kept or not, with its result."""
+    Client().job(job_id).delete()
+    click.echo(f"deleted job {job_id}")
 
 
 @jobs.command()
