@@ -79,6 +79,8 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Its name is gone, and it stays only for the results that name it."""
     taken_by: str = ""
     """The team."""
+    frame: str = ""
+    """Stands for the input of its frame, once that is known."""
 
     @property
     def least_format(self) -> int:

@@ -63,5 +63,12 @@ def manifest_name(uid: str, epoch: int) -> str:
     return f"epochs/{uid}/{epoch}/manifest"
 
 
+FRAMES = "shared-frames/"  # followed by uid/
+
+
+def frame_name(uid: str, frame: str) -> str:
+    return f"{FRAMES}{uid}/{frame}"
+
+
 def digest_of(*parts: object) -> str:
     return xxh3_128_hexdigest(msgspec.json.encode(parts))

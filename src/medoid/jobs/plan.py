@@ -1,6 +1,7 @@
 """The stages of every kind of job. Both functions are pure.
 
 frame      draw, frame
+frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
 select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, rescore ... rescore.end]
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
@@ -10,11 +11,13 @@ describe   describe ... describe.end
 from dataclasses import replace
 
 import pyarrow as pa
+from xxhash import xxh3_128_digest
 
 from medoid import tree
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import describe, lookup, parameter, picking, score
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, to_matrix
 
 ALGORITHM_VERSION = 2
@@ -43,6 +46,9 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if job.kind == "frame":
         return _run_frame(job, stage_name, task, inputs)
+    if job.kind == "frame-input":
+        drawn = tree.run_frame(job, stage_name, task, inputs)
+        return Output(pa.table({}), xxh3_128_digest(encode_table(drawn.table)) + drawn.report)
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
@@ -61,6 +67,8 @@ def _run_frame(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
     if job.kind == "frame":
         return tree.frame_stage(job, reports)
+    if job.kind == "frame-input":
+        return None if reports else tree.frame_stage(job, reports)
     if job.kind == "describe":
         return describe.next_stage(job, reports)
     if job.kind == "select":

@@ -11,7 +11,7 @@ from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
 
-Kind = Literal["frame", "select", "score", "assign", "describe"]
+Kind = Literal["frame", "frame-input", "select", "score", "assign", "describe"]
 Routing = Literal["hash", "region"]
 
 MAX_K = 200_000

@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
+from functools import partial
 
 import msgspec
 
@@ -11,12 +12,10 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.admission import Admission
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
-from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.coordinator.jobs.frames import Frames
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Job, Kind, Output
-from medoid.net.loops import SingleFlight
 from medoid.rows.describe import Description
-from medoid.rows.ipc import encode_table
 
 _SYSTEM = ""  # no team has this name
 
@@ -26,7 +25,7 @@ class Queries:
         self._context = context
         self._data = data
         self._admission = Admission()
-        self._frames = SingleFlight[str]()
+        self.frame = Frames(data, partial(self._all, _SYSTEM)).of
 
     @contextlib.asynccontextmanager
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
@@ -38,20 +37,9 @@ class Queries:
         ):
             yield execution
 
-    async def frame(self, snapshot: Snapshot) -> str:
-        """The name of the blob with the snapshot's frame, which is made if it is not there yet."""
-        name = f"frames/{snapshot.uid}/{snapshot.epoch}/{ALGORITHM_VERSION}"
-
-        async def make() -> str:
-            if await self._data.blobs.find(name) is None:
-                output = await self._one(_SYSTEM, "frame", snapshot)
-                await self._data.blobs.put(name, encode_table(output.table))
-            return name
-
-        return await self._frames.run(name, make)
-
     async def describe(self, team: str, snapshot: Snapshot) -> Description:
-        return msgspec.msgpack.decode((await self._one(team, "describe", snapshot)).report, type=Description)
+        (output,) = await self._all(team, "describe", snapshot)
+        return msgspec.msgpack.decode(output.report, type=Description)
 
     async def stream(
         self,
@@ -76,6 +64,5 @@ class Queries:
             async for output in execution.outputs():
                 yield output
 
-    async def _one(self, team: str, kind: Kind, snapshot: Snapshot) -> Output:
-        (output,) = [output async for output in self.stream(team, kind, snapshot, Request(), {})]
-        return output
+    async def _all(self, team: str, kind: Kind, snapshot: Snapshot) -> list[Output]:
+        return [output async for output in self.stream(team, kind, snapshot, Request(), {})]

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator
 
 from medoid.api.collections import AUTOMATIC
@@ -10,6 +10,7 @@ from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
+from medoid.catalog.layout import FRAMES, frame_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
@@ -17,6 +18,8 @@ from medoid.net.loops import breathing
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
 _DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request ID cannot create it again
 _UNCLAIMED_FOR = 3_600  # seconds; release 0.1.0 stores a job's lists before its record
+_FRAME_IDLE_FOR = 60.0  # seconds
+_FRAME_BYTES_A_NUMBER = 0.02  # for a collection's idle frames: 1% of its vectors as float16
 _HISTORY = 30.0  # seconds; a scan must finish within it
 
 
@@ -27,10 +30,18 @@ class Expiry:
         self._dropped_for = max(_DROPPED_FOR, 2 * context.config.request_ttl)
         self._clock = clock
         self._unclaimed_since: dict[str, float] = {}
+        self._idle_since: dict[int, float] = {}
         self._revisions: deque[tuple[float, int]] = deque()
 
     async def expire(self, stock: Stock) -> None:
-        for kind in self._jobs, self._snapshots, self._blobs_of_epochs, self._blobs_of_jobs, self._dropped:
+        for kind in (
+            self._jobs,
+            self._snapshots,
+            self._blobs_of_epochs,
+            self._blobs_of_jobs,
+            self._frames,
+            self._dropped,
+        ):
             await self._etcd.in_batches([op async for op in kind(stock)])
 
     async def _jobs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
@@ -72,6 +83,32 @@ class Expiry:
                 since = self._unclaimed_since[blob.key] = before.get(blob.key, now)
                 if now - since > _UNCLAIMED_FOR:
                     yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
+
+    async def _frames(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        """A frame can be made again. So a collection keeps its last used one, and others if cheap."""
+        running = {
+            job.record.snapshot_key
+            async for job in breathing(stock.jobs)
+            if job.record.info.state == "running"
+        }
+        named, in_use, now = set(), set(), time.monotonic()
+        async for each in breathing(stock.snapshots):
+            named.add(name := frame_name(each.key.partition("/")[0], each.record.frame))
+            if each.key in running:
+                in_use.add(name)
+        frames = [blob async for blob in breathing(stock.blobs) if blob.key.startswith(FRAMES)]
+        self._idle_since = {blob.revision: self._idle_since.get(blob.revision, now) for blob in frames}
+        kept = Counter[str]()
+        for blob in sorted(frames, key=lambda blob: -blob.revision):
+            uid, size = blob.key.split("/")[1], blob.record.size
+            if blob.key in named and (head := stock.heads.get(uid)):
+                cheap = (
+                    not kept[uid] or kept[uid] + size <= _FRAME_BYTES_A_NUMBER * head.rows * head.schema.dim
+                )
+                if cheap or blob.key in in_use or now - self._idle_since[blob.revision] < _FRAME_IDLE_FOR:
+                    kept[uid] += size
+                    continue
+            yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
 
     async def _dropped(self, stock: Stock) -> AsyncIterator[etcd.Op]:
         long_ago = await self._clock.now() - self._dropped_for

@@ -9,6 +9,7 @@ from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, RETIRED, SCHEMAS, Collection, SnapshotRecord
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
+from medoid.catalog.layout import frame_name
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
@@ -33,6 +34,8 @@ class _Count:
         self.held = defaultdict[Kind, Counter[str]](Counter)
         self.keepers: dict[tuple[str, int], tuple[str, int]] = {}
         """For each epoch with a snapshot: the team that pays for it, and its rows."""
+        self.framers: dict[str, str] = {}
+        """For each frame, the team that pays for a snapshot that has it."""
 
     def record(self, team: str | None, stored: Stored, more: int = 0) -> None:
         if team:
@@ -48,6 +51,7 @@ class _Count:
             if owner := self.owners.get(uid):
                 keeper = _keeper(record, owner, self.stock.cited_by.get(stored.key, set()))
                 self.record(keeper, stored)
+                self.framers.setdefault(frame_name(uid, record.frame), keeper)
                 if keeper == owner or (uid, record.epoch) not in self.keepers:
                     self.keepers[uid, record.epoch] = keeper, record.rows
 
@@ -64,6 +68,8 @@ class _Count:
                     team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid), 0))[0]
                 case ["purges", uid, _]:
                     team = self.owners.get(uid)
+                case ["shared-frames", uid, _]:
+                    team = self.framers.get(blob.key)
                 case _:
                     continue
             self.record(team, blob)

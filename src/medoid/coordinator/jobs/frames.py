@@ -1,0 +1,53 @@
+"""Frames. Snapshots with the same lowest rows share one, and one that is idle may be dropped."""
+
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from medoid.catalog.data import BLOBS, SNAPSHOTS
+from medoid.catalog.layout import digest_of, frame_name
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.errors import NotFound
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.tasks import Kind, Output
+from medoid.net.loops import SingleFlight
+from medoid.rows.ipc import encode_table
+
+Compute = Callable[[Kind, Snapshot], Awaitable[list[Output]]]
+_OURS = f"{ALGORITHM_VERSION}-"
+
+
+class Frames:
+    def __init__(self, data: Data, compute: Compute) -> None:
+        self._etcd = data.context.etcd
+        self._blobs = data.blobs
+        self._compute = compute
+        self._flights = SingleFlight[str]()
+
+    async def of(self, snapshot: Snapshot) -> str:
+        """The name of the blob with the snapshot's frame, which is made if it is not there."""
+        return await self._flights.run((snapshot.uid, snapshot.name), lambda: self._obtain(snapshot))
+
+    async def _obtain(self, snapshot: Snapshot) -> str:
+        key, frame, made = f"{snapshot.uid}/{snapshot.name}", "", None
+        while stored := await SNAPSHOTS.get(self._etcd, key):
+            known = stored.record.frame
+            frame = frame or (known if known.startswith(_OURS) else await self._identify(snapshot))
+            name, when = frame_name(snapshot.uid, frame), [SNAPSHOTS.unchanged(stored)]
+            note = [] if frame == known else [SNAPSHOTS.put(key, replace(stored.record, frame=frame))]
+            if blob := await BLOBS.get(self._etcd, name):
+                # Writing its record again tells expiry that it is in use.
+                outcome = await self._etcd.txn(
+                    [*when, BLOBS.unchanged(blob)], [*note, BLOBS.put(name, blob.record)]
+                )
+            else:
+                made = made or encode_table((await self._compute("frame", snapshot))[0].table)
+                async with self._blobs.staged({name: made}) as (in_time, named):
+                    outcome = await self._etcd.txn([*when, BLOBS.absent(name), *in_time], note + named)
+            if outcome.succeeded:
+                return name
+        raise NotFound(f"snapshot {snapshot.name!r} of {snapshot.collection!r} is gone")
+
+    async def _identify(self, snapshot: Snapshot) -> str:
+        return _OURS + digest_of([output.report for output in await self._compute("frame-input", snapshot)])

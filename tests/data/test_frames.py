@@ -1,0 +1,64 @@
+"""A new snapshot costs what has changed: it shares the frame of the last, unless its lowest rows differ."""
+
+import asyncio
+
+import numpy as np
+import pyarrow as pa
+
+import medoid
+from medoid.catalog.data import BLOBS
+from medoid.catalog.layout import FRAMES
+from medoid.catalog.tables import Mirror
+from medoid.coordinator.steward import expiry
+from medoid.coordinator.steward.stock import Stocktaker
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, hash_ids
+from tests.data.helpers import coordinator
+
+ROWS, DIM, PARTITIONS = 100_000, 8, 5
+
+
+def frames(cluster):
+    async def read():
+        async with cluster.etcd() as store:
+            return {blob.record.name for blob in await BLOBS.scan(store, FRAMES)}
+
+    return asyncio.run(read())
+
+
+def test_frames_are_shared_while_they_can_be_and_dropped_when_idle(cluster, monkeypatch):
+    vectors = np.random.default_rng(0).normal(size=(ROWS, DIM)).astype(np.float32)
+    ids = np.argsort(hash_ids(pa.array(np.arange(ROWS)), DEFAULT_PLACEMENT_KEY))  # lowest hash first
+    points, options = (
+        cluster.client().create_collection("c", DIM, partitions=PARTITIONS),
+        {"merge_capacity": 90},
+    )
+
+    def subset(snapshot, rows):
+        """It must be that of a process which makes the frame for just these rows."""
+        alone = medoid.select(vectors[rows], 20, ids=ids[rows], partitions=PARTITIONS, **options)
+        assert points.select(20, snapshot=snapshot, recompute=True, **options).ids == alone.ids
+
+    points.insert(ids[1:-3], vectors[1:-3])
+    points.snapshot("first")
+    shared = frames(cluster)
+    for row in range(ROWS - 3, ROWS):
+        points.insert(ids[[row]], vectors[[row]])
+        points.snapshot(f"with-{row}")
+    assert frames(cluster) == shared and len(shared) == 1
+    subset(f"with-{row}", slice(1, None))
+
+    points.insert(ids[:1], vectors[:1])
+    points.snapshot("lower")
+    (latest,) = frames(cluster) - shared
+    subset("lower", slice(None))
+
+    async def expire_idle_frames():
+        async with coordinator(cluster) as data:
+            store = data.context.etcd
+            stock = await Stocktaker(store, Mirror(store, BLOBS)).take()
+            await expiry.Expiry(data.context, data.clock).expire(stock)
+
+    monkeypatch.setattr(expiry, "_FRAME_IDLE_FOR", 0)
+    asyncio.run(expire_idle_frames())
+    assert frames(cluster) == {latest}
+    subset("first", slice(1, -3))
