@@ -13,6 +13,8 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 # These take a minute or so, or more. Started last, they would run on alone while the other workers idle.
 _SLOW_FILES = (
     "test_etcd_members",
+    "test_purge",
+    "test_quotas",
     "test_planted",
     "test_promises",
     "test_repair",

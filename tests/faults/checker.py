@@ -24,7 +24,7 @@ from tests.faults.history import FORMAT, read_history, succeeded
 
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
-    *("snapshot", "delete_snapshot", "export", "select", "score"),
+    *("snapshot", "delete_snapshot", "export", "select", "score", "keep", "purged"),
 )
 _NOTES = ("history", "collection", "fault", "deliveries", "finished")
 
@@ -34,7 +34,7 @@ class Violation:
     promise: str
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
-    or "history"."""
+    "purge", for what a purge has left; or "history"."""
     op: int
     complaint: str
 
@@ -101,6 +101,8 @@ def _check_errors(ops, single_faults, report):
     for op in ops:
         if op["kind"] == "deliveries" and "500" in op["statuses"]:
             report.add("errors", op, "a late request ended in an internal error")
+        if op.get("remains"):
+            report.add("purge", op, f"purged rows may remain in {op['remains'][:5]}")
         if "error" not in op:
             continue
         if op["error"] not in ("Unavailable", "Busy"):

@@ -13,6 +13,7 @@ def survive(tmp_path):
         if NEED_ISOLATION.intersection(kinds) and not network.can_isolate():
             pytest.skip("cuts and full disks need root, namespaces, ip and nft")
         options = ["--faults", faults, "--kinds", ",".join(kinds), "--scale", 0.25]
+        options += ["--quick"] * ("old_disk" not in kinds)  # the search takes a minute, so one test makes it
         report, ops = run_and_check(tmp_path / "run", seed, options, overlap=overlap)
         assert not report.violations, f"see {tmp_path}\n{report}"
         struck = [op["fault"].split()[0] for op in ops if op["kind"] == "fault"]

@@ -11,6 +11,7 @@ SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
 PERMANENT = 600
 """Rows numbered below this are replaced but never deleted, so every snapshot holds them."""
 PLANTED_CLUSTERS, PLANTED_SIZE, PLANTED_THRESHOLD = 40, 12, 0.95
+_CLUSTERS = 200
 
 # Each filter, and the same in NumPy. A null source is number 4, and fails every comparison.
 FILTERS = {
@@ -73,6 +74,9 @@ class Shape:
         ids = np.asarray(ids, np.int64)
         return np.where(ids % 2**40 == 0, ids // 2**40 + 1000, -1)
 
+    def centres(self):
+        return (_uniform(np.arange(_CLUSTERS), self.dim, salt=3) - 0.5).astype(self.vector_type)
+
     def make(self, numbers, versions):
         numbers = np.asarray(numbers, np.int64)
         versions = np.broadcast_to(np.asarray(versions, np.int64), numbers.shape).copy()
@@ -83,7 +87,7 @@ class Shape:
             cluster, spread = planted_cluster(numbers), np.full(len(key), 0.02)
         else:
             # A few clusters hold most rows, and a third of the rows are exact copies, so ties are everywhere.
-            cluster, spread = (cluster * cluster * cluster * 200).astype(np.int64), (kind > 0.33) * kind
+            cluster, spread = (cluster * cluster * cluster * _CLUSTERS).astype(np.int64), (kind > 0.33) * kind
         vectors = _uniform(cluster, self.dim, salt=3) - 0.5 + spread[:, None] * noise
         return Rows(
             numbers,

@@ -108,7 +108,7 @@ def take_step(rig, workload, step, rng):
     probe.join()
 
 
-def run(folder, seed, steps, isolated, **sizes):
+def run(folder, seed, steps, isolated, search_disks=True, **sizes):
     kinds = {strike.kind for step in steps for strike in step.strikes}
     with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds) as rig:
         rig.start(rig.seats())
@@ -127,6 +127,8 @@ def run(folder, seed, steps, isolated, **sizes):
             for seat in rig.seats():
                 rig.switch(seat.name).write_text(FLUSH)
         workload.finish()
+        if search_disks:
+            workload.eraser.search([seat.disk for seat in rig.seats()])
 
 
 def main():
@@ -139,6 +141,9 @@ def main():
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
+    parser.add_argument(
+        "--quick", action="store_true", help="do not wait to search the disks for purged rows"
+    )
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     kinds = args.kinds.split(",")
@@ -150,7 +155,15 @@ def main():
         )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     steps = draw_schedule(args.seed, args.faults, kinds, args.overlap, args.hold)
-    run(args.folder.resolve(), args.seed, steps, args.inside, scale=args.scale, extremes=args.extremes)
+    run(
+        args.folder.resolve(),
+        args.seed,
+        steps,
+        args.inside,
+        not args.quick,
+        scale=args.scale,
+        extremes=args.extremes,
+    )
 
 
 if __name__ == "__main__":

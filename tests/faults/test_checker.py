@@ -88,6 +88,10 @@ def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):
     assert broken(refused, single_faults=True) == {"available"}
 
 
+def test_what_a_purge_has_left_is_caught(good):
+    assert broken(changed(good, "delete", remains=["snapshot"])) == {"purge"}
+
+
 def test_what_cannot_be_checked_does_not_pass(good):
     unread = [op | {"error": "Unavailable", "message": ""} if op["kind"] == "export" else op for op in good]
     never_repeated = [op | {"recompute": False} for op in good]

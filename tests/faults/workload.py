@@ -17,6 +17,7 @@ import time
 
 from tests.faults import model
 from tests.faults.draws import draw_numbers, draw_request
+from tests.faults.eraser import Eraser
 from tests.faults.history import Recorder
 from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
@@ -62,6 +63,9 @@ class Workload:
             self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
         for number, patience in enumerate([None, 0.3]):
             self._threads.append(threading.Thread(target=self._reuse, args=(number, patience), daemon=True))
+        self.eraser = Eraser(self, model.reused_shape(f"{self._prefix}-purged"))
+        self.eraser.prepare()
+        self._threads.append(threading.Thread(target=self._erase, daemon=True))
         for thread in self._threads:
             thread.start()
 
@@ -109,6 +113,12 @@ class Workload:
         rng, tenant = random.Random(f"{self.seed}/tenant {number}"), self.tenant(number, patience)
         while not self._stop.wait(rng.expovariate(self.pace)):
             tenant.live(rng)
+
+    def _erase(self):
+        rng = random.Random(f"{self.seed}/eraser")
+        self.eraser.live(rng)
+        while not self._stop.wait(rng.uniform(3, 6) / self.pace):
+            self.eraser.live(rng)
 
     def write(self, rng, user):
         """One step of a user, like the two below. Each returns the mean rest to take after it."""

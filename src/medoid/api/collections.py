@@ -6,6 +6,7 @@ GET    C                              -> CollectionInfo
 DELETE C                              ?Drop -> null
 POST   C/rows                         ?Write, an Arrow stream or Rows -> Written
 POST   C/deletes                      ?Write, Delete -> Deleted
+GET    C/purges/{purge}               -> PurgeInfo
 POST   C/snapshots                    CreateSnapshot -> SnapshotInfo
 GET    C/snapshots                    -> list[SnapshotInfo], oldest first
 DELETE C/snapshots/{snapshot}         -> null
@@ -25,6 +26,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from medoid.api.purges import PurgeInfo
 from medoid.errors import HIDDEN, without_credentials
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
@@ -103,9 +105,11 @@ class Written(msgspec.Struct, frozen=True, kw_only=True):
     ticket: int
 
 
-class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     ids: Annotated[list[int | str], msgspec.Meta(max_length=MAX_DELETE)]
     find_snapshots: bool = True
+    purge: bool = False
+    """Also erase the rows from every snapshot, result and file."""
 
 
 class Deleted(Written, frozen=True, kw_only=True):
@@ -115,6 +119,8 @@ class Deleted(Written, frozen=True, kw_only=True):
     """How many older automatic snapshots hold some too."""
     unchecked: list[str] = []
     """Snapshots that could not be searched just now, and may hold some too."""
+    purges: list[PurgeInfo] = []
+    """One for each request that asked for a purge."""
 
 
 class CreateSnapshot(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,7 +1,11 @@
 """`medoid collection`, `snapshot`, `describe` and `delete`."""
 
+import functools
+
 import click
 
+from medoid.api.operations import some_of
+from medoid.api.purges import PurgeInfo
 from medoid.cli import options
 from medoid.cli.display import clock, counted, print_json, print_table
 from medoid.client.client import Client
@@ -144,13 +148,23 @@ def _short(value: object) -> str | None:
 @click.command()
 @_COLLECTION
 @click.option("--ids", metavar="FILE", required=True, help="The IDs. Any --out file will do.")
+@click.option(
+    "--purge",
+    is_flag=True,
+    help="Erase them from every file too. Snapshots that hold them are retired, with all their results.",
+)
 @options.as_json
-def delete(name: str, ids: str, as_json: bool) -> None:
+def delete(name: str, ids: str, purge: bool, as_json: bool) -> None:
     """Delete points by ID. Earlier snapshots keep them; those that do are named."""
-    deleted = Client().collection(name).delete(ids)
+    announce = functools.cache(lambda step: click.echo(f"purging: {step}", err=True))
+    deleted = (
+        Client().collection(name).delete(ids, purge=purge, progress=lambda info: announce(info.explained()))
+    )
     if as_json:
         return print_json(deleted)
     click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}, counting any that were not there")
+    for info in deleted.purges:
+        _print_purge(info)
     if deleted.rows and not (deleted.snapshots or deleted.unchecked):
         click.echo("no snapshot holds any of them")
     for holder, count in deleted.snapshots.items():
@@ -159,3 +173,15 @@ def delete(name: str, ids: str, as_json: bool) -> None:
         click.echo(f"so do {counted(deleted.more_automatic, 'older automatic snapshot')}, until they expire")
     for holder in deleted.unchecked:
         click.echo(f"snapshot {holder} could not be searched just now, and may hold some")
+
+
+def _print_purge(info: PurgeInfo) -> None:
+    named = f" ({some_of(info.named)})" if info.named else ""
+    click.echo(
+        f"retired {counted(info.snapshots, 'snapshot')}{named}, and erased {counted(info.results, 'result')}"
+    )
+    click.echo(info.explained())
+    if info.broken_backups:
+        click.echo(
+            f"earlier backups can no longer restore {info.collection}: have an admin make a new one now"
+        )

@@ -26,6 +26,7 @@ from medoid.api.collections import (
 )
 from medoid.api.headers import COLLECTION
 from medoid.api.jobs import ARROW, JobInfo, Submit
+from medoid.api.purges import PurgeInfo
 from medoid.client.job import Job
 from medoid.client.options import (
     IdList,
@@ -40,7 +41,7 @@ from medoid.client.options import (
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
-from medoid.errors import BadRequest, NotFound
+from medoid.errors import BadRequest, NotFound, Unavailable
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
@@ -49,6 +50,7 @@ from medoid.rows.placement import hash_ids, last_write_order
 from medoid.rows.schema import ID, Schema
 
 _USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
+_PURGE_POLL = 1.0  # seconds
 _SLOWEST_UPLOAD = 2e6  # bytes a second
 _CLUSTER_OPTIONS = ("snapshot", "partial", "recompute", "timeout")
 
@@ -131,12 +133,22 @@ class Collection:
             expect=_USUAL_SECONDS + len(body) / _SLOWEST_UPLOAD,
         )
 
-    def delete(self, ids: IdList, *, find_snapshots: bool = True) -> Deleted:
-        """Delete points. Earlier snapshots keep them, and the reply names those that do."""
+    def delete(
+        self,
+        ids: IdList,
+        *,
+        find_snapshots: bool = True,
+        purge: bool = False,
+        progress: Callable[[PurgeInfo], None] | None = None,
+    ) -> Deleted:
+        """Delete points. Earlier snapshots keep them, and the reply names those that do.
+
+        With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
+        """
         distinct = as_ids(ids, self.schema.id_type).unique()
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
-            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots)
+            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge)
             part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
             held = {name: total.snapshots.get(name, 0) + count for name, count in part.snapshots.items()}
             total = Deleted(
@@ -145,8 +157,21 @@ class Collection:
                 snapshots=total.snapshots | held,
                 more_automatic=max(total.more_automatic, part.more_automatic),
                 unchecked=list(dict.fromkeys(total.unchecked + part.unchecked)),
+                purges=total.purges + part.purges,
             )
-        return total
+        return msgspec.structs.replace(
+            total, purges=[self._await_purge(each, progress) for each in total.purges]
+        )
+
+    def _await_purge(self, info: PurgeInfo, progress: Callable[[PurgeInfo], None] | None) -> PurgeInfo:
+        while info.state in ("erasing", "collecting"):
+            if progress:
+                progress(info)
+            time.sleep(_PURGE_POLL)
+            info = self._call("GET", "purges", info.purge, reply=PurgeInfo, expect=_USUAL_SECONDS)
+        if info.waits_for_backups:
+            raise Unavailable(f"the purge cannot finish yet: {info.explained()}")
+        return info
 
     def _once(self) -> dict[str, Any]:
         """What makes a new write take effect once, however often it is sent."""

@@ -12,10 +12,12 @@ from xxhash import xxh3_64_hexdigest
 from medoid.api import collections as api
 from medoid.api.export import Stamp
 from medoid.api.jobs import ARROW
+from medoid.api.purges import PurgeInfo
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purges import purge_id
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.messages import read_json
@@ -68,6 +70,7 @@ def collection_routes(data: Data) -> list[Route]:
             query=api.Write,
             own_receipt=True,
         ),
+        Route("GET", one + "/purges/{purge}", on.get_purge, "read", reply=PurgeInfo),
         Route(
             "POST", snapshots, on.create_snapshot, "write", body=api.CreateSnapshot, reply=api.SnapshotInfo
         ),
@@ -151,24 +154,33 @@ class _Handlers:
         return await insert(await self._stored(call))
 
     async def delete_rows(self, call: Call) -> api.Deleted:
-        """Delete rows by ID. Snapshots keep them, and the reply names those that do."""
+        """Delete rows by ID. Without `purge`, snapshots keep them, and the reply names those that do."""
         stored = await self._find_own(call)
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
         ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
-        rows = await self._data.intake.write(
-            stored,
-            call.query,
-            lambda _: pa.table({ID: ids}),
-            len(body),
-            xxh3_64_hexdigest(body),
-            by_name=not call.uid,
-        )
+        purge = purge_id(call.query) if call.body.purge and len(ids) else None
+        digest = xxh3_64_hexdigest(body) + ("-purge" if purge else "")
+        async with contextlib.AsyncExitStack() as stack:
+            along: tuple[list, list] = [], []
+            if purge:
+                along = await stack.enter_async_context(self._data.purges.starting(stored.record, purge, ids))
+            rows = await self._data.intake.write(
+                stored, call.query, lambda _: pa.table({ID: ids}), len(body), digest, not call.uid, along
+            )
         deleted = api.Deleted(rows=rows, ticket=await self._data.clock.now())
+        if purge:
+            return msgspec.structs.replace(
+                deleted, purges=[await self._data.purges.get(stored.record.uid, purge)]
+            )
         if not (call.body.find_snapshots and rows):
             return deleted
         return await self._with_snapshots(deleted, stored.record, ids)
+
+    async def get_purge(self, call: Call) -> PurgeInfo:
+        """Show how far a purge is. A finished one is known for the request window."""
+        return await self._data.purges.get(call.uid or (await self._find(call)).uid, call.path["purge"])
 
     async def create_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Name the collection as it is now, with every write that has been acknowledged."""

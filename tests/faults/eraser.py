@@ -1,0 +1,112 @@
+"""A user who writes the same few IDs again and again, keeps a job on them, and purges them each time."""
+
+import contextlib
+import dataclasses
+import time
+
+import medoid
+from medoid.api.collections import Delete, Deleted
+from medoid.api.purges import PurgeInfo
+from tests.faults.draws import draw_request
+from tests.faults.model import PERMANENT
+from tests.faults.user import JOB_LIMIT, until_done
+
+PURGED = list(range(PERMANENT, PERMANENT + 12))
+_SEARCH_LIMIT = 300  # seconds in which a whole cluster must finish its purges
+
+
+class Eraser:
+    """In the history a purge is a delete. What it must have removed besides is under `remains`."""
+
+    def __init__(self, workload, shape):
+        self._recorder, self._shape, self._user = workload.recorder, shape, workload.user(shape)
+        # A write that was given up could rightly land after a purge, so none is.
+        self._user.client._transport.patience = JOB_LIMIT
+        self._clean = None
+        self._purges, self._vectors = [], set()
+
+    def prepare(self):
+        self._recorder.note("collection", shape=dataclasses.asdict(self._shape))
+        until_done(self._user.create)
+        until_done(lambda: self._user.insert(list(range(PERMANENT)), loading=True))
+
+    def live(self, rng):
+        user = self._user
+        for _ in range(rng.choice([1, 2])):
+            written = self._shape.make(PURGED, until_done(lambda: user.insert(PURGED))["op"])
+            self._vectors.update(map(bytes, _unique(self._shape, written)))
+            holding = self._snapshot()
+        job = until_done(lambda: user.job(draw_request(rng, self._shape), holding))["job"]
+        with self._operation("keep", job=job):
+            user.client.job(job).keep()
+        self._purge(rng)
+        with self._operation("purged", snapshot=holding, job=job) as reply:
+            calls = {
+                "snapshot": lambda: user.collection.describe(holding),
+                "result": lambda: user.client.job(job).wait(),
+            }
+            reply["remains"] = [name for name, call in calls.items() if _answers(call)]
+        if self._clean:  # it never held them, so it must be as it was
+            until_done(lambda: user.export(self._clean))
+            user.delete_snapshot(self._clean)
+        self._clean, request = self._snapshot(), draw_request(rng, self._shape)
+        for recompute in (False, True):
+            until_done(lambda recompute=recompute: user.job(request, self._clean, recompute))
+
+    def search(self, folders):
+        """Wait for every purge to be done, then for any old disk to be cleaned, and record what is left."""
+        deadline = time.monotonic() + _SEARCH_LIMIT
+        with self._operation("purged", purges=len(self._purges)) as reply:
+            while (remains := self._unfinished() or self._holders(folders)) and time.monotonic() < deadline:
+                time.sleep(1)
+            reply["remains"] = remains
+
+    def _operation(self, kind, **fields):
+        return self._recorder.operation(kind, collection=self._shape.name, **fields)
+
+    def _snapshot(self):
+        name = until_done(self._user.snapshot)["snapshot"]
+        until_done(lambda: self._user.export(name))
+        return name
+
+    def _purge(self, rng):
+        """The next life begins while the old files are still there."""
+        collection, message = self._user.collection, Delete(self._shape.ids(PURGED), purge=True)
+        with self._operation("delete", numbers=PURGED, purge=True):
+            reply = collection._call(
+                "POST", "deletes", reply=Deleted, message=message, query=collection._once()
+            )
+            self._purges.append(reply.purges[0].purge)
+        deadline = time.monotonic() + JOB_LIMIT
+        while self._state(self._purges[-1]) == "erasing" and time.monotonic() < deadline:
+            self._user.insert(rng.sample(range(PERMANENT), 5))
+            time.sleep(0.5)
+
+    def _state(self, purge):
+        return self._user.collection._call("GET", "purges", purge, reply=PurgeInfo).state
+
+    def _unfinished(self):
+        self._purges = [purge for purge in self._purges if self._state(purge) != "done"]
+        return [f"the unfinished purge {purge}" for purge in self._purges]
+
+    def _holders(self, folders):
+        found = []
+        for path in (path for folder in folders for path in folder.glob("**/files/*")):
+            with contextlib.suppress(FileNotFoundError):
+                content = path.read_bytes()
+                found += [str(path)] * any(vector in content for vector in self._vectors)
+        return found
+
+
+def _unique(shape, rows):
+    """The vectors that no other row has. The rest are exact copies of a cluster's centre."""
+    centres = set(map(bytes, shape.centres()))
+    return [vector for vector in rows.vectors if bytes(vector) not in centres]
+
+
+def _answers(call):
+    try:
+        call()
+    except medoid.NotFound:
+        return False
+    return True
