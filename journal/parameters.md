@@ -45,6 +45,15 @@ Scoring again wins on everything but the round, and is used whenever the job has
 rule of the design, so it gets prefixes, and says so. Their loss comes from the ranking, not from the steps between them: the first pick below the median was at rank 3,458
 for cosine and 1,748 for coverage. A better ranking would shrink it. If the rule is ever relaxed, `jobs/prefixes.py` can go.
 
+## Time
+
+Seconds through Python, on 8 nodes of one box with a load of 60 to 90, k = 1,000, 32 dimensions, one run each. The differences are within the noise.
+
+| rows | plain | `--gamma auto` | `--min-gain`, the median gain | 999 given and one missing | report with pictures, scored again |
+|---|---|---|---|---|---|
+| 100,000 | 2.5 | 1.9 | 2.1 | | 0.4 |
+| 10M | 10.2 | 10.7 | 10.0 | 7.9 | 1.7 |
+
 ## New fields in a request
 
 The first release refuses to decode a request with an unknown field. A plain `min_gain: null` would have stopped every earlier client from reading any job, and every earlier

@@ -76,7 +76,8 @@ def test_a_filter_means_the_same_however_the_rows_came(client, name, rows, colle
 def test_a_wider_write_makes_a_filter_ambiguous_but_leaves_snapshots_alone(collection, rows, tmp_path):
     collection.snapshot("narrow")
     collection.insert([40], DATA[:1], score=[0.7])
-    for source in (collection,):
+    later = write_parquet(tmp_path / "later.parquet", DATA[:1], [40], score=[0.7])
+    for source in collection, medoid.Points.read([rows, later]), medoid.Points.read([later, rows]):
         with pytest.raises(medoid.BadRequest, match="::float"):
             source.select(1, where="score >= 0.7")
         assert source.select(1, where="score::float >= 0.7").points == 21
