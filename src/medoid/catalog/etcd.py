@@ -8,10 +8,11 @@ member that returns a damaged one counts as not answering.
 """
 
 import asyncio
+import contextlib
 import itertools
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -49,7 +50,7 @@ class Fenced(Unavailable):
     """A write was stopped by its task's `Fence`."""
 
 
-class Entry(NamedTuple):
+class Entry(msgspec.Struct, frozen=True, gc=False):
     key: str
     value: bytes
     revision: int
@@ -242,11 +243,43 @@ class Etcd:
             entries += page
         return entries
 
-    async def changes(self, prefix: str, after: int) -> tuple[list[Entry], int, int]:
-        """The keys under `prefix` written after a revision, how many keys it has, and the revision now."""
-        revision = (await self.txn((), ())).revision
-        reply = await self._range({**_span(prefix, True), "min_mod_revision": after + 1}, revision)
-        return _entries(reply), int(reply.get("count", 0)), revision
+    async def changes(self, prefix: str, after: int) -> tuple[dict[str, Entry | None], int, int]:
+        """What became of the keys under `prefix` since a revision, how many it has now, and the revision now.
+
+        It replays etcd's history, since a range that is filtered by revision still reads every value. A key
+        just before the prefix, which must end in "/", is written to mark the present in that history.
+        """
+        mark, changed = prefix[:-1] + ".", dict[str, Entry | None]()
+        revision = (await self.txn((), [put(mark, b"")])).revision
+        count = (await self._range({**_span(prefix, True), "count_only": True}, revision)).get("count", 0)
+        watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1}
+        async with contextlib.aclosing(self._events(watch)) as events:
+            async for key, written, entry in events:
+                if written >= revision:
+                    return changed, int(count), revision
+                if key != mark:
+                    changed[key] = entry
+        raise Unavailable("the catalog's history no longer reaches back that far")
+
+    async def _events(self, watch: dict[str, Any]) -> AsyncGenerator[tuple[str, int, Entry | None], None]:
+        """Each write's key, revision and entry, which is None for a delete, until the watch is ended."""
+        url, rest = self._current, b""
+        timeout = aiohttp.ClientTimeout(sock_connect=_PATIENCE / 3, sock_read=_PATIENCE / 3)
+        try:
+            async with self._session.post(
+                f"{url}/v3/watch", json={"create_request": watch}, timeout=timeout
+            ) as stream:
+                async for chunk in stream.content.iter_any():
+                    *lines, rest = (rest + chunk).split(b"\n")
+                    for reply in (msgspec.json.decode(line).get("result") for line in lines):
+                        if not reply or reply.get("canceled"):
+                            return
+                        for event in reply.get("events", ()):
+                            pair, deleted = event["kv"], event.get("type") == "DELETE"
+                            key = b64decode(pair["key"]).decode(errors="replace").removeprefix(_ROOT)
+                            yield key, int(pair["mod_revision"]), None if deleted else _entry(pair, url)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
 
     async def _range(self, query: dict[str, Any], revision: int) -> dict[str, Any]:
         try:

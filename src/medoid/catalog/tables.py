@@ -1,18 +1,20 @@
 """Records of one type under one prefix."""
 
 import asyncio
-import time
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
+
+import msgspec
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+from medoid.errors import Unavailable
 from medoid.net.loops import breathing
 
 T = TypeVar("T")
-_SCAN_REST = 20  # times as long as the last whole scan took
+_READ_WHOLE = 500  # records; fewer are read in less time than etcd takes to start a watch
 
 
-class Stored(NamedTuple, Generic[T]):
+class Stored(msgspec.Struct, Generic[T], frozen=True, gc=False):
     key: str
     """Within its table."""
     record: T
@@ -73,26 +75,37 @@ class Table(Generic[T]):
 
 
 class Mirror(Generic[T]):
-    """A large table, kept in memory. After `refresh` it has every record, and maybe some recently deleted."""
+    """A large table, kept in memory."""
 
     def __init__(self, store: Etcd, table: Table[T]) -> None:
         self._etcd = store
         self._table = table
         self._revision = 0
-        self._next_scan = 0.0
         self._lock = asyncio.Lock()
-        self.records: dict[str, Stored[T]] = {}
+        self._records: dict[str, Stored[T]] = {}
 
-    async def refresh(self, exactly: bool = False) -> list[Stored[T]]:
+    async def refresh(self, exactly: bool = True) -> list[Stored[T]]:
+        """The records as they were at some moment during the call."""
         async with self._lock:
-            if self.records:
-                entries, count, revision = await self._etcd.changes(self._table.prefix, self._revision)
-                self.records.update((stored.key, stored) for stored in map(self._table.decode, entries))
-                self._revision, deleted = revision, len(self.records) - count
-                if not deleted or not (exactly or time.monotonic() > self._next_scan):
-                    return list(self.records.values())
-            revision, start = self._etcd.revision, time.monotonic()
-            self.records = {stored.key: stored for stored in await self._table.scan(self._etcd)}
-            self._next_scan = time.monotonic() + _SCAN_REST * (time.monotonic() - start)
-            self._revision = revision
-            return list(self.records.values())
+            if len(self._records) < _READ_WHOLE or not await self._catch_up():
+                revision = (await self._etcd.txn((), ())).revision
+                entries = await self._etcd.scan(self._table.prefix, revision)
+                self._records = {entry.key: self._table.decode(entry) async for entry in breathing(entries)}
+                self._revision = revision
+            return list(self._records.values())
+
+    async def _catch_up(self) -> bool:
+        try:
+            changed, count, revision = await self._etcd.changes(self._table.prefix, self._revision)
+        except Unavailable:
+            return False
+        async for key, entry in breathing(changed.items()):
+            if entry:
+                self._records[key] = self._table.decode(entry)
+            else:
+                self._records.pop(key, None)
+        if len(self._records) != count:  # files are deleted on a mirror's word, so the history is checked
+            self._records = {}
+            return False
+        self._revision = revision
+        return True

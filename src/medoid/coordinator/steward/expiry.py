@@ -20,7 +20,8 @@ _DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request I
 _UNCLAIMED_FOR = 3_600  # seconds; release 0.1.0 stores a job's lists before its record
 _FRAME_IDLE_FOR = 60.0  # seconds
 _FRAME_BYTES_A_NUMBER = 0.02  # for a collection's idle frames: 1% of its vectors as float16
-_HISTORY = 30.0  # seconds; a scan must finish within it
+_HISTORY = 30.0  # seconds; a scan must finish within it, so a large catalog keeps more
+_SCANNED_A_SECOND = 2_000  # records, on a busy machine
 
 
 class Expiry:
@@ -29,11 +30,13 @@ class Expiry:
         self._config = context.config
         self._dropped_for = max(_DROPPED_FOR, 2 * context.config.request_ttl)
         self._clock = clock
+        self._history = _HISTORY
         self._unclaimed_since: dict[str, float] = {}
         self._idle_since: dict[int, float] = {}
         self._revisions: deque[tuple[float, int]] = deque()
 
     async def expire(self, stock: Stock) -> None:
+        self._history = _HISTORY + len(stock.blobs) / _SCANNED_A_SECOND
         for kind in (
             self._jobs,
             self._snapshots,
@@ -119,7 +122,7 @@ class Expiry:
     async def compact_history(self) -> None:
         self._revisions.append((time.monotonic(), self._etcd.revision))
         old = 0
-        while self._revisions[0][0] < time.monotonic() - _HISTORY:
+        while self._revisions[0][0] < time.monotonic() - self._history:
             old = self._revisions.popleft()[1]
         if old:
             with contextlib.suppress(etcd.Refused):  # an earlier steward got further
