@@ -253,3 +253,20 @@ def test_plain_http_does_it_all_with_json(cluster, name):
     lines = map(json.loads, transport.request("GET", f"{job}/assignments").data.splitlines())
     assert {line["id"] for line in lines} == set(range(100)) - {2}
     assert f"{expected.value:,.2f}" in transport.request("GET", f"{job}/report").data.decode()
+
+
+def test_an_import_leaves_alone_another_machines_import_of_the_same_path(client, name, tmp_path, monkeypatch):
+    """Loading machines tend to keep their shares under one path, and one may not have sent a row yet."""
+    path = tmp_path / "share.parquet"
+
+    def lose_power(*_):
+        raise ConnectionError
+
+    with monkeypatch.context() as first:
+        first.setattr("socket.gethostname", lambda: "loader-1")
+        first.setattr(medoid.Collection, "send_rows", lose_power)
+        with pytest.raises(ConnectionError):
+            client.import_files(name, write_parquet(path, VECTORS[:1000]))
+    done = client.import_files(name, write_parquet(path, VECTORS[1000:], IDS[1000:]))
+    assert len(done.others_unfinished) == 1
+    assert "unfinished" in refusal("snapshot", "create", name, "incomplete")

@@ -3,6 +3,7 @@
 The cluster remembers which parts have landed, so the same input, sent again, carries on where it stopped.
 """
 
+import socket
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -53,7 +54,9 @@ class Import:
     def __init__(self, transport: Transport, collection: Collection, begin: BeginImport) -> None:
         self._transport = transport
         self._collection = collection
-        self._info = collection.begin_import(begin)
+        # Loading machines may keep different shares under one path, and must not close each other's imports.
+        source = f"{begin.source} (on {socket.gethostname()})"
+        self._info = collection.begin_import(BeginImport(fingerprint=begin.fingerprint, source=source))
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._slots = threading.Semaphore(self._senders)
