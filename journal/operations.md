@@ -55,6 +55,26 @@ Tokens stay out by default, since one may have been revoked after the backup.
 
 A restore cannot find other backups' holds, since the records that named them were lost with the catalog. So it holds every file that it finds.
 
+## Quiet logs
+
+A run at full size left 184 tracebacks. On one box, under TLS and with no fault, cancelled jobs gave two kinds. aiohttp logs any exception that
+leaves a handler, and a handler that streams to a caller who has gone raises one. And uvloop's TLS layer writes to a socket that it has just seen close,
+and reports that as a fatal error. The first is now ended in our middleware as aiohttp ends a hang-up. The second cannot be reached from outside, so a filter
+drops the libraries' records whose exception is the end of a connection. It goes by the exception and not the logger, so running out of files still shows.
+
+A coordinator that was stopped on purpose kept the cluster unhealthy. Forgetting silent ones after a while would hide a crash, so one signs off on SIGTERM,
+and only one that dies is missed.
+
+## One wheel
+
+nanobind builds for the stable ABI from Python 3.12 on, and we run on 3.11. The choices were a wheel for each Python, bindings written by hand, or nanobind's
+split mode, which moves the version's part into its own package, `nanobind-backend`. The last took four lines of CMake; `abi3audit` finds no violation. The module
+must share the C++ library with that package, so we do not link it statically, and the build machine sets the oldest C library. `auditwheel` puts that in the name.
+
+The install guide's commands were run from its text: built on Debian 12 with Python 3.11, installed on four Debian 13 roots with Python 3.13, no compiler and a
+network of their own. `scp` was a local copy, and the units' commands were run without systemd. The earlier guide would have failed at its second step: it never put
+`medoid` on `PATH`, nor made `/etc/medoid`.
+
 ## The cost of TLS
 
 The first comparison, at 0e75f12 on a quiet 32-core box, had the main job at 48.1 s with TLS against 43.2 s without (+11%), and
