@@ -96,10 +96,12 @@ class Points:
         rows, skipped = source.read_all()
         if not len(rows):
             raise BadRequest("the files hold no usable row" + (f"; {skipped[0]}" if skipped else ""))
-        partitions = options.get("partitions")
+        partitions, expected = options.get("partitions"), options.get("expected_rows")
+        if partitions is None and not expected:
+            partitions = source.placing.get("partitions")
         if partitions is None:
-            partitions = default_partitions(options.get("expected_rows") or source.expected_rows)
-        key = options.get("placement_key", DEFAULT_PLACEMENT_KEY)
+            partitions = default_partitions(expected or source.expected_rows)
+        key = options.get("placement_key", source.placing.get("placement_key", DEFAULT_PLACEMENT_KEY))
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
         points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
         return points
