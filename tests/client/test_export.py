@@ -87,7 +87,8 @@ def test_subsets_and_filters_are_the_same_from_the_files(client, name, tmp_path)
     client.export(name, tmp_path)
     imported(client, f"{name}-2", tmp_path)
     results = [
-        cli_json("select", *target, "-k", 9, "--where", "score >= 0.7") for target in ([name], [f"{name}-2"], ["--from", tmp_path])
+        cli_json("select", *target, "-k", 9, "--where", "score >= 0.7")
+        for target in ([name], [f"{name}-2"], ["--from", tmp_path])
     ]
     assert len({(tuple(r["ids"]), r["value"], r["snapshot_digest"]) for r in results}) == 1
     assert results[0]["points"] == ROWS // 2

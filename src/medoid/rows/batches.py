@@ -19,11 +19,10 @@ from medoid.rows.ids import as_id_column, id_array
 from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
 from medoid.rows.origins import labelled, origins_in
 from medoid.rows.schema import ID, VECTOR, from_matrix
-from medoid.rows.vector_shapes import Likeness, likeness, unwrapped
+from medoid.rows.vector_shapes import VECTOR_WORD, Likeness, likeness, unwrapped
 from medoid.rows.vectors import check_dim
 
 SAMPLE_ROWS = 256  # from which the column of vectors is chosen
-VECTOR_WORD = re.compile("(?i)emb|vec|feat")
 _VECTOR_NAME = re.compile(r"(?i)(emb|embed|embedding|vec|vector|feat|feature)s?\*?$")
 ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
 _CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
@@ -38,7 +37,7 @@ def from_table(
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
-    Rows that go into no collection may be numbered. A collection's length shows what a list of bytes is.
+    Rows that go into no collection may be numbered.
     """
     if isinstance(table, Mapping) and is_dataset(table):
         raise BadRequest(f"the data set has the splits {listed(list(table))}; give one of them")
@@ -166,7 +165,7 @@ def choose_vectors(columns: Mapping[str, Likeness | None], named: str | None) ->
     if not choices or ranked[choices[0]] == Likeness.DOUBTFUL:
         doubtful = [name for name, like in ranked.items() if like == Likeness.DOUBTFUL]
         raise NoVectors(
-            f"{listed(doubtful)} may hold token IDs, or bytes (uint8), and is read as numbers only if "
+            f"{listed(doubtful)} may hold token IDs, boxes or bytes (uint8), and is taken as vectors only if "
             "--vector-column names it"
             if doubtful
             else f"no column holds lists of numbers; the columns are {listed(list(columns))}"

@@ -11,6 +11,7 @@ from medoid.errors import BadRequest
 from medoid.rows.attributes import Column, attribute_type, is_text
 from medoid.rows.vectors import LIST_TYPES, check_dim, is_vector_type
 
+VECTOR_WORD = re.compile("(?i)emb|vec|feat")
 _NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?)$")
 SPARK_FIELDS = ["type", "size", "indices", "values"]
 
@@ -18,12 +19,12 @@ SPARK_FIELDS = ["type", "size", "indices", "values"]
 class Likeness(IntEnum):
     CERTAIN = 0  # floats
     POSSIBLE = 1  # integers, text such as "[1, 2]", or numbered columns
-    DOUBTFUL = 2  # token IDs, or the bytes of floats: read only when the user names the column
+    DOUBTFUL = 2  # token IDs, boxes, or the bytes of floats: read only when the user names the column
     UNREADABLE = 3  # text, bytes, or a vector for each token, which may yet be what the user means
 
 
-def likeness(name: str, sample: Column, trust_bytes: bool = False) -> Likeness | None:
-    """None for a column of numbers, dates or booleans."""
+def likeness(name: str, sample: Column, length_is_known: bool = False) -> Likeness | None:
+    """None for a column of numbers, dates or booleans. A known length would show up bytes or tokens."""
     if attribute_type(sample.type) and not is_text(sample.type):
         return None
     try:
@@ -32,15 +33,29 @@ def likeness(name: str, sample: Column, trust_bytes: bool = False) -> Likeness |
         return Likeness.UNREADABLE
     if not is_vector_type(vectors.type):
         return Likeness.UNREADABLE
-    if vectors.type.value_type == pa.uint8() and not trust_bytes:
+    if vectors.type.value_type == pa.uint8() and not length_is_known:
         return Likeness.DOUBTFUL
-    if _NOT_VECTORS.search(name) and all_whole(pc.list_flatten(vectors).to_numpy(zero_copy_only=False)):
+    values = pc.list_flatten(vectors).to_numpy(zero_copy_only=False)
+    are_codes = all_whole(values) and values.min(initial=0) >= 0 and values.max(initial=0) > 255
+    if not VECTOR_WORD.search(name) and ((are_codes and not length_is_known) or _NOT_VECTORS.search(name)):
         return Likeness.DOUBTFUL
     return Likeness.CERTAIN if pa.types.is_floating(vectors.type.value_type) else Likeness.POSSIBLE
 
 
 def all_whole(values: np.ndarray) -> bool:
     return not (np.isfinite(values) & (np.floor(values) != values)).any()
+
+
+def odd_end(matrix: np.ndarray) -> str | None:
+    """Which end of the vectors, if among fractions it has only integers, as IDs or labels would."""
+    ends = (
+        {"first": matrix[:, 0], "last": matrix[:, -1]}
+        if len(matrix) > 4 and not all_whole(matrix[:, 1:-1])
+        else {}
+    )
+    return next(
+        (end for end, values in ends.items() if all_whole(values) and values.max() > values.min()), None
+    )
 
 
 def is_spark_vector(arrow_type: pa.DataType) -> bool:

@@ -290,6 +290,18 @@ REFUSED = {
     ),
     "a shard half written": bad(lambda: shards("d/a.parquet", "d/b.parquet.tmp"), "b.parquet.tmp may hold"),
     "text without an ending": bad(lambda: (shards("d/a.parquet"), text("d/part-1", ROWS)), "part-1 may hold"),
+    "numbers in .txt": bad(lambda: (shards("d/a_0.npy"), np.savetxt("d/a_1.txt", X)), "a_1.txt may hold"),
+    "compressed and not": bad(
+        lambda: (table("d/a.csv", ROWS), raw("d/a.csv.gz", gzip.compress(Path("d/a.csv").read_bytes()))),
+        "both",
+    ),
+    "two layers": bad(lambda: shards("d/layer_6.npy", "d/layer_12.npy"), "'layer_6', 'layer_12'"),
+    "two epochs": bad(lambda: shards("d/epoch1/e.npy", "d/epoch2/e.npy"), "'epoch1', 'epoch2'"),
+    "IDs in pandas' column 0": bad(
+        lambda: table("d/a.csv", [range(7), *([n, *v] for n, v in PAIRS)]), "first column"
+    ),
+    "only boxes": bad(lambda: parquet("d/a.parquet", bbox=BOXES), "'bbox' may hold"),
+    "token IDs by another name": bad(lambda: parquet("d/a.parquet", text=[[101, 7592]]), "token IDs"),
     "a broken link": bad(
         lambda: (shards("d/a.pq"), os.symlink("gone", "d/b.pq")), "gone|b.pq", path="d/*.pq"
     ),
@@ -397,6 +409,24 @@ def test_named_files_of_a_table_with_a_log_are_read_with_a_warning(caplog):
     assert "Delta" in caplog.text
 
 
+def test_ids_among_an_arrays_values_are_pointed_out(caplog):
+    npy("d/a.npy", np.c_[IDS, X])
+    read()
+    assert "the first value of each vector is an integer" in caplog.text
+    table("a.csv", np.c_[IDS, X])
+    assert read("a.csv", vector_column="*")[VECTOR] == np.c_[IDS, X].tolist()
+
+
+def test_lists_that_would_let_ids_through(caplog):
+    npy("mask.npy", np.arange(12) % 2)
+    with pytest.raises(BadRequest, match="mask does"):
+        read_ids("mask.npy", "int64")
+    text("d/a.txt", [1])
+    text("d/_more/b.txt", [2])
+    assert read_ids("d", "int64").to_pylist() == [1]
+    assert "left out: 'd/_more'" in caplog.text
+
+
 def test_a_row_of_totals_is_pointed_out(caplog):
     table("d/a.csv", [("id", "v"), *PAIRS, ("Total", ROWS[0])])
     read()
@@ -431,6 +461,7 @@ LISTS = {
     "a folder": lambda: (parquet("d/part.0.parquet", id=IDS[:5]), parquet("d/part.1.parquet", id=IDS[5:])),
     "Spark's text": lambda: (text("d/part-0", IDS[:5]), text("d/part-1", IDS[5:]), text("d/_SUCCESS", [])),
     "mixed formats": lambda: (text("d/a.txt", IDS[:5]), jsonl("d/b.json", IDS[5:8]), npy("d/c.npy", IDS[8:])),
+    "numpy.savetxt": lambda: np.savetxt(made("d/a.txt"), IDS),
     "a result's JSON": lambda: jsonl("d/a.json", {"k": 12, "ids": IDS, "gains": ROWS[0] * 2, "trace": [{}]}),
     "pandas' index beside it": lambda: table("d/a.csv", [("", "id"), *enumerate(IDS)]),
 }

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from medoid.client.readers import cells
 from medoid.client.readers.files import File
-from medoid.client.readers.vector_columns import column_names
+from medoid.client.readers.vector_columns import ADD_A_HEADER, column_names
 from medoid.errors import BadRequest
 from medoid.rows.batches import check_distinct
 from medoid.rows.vector_shapes import all_whole
@@ -19,7 +19,6 @@ _TOP_CHARACTERS = 1 << 20
 _TOP_LINES = 200
 _DELIMITERS = ",;\t|"
 _DECIMAL_COMMA = re.compile(r"(?![+-]?[1-9][0-9]{0,2},[0-9]{3}$)[+-]?[0-9]+,[0-9]+([eE][+-]?[0-9]+)?")
-_ADD_A_HEADER = "add a first line that names the columns, such as id,e0,e1,..."
 
 
 class FirstLine(NamedTuple):
@@ -92,16 +91,9 @@ def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) ->
         return None
     if any(numbers == list(map(str, range(low, low + len(numbers)))) for low in (0, 1)):
         return None  # as pandas numbers the columns of an array
-    columns = [cells.numbers(column, decimal_comma)[0] for column in sample[start:end]]
-    whole = [all_whole(column) for column in columns]
-    if all(map(str.isdigit, numbers)) and not all(whole):
-        raise BadRequest(f"its first line holds only integers, and may be a header or a row; {_ADD_A_HEADER}")
-    for side, place in ("first", 0), ("last", -1):
-        if whole[place] and not all(whole) and len(set(columns[place].tolist())) > 1:
-            raise BadRequest(
-                f"it has no header, and its {side} column of numbers holds only integers or text, which may "
-                f"be IDs, labels or part of the vector; {_ADD_A_HEADER}"
-            )
+    whole = all(all_whole(cells.numbers(column, decimal_comma)[0]) for column in sample[start:end])
+    if all(map(str.isdigit, numbers)) and not whole:
+        raise BadRequest(f"its first line holds only integers, and may be a header or a row; {ADD_A_HEADER}")
     return [*column_names(start), *map(str, range(len(numbers))), f"Unnamed: {end}"][: len(texts)]
 
 

@@ -25,6 +25,8 @@ _NO_ROWS = re.compile(
 )
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 _LIST_OF_NUMBERS = re.compile(rb"\[(\s*-?[0-9][0-9.eE+-]*\s*,){3}")
+_FRACTIONS = re.compile(rb"(-?[0-9]*\.[0-9][0-9eE+-]*[ \t,;]+){4}")
+_VERSION = re.compile(r"(?i)(?<![a-z])(?:epoch|layer|ckpt|checkpoint|version|v)[_-]?[0-9]+(?![a-z0-9])")
 _LIST_HEADER = re.compile(rb"'descr': '.[iubUSO].*'shape': \([0-9]+,\)")
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
@@ -41,6 +43,9 @@ def data_files(folder: Found, of_ids: bool = False) -> list[File]:
     files = lists or files  # beside other data, a .json file without vectors is a note
     if not files:
         raise BadRequest(f"{folder.name} holds no file whose name ends in one of {', '.join(FORMATS)}")
+    for (_, stem, _), count in Counter((file.folder, file.stem, file.suffix) for file in files).items():
+        if count > 1:
+            raise BadRequest(f"{folder.name} holds {stem!r} both compressed and not; {_NAME_THEM}")
     examples = {format_of(file): file.name for file in reversed(files) if format_of(file) != "arrays"}
     if len(examples) > 1:
         raise BadRequest(
@@ -110,7 +115,10 @@ def _series(arrays: list[File], tables: list[File]) -> list[list[File]]:
     series: dict[str, list[File]] = defaultdict(list)
     for file in arrays:
         path = posixpath.join(file.folder, file.stem)
-        path = _SHARD_NUMBER.sub("", _SHARD_CODE.sub("", path) if has_digits or file.partition else path)
+        versions = "".join(_VERSION.findall(path))  # these count embeddings of the same points, not shards
+        path = versions + _SHARD_NUMBER.sub(
+            "", _SHARD_CODE.sub("", path) if has_digits or file.partition else path
+        )
         series[file.suffix if (file.folder, file.stem) in twins else path].append(file)
     return list(series.values())
 
@@ -118,6 +126,8 @@ def _series(arrays: list[File], tables: list[File]) -> list[list[File]]:
 def _named_series(folder: Found, choices: list[list[File]], named: str | None) -> list[File]:
     by_folder = len({posixpath.basename(files[0].folder) for files in choices}) == len(choices)
     names = [posixpath.basename(files[0].folder) if by_folder else files[0].unnumbered for files in choices]
+    if len(set(names)) < len(names):
+        names = [files[0].stem for files in choices]
     if named is None or names.count(named) != 1:
         raise BadRequest(
             f"{folder.name} holds more than one set of vectors: {listed(names)}. Name one with "
@@ -132,11 +142,11 @@ def _is_read(file: File) -> bool:
         return False
     if file.suffix in FORMATS:
         return True
-    if not file.size or name.startswith("_") or (file.suffix and _NO_ROWS.search(name)):
+    if not file.size or name.startswith("_"):
         return False
     if _BARE_ENDING.fullmatch(file.suffix) and format_of(file):
         return True
-    if _NO_ROWS.search(name):
+    if _NO_ROWS.search(name) and not (file.suffix in ("", ".txt") and _FRACTIONS.search(file.head)):
         return False
     raise BadRequest(
         f"{file.name} may hold rows, but its name's ending is not one that is read; move it, or {_NAME_THEM}"

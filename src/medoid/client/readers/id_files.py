@@ -1,5 +1,6 @@
 """A list of IDs in files: any file that `--out` writes, or a user's own."""
 
+import logging
 import os
 
 import pyarrow as pa
@@ -17,6 +18,8 @@ from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType
 
 _BLOCK_ROWS = 1 << 18
+_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+[0-9]+$"  # how numpy.savetxt writes an integer
+_log = logging.getLogger(__name__)
 
 
 def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> pa.Array:
@@ -31,7 +34,10 @@ def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> p
     for found in find_files(path):
         if found.is_folder:
             refuse_logged_table(found.name, found.files)
-        files += data_files(found, of_ids=True) if found.is_folder else found.files
+        taken = data_files(found, of_ids=True) if found.is_folder else found.files
+        if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
+            _log.warning(f"left out: {listed(others)}")
+        files += taken
     return pa.concat_arrays([_from_file(file, id_type, id_column) for file in files])
 
 
@@ -39,12 +45,19 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
     if is_text(ids.type):  # spaces may be part of a string ID, but never of a number
         ids = ids if id_type == "string" else pc.utf8_trim_whitespace(ids)
         ids = ids.filter(pc.not_equal(ids, ""))
-    return cast_ids(ids, id_type)
+        if id_type == "int64" and pc.all(pc.match_substring_regex(ids, _SAVETXT)).as_py():
+            ids = ids.cast(pa.float64())
+    ids = cast_ids(ids, id_type)
+    if len(ids) > 4 and pc.all(pc.is_in(ids, pa.array([0, 1]).cast(ids.type))).as_py():
+        raise BadRequest("it holds only 0 and 1, as a mask does; list the IDs, as np.flatnonzero gives them")
+    return ids
 
 
 def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
     kind = format_of(file)
     with reading(file.name):
+        if kind == "arrays" and file.suffix != ".npy":
+            raise BadRequest("an array of IDs must be a .npy file")
         if kind in (None, "text", "arrays"):
             return _from_list(read_list(file), id_type)
         reader = open_reader(file, has_vectors=False)

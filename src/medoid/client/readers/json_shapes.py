@@ -6,8 +6,8 @@ from typing import Any
 from medoid.client.readers.reader import FAULT
 from medoid.client.readers.vector_columns import column_names
 from medoid.errors import BadRequest
-from medoid.rows.batches import ID_NAMES, VECTOR_WORD
-from medoid.rows.vector_shapes import SPARK_FIELDS
+from medoid.rows.batches import ID_NAMES
+from medoid.rows.vector_shapes import SPARK_FIELDS, VECTOR_WORD
 
 Row = dict[str, Any]
 

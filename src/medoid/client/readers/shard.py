@@ -57,7 +57,7 @@ class Shard:
             )
         if table.rows != self.rows:
             hint = (
-                "; its first line is taken as a header"
+                "; its first line is taken as a header, and an empty one is no row"
                 if table.is_text and table.rows == self.rows - 1
                 else ""
             )

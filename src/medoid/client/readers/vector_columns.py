@@ -12,10 +12,12 @@ from medoid.client.readers import cells
 from medoid.client.readers.reader import FAULT
 from medoid.errors import BadRequest
 from medoid.rows.attributes import Column, attribute_type, decoded
-from medoid.rows.batches import VECTOR_WORD, choose_vectors, is_frame_index
-from medoid.rows.schema import VECTOR, from_matrix
-from medoid.rows.vector_shapes import Likeness, likeness, unwrapped
+from medoid.rows.batches import choose_vectors, is_frame_index
+from medoid.rows.schema import VECTOR, from_matrix, to_matrix
+from medoid.rows.vector_shapes import VECTOR_WORD, Likeness, likeness, odd_end, unwrapped
 from medoid.rows.vectors import check_dim
+
+ADD_A_HEADER = "give it a header that names the columns, such as id,e0,e1,..."
 
 _NUMBERED = re.compile(r"\W*(.*?)[\W_]*([0-9]{1,6})\W*")
 
@@ -31,6 +33,8 @@ class VectorColumns:
         self.in_text = attribute_type(sample[self.columns[0]].type) == "string"
         if self.name in runs:
             _check_run(self.name, runs[self.name], sample)
+            if self.name == "*" and named is None and len(sample[self.columns[0]]):
+                self._check_ends(pa.table({name: sample[name] for name in self.columns}))
             self.name = f"{self.columns[0]} ... {self.columns[-1]}"
         elif self.in_text:
             texts = cells.split_vectors(decoded(_whole(sample[self.name]))).values
@@ -39,6 +43,14 @@ class VectorColumns:
                     f"column {self.name!r} holds text such as {texts[0].as_py()[:40]!r}, and no numbers; "
                     "base64 or hex must be decoded first"
                 )
+
+    def _check_ends(self, sample: pa.Table) -> None:
+        """Bare numbers do not say which columns are the vector."""
+        if end := odd_end(to_matrix(self.read(sample)[VECTOR])):
+            raise BadRequest(
+                f"its {end} column of numbers holds only integers, which may be IDs, labels or part of the "
+                f"vector; {ADD_A_HEADER}, or take them all with --vector-column '*'"
+            )
 
     def lists(self, table: pa.Table) -> pa.ChunkedArray:
         return pa.chunked_array([self.read(table)[VECTOR]])
