@@ -89,3 +89,14 @@ for which Python's `csv` had a limit of 128 KiB a cell.
 Of 70 further inputs, most of them written by pandas, polars, DuckDB, `datasets`, `deltalake` and PyTorch, none gave wrong vectors, but one missing
 shard went unreported, and 15 were refused needlessly or without their cause. The commonest were mended: `np.float32(0.5)` in cells, `ids.npy` beside the
 vectors, a file for each point. Still refused: structured arrays, GloVe's text, archives, and JSON objects from IDs to objects.
+
+A second batch of 43 aimed at silent faults, and 18 got through with at most a note. Eleven are refused now: layers or epochs taken as shards, a file beside
+its compressed copy, shards as `.txt`, boxes or token IDs under another name, a mask given as a list of IDs. Four get a note: rows or IDs in a hidden folder,
+bfloat16 saved as uint16, and an ID column inside an `.npy` array. Three show only in the line that says what was read, since nothing tells them from good
+input: a transposed array, logits where no other column is named like vectors, and a last dimension under another name.
+
+The readers grew from 1,660 lines to 2,700, more than was hoped. Arrow's formats and Hive's columns took under 100 of those. Most went to the shapes of JSON,
+headerless CSV, the rules for folders, and messages.
+
+Damaging each of these inputs at random found that Arrow aborts the process, with no exception, when asked for the statistics of a Parquet column whose footer is
+damaged. They were used to tell empty columns; the values are now read instead, and only when shards disagree on a type.
