@@ -23,6 +23,7 @@ _SLOW_FILES = (
     "test_cuts",
     "test_held_requests",
     "test_rebalancing",
+    "test_splits",
     "test_backups",
     "test_checker",
     "test_missing_data",

@@ -111,10 +111,10 @@ def planted_optimum(rows):
     return int(np.sort(np.bincount(cluster))[-model.PLANTED_CLUSTERS :].sum())
 
 
-def in_process(shape, rows):
+def in_process(shape, rows, partitions):
     """A function from a request to its result with no cluster, and so with no fault."""
     points = medoid.Points(
-        rows.vectors, shape.ids(rows.numbers), rows.attributes(), partitions=shape.partitions, threads=1
+        rows.vectors, shape.ids(rows.numbers), rows.attributes(), partitions=partitions, threads=1
     )
 
     def run(request):

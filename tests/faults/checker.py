@@ -34,7 +34,7 @@ class Violation:
     promise: str
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
-    "purge", for what a purge has left; or "history"."""
+    "purge", for what a purge has left; "splits", for a wrong partition count; or "history"."""
     op: int
     complaint: str
 
@@ -126,8 +126,15 @@ def _check_collection(shape, ops, report):
         if name not in exports:
             report.add("history", op, f"the rows of snapshot {name} were never read")
             continue
-        if digests.setdefault(name, op["snapshot_digest"]) != op["snapshot_digest"]:
-            report.add("2", op, f"the digest of snapshot {name} has changed")
+        if digests.setdefault(name, (op["snapshot_digest"], op["partitions"])) != (
+            op["snapshot_digest"],
+            op["partitions"],
+        ):
+            report.add("2", op, f"the digest or the partition count of snapshot {name} has changed")
+        if not shape.split_at and op["partitions"] != shape.partitions:
+            report.add(
+                "splits", op, f"it has {op['partitions']} partitions, and was given {shape.partitions}"
+            )
         if op.get("asked") is None:
             takings.append((op, exports[name]))
         elif op["asked"] != name:
@@ -147,6 +154,10 @@ def _check_collection(shape, ops, report):
     if not repeats or not any(op["start"] > last_write for op, _ in takings):
         head = {"op": 0, "start": 0, "collection": shape.name}
         report.add("history", head, "no job was recomputed, or no snapshot follows the last write")
+    elif shape.grows_to:
+        last, export = max(takings, key=lambda taking: taking[0]["start"])
+        if export["rows"] > shape.split_at * last["partitions"]:
+            report.add("splits", last, f"{export['rows']} rows are still in {last['partitions']} partitions")
     if writes:
         for op, complaint in check_rows(writes, takings):
             report.add("1", op, complaint)
@@ -175,7 +186,7 @@ def _check_snapshot(work):
         report.add("1", export, f"vectors or attributes in {export['snapshot']} are not those that were sent")
     if not results:
         return report.violations
-    run, expected = in_process(shape, rows), {}
+    run, expected = in_process(shape, rows, results[0]["partitions"]), {}
     optimum = planted_optimum(rows) if shape.planted else None
     for op in results:
         complaints = list(check_result(shape, rows, op))
@@ -226,6 +237,10 @@ def _figures(ops, shapes):
         "lowest share of the planted optimum": min(planted, default=math.nan)
         / (model.PLANTED_CLUSTERS * model.PLANTED_SIZE),
     }
+    for name in (name for name, shape in shapes.items() if shape.grows_to):
+        taken = [op for op in ops if op["kind"] == "snapshot" and op["collection"] == name and succeeded(op)]
+        sizes = [f"{op['rows']:,} rows in {op['partitions']}" for op in taken[:1] + taken[-1:]]
+        figures["growth, in partitions"] = " to ".join(sizes)
     for kind in ("insert", "snapshot", "select"):
         if found := waits(ops, kind):
             seconds, op = found[0]

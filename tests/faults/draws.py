@@ -67,4 +67,4 @@ def draw_picking(rng, shape, k):
 
 def tight_capacity(shape, k):
     """Too little for one merger, and enough for two levels."""
-    return k * (math.ceil(math.sqrt(1.25 * shape.partitions)) + 1)
+    return k * (math.ceil(math.sqrt(1.25 * shape.most_partitions)) + 1)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
+from medoid.rows.placement import splits_for
+
 ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": "float64"}
 SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
 PERMANENT = 600
@@ -41,7 +43,7 @@ class Rows:
 
 @dataclass(frozen=True)
 class Shape:
-    """A collection. It starts with `rows` rows, and its numbers stay below twice that."""
+    """A collection. It starts with `rows` rows, and unless it grows its numbers stay below twice that."""
 
     name: str
     team: str
@@ -54,6 +56,15 @@ class Shape:
     planted: bool = False
     bulk: bool = False
     """Many of its writes are over 1 MiB, and those take another path."""
+    split_at: int | None = None
+    grows_to: int = 0
+    """The rows that one user, who only adds new ones, brings it to."""
+
+    @property
+    def most_partitions(self):
+        return self.partitions << splits_for(
+            max(1.1 * self.grows_to, 2 * self.rows), self.partitions, self.split_at
+        )
 
     @property
     def collection(self):
@@ -108,6 +119,7 @@ def shapes(prefix, scale=1.0, extremes=False):
     return [
         Shape(f"{prefix}-images", "vision", rows(20_000), 32, 16, traffic=3, vector_type="float16"),
         Shape(f"{prefix}-pages", "search", rows(5_000), 24, 8, traffic=6, id_type="string"),
+        Shape(f"{prefix}-growing", "vision", 1_200, 8, 1, 2, split_at=rows(4_000), grows_to=rows(120_000)),
         Shape(f"{prefix}-clips", "speech", rows(1_500), 7, 31, traffic=2),
         Shape(f"{prefix}-planted", "search", 2_000, 64, 24, traffic=1, planted=True),
     ] + extremes * [
@@ -117,7 +129,8 @@ def shapes(prefix, scale=1.0, extremes=False):
 
 
 def reused_shape(name):
-    return Shape(name, "speech", 2 * PERMANENT, 8, 3, traffic=0)
+    """It splits in its first import, and often again a few writes later."""
+    return Shape(name, "speech", 2 * PERMANENT, 8, 1, traffic=0, split_at=PERMANENT + 5)
 
 
 def planted_cluster(numbers):

@@ -26,6 +26,7 @@ class Tenant:
         until_done(user.create)
         half = shape.rows // 2
         user.import_files([list(range(half)), list(range(half, shape.rows))])
+        taken = []
         for _ in range(rng.choice([1, 2])):
             for _ in range(rng.randint(1, 4)):
                 self._workload.write(rng, user)
@@ -33,7 +34,8 @@ class Tenant:
                 user.import_files([draw_numbers(rng, shape)])
             name = until_done(lambda: user.snapshot(next(names)))["snapshot"]
             until_done(lambda name=name: user.export(name))
-        request = draw_request(rng, shape)
+            taken.append(name)
+        name, request = rng.choice(taken), draw_request(rng, shape)
         for recompute in (False, True):
             until_done(lambda recompute=recompute: user.job(request, name, recompute))
         if rng.random() < 0.5:

@@ -13,7 +13,7 @@ from tests.faults.workload import Workload
 def record(toy, path):
     """The real workload's steps, one at a time. The bug is armed for the second half."""
     workload = Workload(Recorder(path), toy, scale=0)
-    workload.shapes = workload.shapes[2:]
+    workload.shapes = workload.shapes[3:]
     workload.prepare()
     rng, changing = random.Random(0), workload.user(workload.shapes[0])
     for turn in range(10):
@@ -79,6 +79,13 @@ def test_a_wrong_count_or_a_slightly_wrong_value_is_caught(good):
     last = next(op for op in reversed(good) if op["kind"] == "select")
     assert "4" in broken(changed(good, "select", points=last["points"] - 1))
     assert "3" in broken(changed(good, "select", value=last["value"] * (1 + 3e-9)))
+
+
+def test_a_collection_that_should_have_split_or_a_count_that_changes_is_caught(good):
+    note = next(op for op in good if op["kind"] == "collection")
+    grown = note | {"shape": note["shape"] | {"split_at": 10, "grows_to": 1200}}
+    assert "splits" in broken([grown if op is note else op for op in good])
+    assert "2" in broken(changed(good, "select", partitions=5))
 
 
 def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):

@@ -90,7 +90,7 @@ class _Collection:
         self.taken[name] = rows
         self._rows |= self._late
         self._late = {}
-        return SimpleNamespace(name=name, rows=len(rows), digest=name)
+        return SimpleNamespace(name=name, rows=len(rows), digest=name, partitions=self._partitions)
 
     def snapshots(self):
         return [SimpleNamespace(name=name) for name in self.taken]

@@ -18,7 +18,7 @@ from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
-    *("snapshot", "snapshot_digest", "k", "points", "rounds", "value", "given_value"),
+    *("snapshot", "snapshot_digest", "partitions", "k", "points", "rounds", "value", "given_value"),
     *("ids", "gains", "represents", "columns", "certified_share"),
 )
 
@@ -66,7 +66,7 @@ class User:
         return self.recorder.operation(kind, **self._labels, **fields)
 
     def create(self):
-        shape, options = self.shape, ("id_type", "vector_type", "partitions")
+        shape, options = self.shape, ("id_type", "vector_type", "partitions", "split_at")
         # Only an earlier attempt of unknown outcome can excuse a name that is taken.
         with self._operation("create") as reply, contextlib.suppress(*[medoid.Conflict] * self._may_exist):
             self._may_exist = True
@@ -122,6 +122,7 @@ class User:
         with self._operation("snapshot", name=name) as reply:
             info = self.collection.snapshot(name or f"s{reply['op']}")
             reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
+            reply["partitions"] = info.partitions
         return reply
 
     def delete_snapshot(self, name):

@@ -23,6 +23,7 @@ from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
 
 _REREAD = 6  # old snapshots, and as many old jobs, that each collection answers for again at the end
+_GROW_EVERY = 1.0  # seconds; a hundredfold then takes about three minutes
 
 
 class Workload:
@@ -66,6 +67,8 @@ class Workload:
         self.eraser = Eraser(self, model.reused_shape(f"{self._prefix}-purged"))
         self.eraser.prepare()
         self._threads.append(threading.Thread(target=self._erase, daemon=True))
+        for shape in (shape for shape in self.shapes if shape.grows_to):
+            self._threads.append(threading.Thread(target=self._grow, args=(shape,), daemon=True))
         for thread in self._threads:
             thread.start()
 
@@ -108,6 +111,13 @@ class Workload:
             rest = act(rng, user)
             # Bursts and lulls: most steps follow at once.
             self._stop.wait(rng.expovariate(self.pace / rest) * (0.2 if rng.random() < 0.7 else 2.9))
+
+    def _grow(self, shape):
+        """By a steady percentage, so that the splits are spread evenly over the faults."""
+        user, first = self.user(shape), 2 * shape.rows
+        while first < shape.grows_to + shape.rows and not self._stop.wait(_GROW_EVERY / self.pace):
+            numbers = list(range(first, first + first // 40))
+            first += len(numbers) * ("error" not in user.insert(numbers))
 
     def _reuse(self, number, patience):
         rng, tenant = random.Random(f"{self.seed}/tenant {number}"), self.tenant(number, patience)

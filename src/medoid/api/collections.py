@@ -42,7 +42,9 @@ Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)]
 RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]
 
 
-class CreateCollection(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class CreateCollection(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     name: Name
     dim: int
     id_type: IdType = "int64"
@@ -50,8 +52,11 @@ class CreateCollection(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     attributes: dict[str, AttributeType] = {}
     """Inserts may add more."""
     partitions: int | None = None
+    """Fixes the count, unless `split_at` is given too."""
     expected_rows: Annotated[int, msgspec.Meta(ge=0)] | None = None
-    """Sets the partition count if `partitions` does not."""
+    """Sets the first partition count if `partitions` does not."""
+    split_at: Annotated[int, msgspec.Meta(ge=100, le=1 << 40)] | None = None
+    """The partitions double whenever they average more rows than this. By default 250,000."""
     placement_key: Annotated[int, msgspec.Meta(ge=0)] = DEFAULT_PLACEMENT_KEY
     request_id: RequestId | None = None
 
@@ -63,6 +68,8 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     owner: str
     schema: Schema
     partitions: int
+    split_at: int | None = None
+    """None if the partition count is fixed."""
     placement_key: int
     created: float
     """Unix time."""

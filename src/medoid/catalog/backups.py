@@ -64,6 +64,7 @@ class Backup(msgspec.Struct, kw_only=True):
 class _Sealed(msgspec.Struct):
     digest: str
     backup: msgspec.Raw
+    least_format: int = 1
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -76,8 +77,10 @@ RESTORE = Table("restore", Progress)
 
 
 def encode(backup: Backup) -> bytes:
+    parts = (part for saved in backup.collections for part in (saved.head, *saved.snapshots.values()))
+    latest = max((part.least_format for part in parts), default=1)
     content = msgspec.Raw(msgspec.json.encode(backup))
-    return records.encode(_Sealed(digest_of(content), content))
+    return records.encode(_Sealed(digest_of(content), content, latest))
 
 
 def decode(file: bytes) -> Backup:

@@ -16,6 +16,15 @@ class File(msgspec.Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[str, ...]
 
 
+class _Splittable(msgspec.Struct, frozen=True, kw_only=True):
+    splits: int = 0
+    """How often its collection's partitions had doubled when it was made."""
+
+    @property
+    def least_format(self) -> int:
+        return 2 if self.splits else 1
+
+
 class Collection(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     uid: str
@@ -23,14 +32,19 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     schema: Schema
     """With every attribute that a committed batch has."""
     partitions: int
+    """At first."""
+    split_at: int | None = None
     placement_key: int
     created: float
     request_id: str
     imports: int = 0
     """How many were ever begun."""
 
+    def partitions_of(self, record: _Splittable) -> int:
+        return self.partitions << record.splits
 
-class Head(msgspec.Struct, frozen=True, kw_only=True):
+
+class Head(_Splittable, frozen=True, kw_only=True):
     """A collection's last sealed epoch."""
 
     epoch: int = 0
@@ -45,7 +59,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     """For each unfinished import, its sealed rows whose ID was there already."""
 
 
-class Batch(msgspec.Struct, frozen=True, kw_only=True):
+class Batch(_Splittable, frozen=True, kw_only=True):
     """An acknowledged write. The revision that created the record orders it."""
 
     file: File
@@ -64,7 +78,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """The digest of what was sent."""
 
 
-class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
+class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     name: str
     epoch: int
     schema: Schema | str
@@ -84,7 +98,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def least_format(self) -> int:
-        return 2 if isinstance(self.schema, str) else 1
+        return 2 if isinstance(self.schema, str) else super().least_format
 
 
 class Dropped(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,5 +1,7 @@
 """The two records that are too large for etcd, and are kept in files that it points to."""
 
+from collections.abc import Iterator
+
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
@@ -10,6 +12,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     file: File
     versions: int
     first_epoch: int
+    shared: bool = False
+    """It is from before a split, so its rows and `versions` are those of other partitions too."""
 
 
 class Pruned(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -32,7 +36,7 @@ class Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def dead(self) -> int:
-        """Stored versions that are not live rows."""
+        """Stored versions that are not live rows; more than that while it shares segments."""
         return sum(segment.versions for segment in self.segments) - self.rows
 
 
@@ -42,6 +46,22 @@ class Layout(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
     placed_on: str = ""
     """Stands for the set of nodes over which the homes were dealt."""
+
+    @property
+    def shares_files(self) -> bool:
+        """Whether compaction has yet to give every part of a split its own segments."""
+        return any(segment.shared for partition in self.partitions for segment in partition.segments)
+
+    def stored(self) -> Iterator[tuple[Segment, tuple[str, ...]]]:
+        """Each segment once, with its homes. A shared one has none: it stays where it is."""
+        shared = set()
+        for partition in self.partitions:
+            for segment in partition.segments:
+                if not segment.shared:
+                    yield segment, partition.homes
+                elif segment.file.name not in shared:
+                    shared.add(segment.file.name)
+                    yield segment, ()
 
 
 class Manifest(msgspec.Struct, frozen=True):

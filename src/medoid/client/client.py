@@ -23,7 +23,7 @@ from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import PIECE_BYTES
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
-from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, default_partitions
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, SPLIT_AT, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
 _ATTRIBUTE_BYTES = 64  # a guess, to size the parts of a copy
@@ -66,9 +66,13 @@ class Client:
         attributes: Mapping[str, AttributeType] | None = None,
         partitions: int | None = None,
         expected_rows: int | None = None,
+        split_at: int | None = None,
         placement_key: int = DEFAULT_PLACEMENT_KEY,
     ) -> Collection:
-        """A new, empty collection. Its partition count is fixed, so give `expected_rows` for a large one."""
+        """A new, empty collection. Its partitions double whenever they average over `split_at` rows.
+
+        `expected_rows` saves the splits on the way there. `partitions`, without `split_at`, fixes the count.
+        """
         message = CreateCollection(
             name=checked_name(name),
             dim=plain(dim),
@@ -77,6 +81,7 @@ class Client:
             attributes=dict(attributes or {}),
             partitions=plain(partitions),
             expected_rows=plain(expected_rows),
+            split_at=plain(split_at),
             placement_key=plain(placement_key),
             request_id=new_id(),
         )
@@ -123,13 +128,17 @@ class Client:
         collection = self._find(name)
         source = open_files(paths, options, collection.schema if collection else None)
         placing = {key: options.get(key) for key in ("partitions", "placement_key")}
-        if expected := options.get("expected_rows"):
-            placing["partitions"] = default_partitions(expected)
-        if collection is None:
-            placing = {
-                key: source.placing.get(key) if value is None else value for key, value in placing.items()
-            }
-        collection = self._target(name, collection, source.schema, source.expected_rows, placing)
+        expected = options.get("expected_rows")
+        if expected and collection:
+            info, wanted = collection.info, default_partitions(expected)
+            placing["partitions"] = max(wanted, info.partitions) if info.split_at else wanted
+        if collection is None and (exported := source.placing):
+            if placing["placement_key"] is None:
+                placing["placement_key"] = exported["placement_key"]
+            if placing["partitions"] is None and not expected:  # the export's digest now, and splits later
+                most = max(SPLIT_AT, -(-source.expected_rows // exported["partitions"]))
+                placing |= {"partitions": exported["partitions"], "split_at": most}
+        collection = self._target(name, collection, source.schema, expected or source.expected_rows, placing)
 
         def feed(index: int) -> Iterator[Part]:
             return ((batch.rows, batch.skipped) for batch in source.batches(index))

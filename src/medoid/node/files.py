@@ -1,30 +1,28 @@
 """The node as a store: what its tasks read, and the calls that it answers about files."""
 
 import asyncio
-import contextlib
 import logging
 import random
 import secrets
 import time
-from collections.abc import AsyncIterator
 
 import numpy.ma  # noqa: F401  NumPy would load it on first use: once in every node, not once before the forks
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.errors import Error, Unavailable
+from medoid.errors import Error
 from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.segments import Segments
+from medoid.node.shares import Shares
 from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
 from medoid.protocol.fetching import fetch, lay_out
-from medoid.protocol.files import FileRef, Inventory, PartitionRef
-from medoid.storage.container import pack, verify_all
-from medoid.storage.segment import read_segment, share_of
+from medoid.protocol.files import FileRef, Inventory
+from medoid.storage.container import pack
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +37,8 @@ class Files:
     def __init__(self, config: NodeConfig, peers: Peers, board: Board) -> None:
         self._shelf = Shelf(config, peers)
         self._board = board
+        self._shares = Shares(self._shelf)
+        self.share = self._shares.share
         self._disk = self._shelf.disk
         self._next_rescan = 0.0
         self._inventories: dict[str, frozenset[str]] = {}
@@ -57,6 +57,10 @@ class Files:
         serve(app, calls.HOLDING, segments.holding)
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
+        serve(app, calls.SEAL_SPAN, segments.seal)
+        serve(app, calls.COMPACT_SPAN, segments.compact)
+        serve(app, calls.ROWS, self._shares.rows)
+        serve(app, calls.COUNT, self._shares.count)
 
     async def scrub(self) -> None:
         """Read every file now and then, so that rot is found while other copies are sound."""
@@ -77,30 +81,6 @@ class Files:
         """The bytes of a blob."""
         ((data,),) = await self._shelf.read([file])
         return pa.py_buffer(data)
-
-    @contextlib.asynccontextmanager
-    async def share(self, partition: PartitionRef) -> AsyncIterator[pa.Table]:
-        """A partition's rows at a snapshot, or Unavailable.
-
-        The table may be backed by files, so they are verified again at the end of the block: nothing that
-        was computed from it may be used unless the block ends without an error.
-        """
-        sections, mapped = await self._shelf.map(partition.segments)
-
-        def load() -> pa.Table:
-            return share_of(
-                [read_segment(of_file) for of_file in sections], partition.epoch, partition.schema
-            )
-
-        try:
-            share = await self._shelf.work(load)
-            if share.num_rows != partition.rows:
-                raise Unavailable(f"partition {partition.index} no longer has the rows of that snapshot")
-            yield share
-        except Exception:
-            await self._shelf.work(verify_all, mapped)  # changed bytes may be the true cause
-            raise
-        await self._shelf.work(verify_all, mapped)
 
     async def _read(self, read: calls.Read, _: memoryview) -> WithBulk[list[list[int]]]:
         files = await self._shelf.work(lambda: [self._disk.read(*file, read.sections) for file in read.files])

@@ -34,10 +34,9 @@ class Segments:
 
     async def _seal(self, order: Seal, bulk: memoryview) -> Built:
         kept = len(order.segments) - order.fold
-        files = [item.file for item in order.batches]
         pulled, older, folded = await all_of(
             [
-                fetch_many(self._shelf.peers, files, batch.sections_for(order.partition), order.size),
+                self._pull(order),
                 self._shelf.read(order.segments[:kept], (segment.KEYS_SECTION,)),
                 self._shelf.read(order.segments[kept:]),
             ]
@@ -45,7 +44,8 @@ class Segments:
 
         def build() -> tuple[Built, Packed | None]:
             pieces = zip(map(batch.read_piece, pulled), order.batches, strict=True)
-            tables = writes.label([(rows, item.order, item.origin) for rows, item in pieces if rows])
+            own = [(order.span.cut(rows), item.order, item.origin) for rows, item in pieces if rows]
+            tables = writes.label([piece for piece in own if piece[0].num_rows])
             tables += map(decode_table, cut(bulk, order.inline))
             if not tables:
                 return Built(versions=0), None
@@ -60,13 +60,28 @@ class Segments:
 
         return await self._write(order, *await self._shelf.work(build))
 
+    async def _pull(self, order: Seal) -> list[list[memoryview]]:
+        """Each bulk batch's piece for this partition, or for the one that it has since been split from."""
+        found: dict[FileRef, list[memoryview]] = {}
+        for splits in {item.splits_since for item in order.batches}:
+            files = [item.file for item in order.batches if item.splits_since == splits]
+            sections = batch.sections_for(order.partition >> splits)
+            found.update(
+                zip(files, await fetch_many(self._shelf.peers, files, sections, order.size), strict=True)
+            )
+        return [found[item.file] for item in order.batches]
+
     async def _compact(self, order: Compact) -> Built:
         sections, mapped = await self._shelf.map(order.segments)
 
         def build() -> tuple[Built, Packed | None]:
-            tables = [segment.read_segment(of_file) for of_file in sections]
-            epochs = order.epochs
-            made = _pack(segment.merge(tables) if epochs is None else segment.merge_and_prune(tables, epochs))
+            tables = segment.within([segment.read_segment(of_file) for of_file in sections], order.span)
+            if not tables:
+                made = _pack(None)
+            elif order.epochs is None:
+                made = _pack(segment.merge(tables))
+            else:
+                made = _pack(segment.merge_and_prune(tables, order.epochs))
             verify_all(mapped)
             return made
 

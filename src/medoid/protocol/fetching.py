@@ -1,20 +1,24 @@
 """Reading files from the nodes that hold them, without waiting for a slow one."""
 
+import asyncio
 import random
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import partial
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.net.wire import Bytes
-from medoid.protocol.files import READ, FileRef, Read
+from medoid.net.wire import Bytes, M, R, Rpc
+from medoid.protocol.files import READ, ROWS, FileRef, Read, Rows
+from medoid.rows.ipc import decode_table
 
 Sections = tuple[int, ...] | None
 
+_PIECES_AT_ONCE = 4
 _SLOW_RATE = 10e6  # bytes a second below which a transfer counts as stuck
 
 
@@ -79,6 +83,34 @@ async def fetch_many(
     for group, parts in zip(groups.values(), await all_of(map(read, groups, groups.values())), strict=True):
         found.update(zip(group, parts, strict=True))
     return [found[file] for file in files]
+
+
+async def ask_holders(
+    peers: Peers,
+    files: Sequence[FileRef],
+    rpc: Rpc[M, R],
+    message: M,
+    hedges: Hedges,
+    what: str,
+    bulk: Sequence[Bytes] = (),
+) -> tuple[R, memoryview]:
+    """A question about a partition's files, put to a node that has the largest and can fetch the rest."""
+    largest = max(files, key=lambda file: file.size)
+    urls = sorted(largest.urls, key=lambda url: not peers.is_up(url))
+    attempts = (partial(peers.fetch, url, rpc, message, bulk, 60 + deadline(largest.size)) for url in urls)
+    return await hedges.first_answer(attempts, 1 + largest.size / (10 * _SLOW_RATE), f"{what} cannot be read")
+
+
+async def fetch_rows(peers: Peers, wanted: Sequence[Rows]) -> pa.Table:
+    """The rows of consecutive pieces. Their holders pick them out, so nothing else crosses the network."""
+    turns = asyncio.Semaphore(_PIECES_AT_ONCE)
+
+    async def one(rows: Rows) -> pa.Table:
+        async with turns:
+            what = f"partition {rows.piece.span.first}"
+            return decode_table((await ask_holders(peers, rows.piece.segments, ROWS, rows, _reads, what))[1])
+
+    return pa.concat_tables(await all_of(map(one, wanted)))
 
 
 async def _ask(

@@ -3,6 +3,7 @@
 import msgspec
 
 from medoid.net.wire import Rpc
+from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
 
@@ -13,6 +14,28 @@ class FileRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: int
     digest: str
     urls: tuple[str, ...]
+
+
+class Piece(msgspec.Struct, frozen=True, array_like=True):
+    """A range of hashes, and the segments that hold its rows, maybe among others."""
+
+    segments: tuple[FileRef, ...]
+    span: Span
+
+
+class Rows(msgspec.Struct, frozen=True):
+    """The rows that were live at an epoch. The reply's bulk is their table."""
+
+    piece: Piece
+    epoch: int
+    schema: Schema
+
+
+class Count(msgspec.Struct, frozen=True):
+    """The rows that were live at an epoch, in each partition of the span."""
+
+    piece: Piece
+    epoch: int
 
 
 class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,7 +49,12 @@ class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
     """The names of the nodes that store it, first choice first."""
     epoch: int
     schema: Schema
-    segments: tuple[FileRef, ...]
+    pieces: tuple[Piece, ...]
+    """More than one if it has been split since the snapshot."""
+
+    @property
+    def wanted(self) -> list[Rows]:
+        return [Rows(piece, self.epoch, self.schema) for piece in self.pieces]
 
 
 class Target(msgspec.Struct, frozen=True, array_like=True):
@@ -96,12 +124,15 @@ class BulkBatch(msgspec.Struct, frozen=True, array_like=True):
     file: FileRef
     order: int
     origin: int
+    splits_since: int = 0
+    """How often the partitions have doubled since it was cut."""
 
 
 class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """Make one partition's segment for an epoch. The bulk holds its writes from the small batches."""
 
     partition: int
+    span: Span = Span()
     epoch: int
     schema: Schema
     batches: list[BulkBatch]
@@ -121,6 +152,7 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     """Merge consecutive segments."""
 
     segments: list[FileRef]
+    span: Span = Span()
     epochs: list[int] | None
     """If the segments are the partition's oldest: the epochs at which it must stay readable."""
     name: str
@@ -184,3 +216,8 @@ ERASE = Rpc("erase", Erase, Built)
 HOLDING = Rpc("holding", Holding, list[str])
 SEAL = Rpc("seal", Seal, Built)
 COMPACT = Rpc("compact", Compact, Built)
+# The same, in a collection that has been split. A node that would ignore `span` does not know these names.
+SEAL_SPAN = Rpc("seal-span", Seal, Built)
+COMPACT_SPAN = Rpc("compact-span", Compact, Built)
+ROWS = Rpc("rows", Rows, type(None))
+COUNT = Rpc("count", Count, list[int])

@@ -20,9 +20,9 @@ _ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
 _LONGEST_WAIT = 3.0
 
 
-def _fullness(collection: Collection, count: int, small: int, bulk: int) -> float:
+def _fullness(partitions: int, count: int, small: int, bulk: int) -> float:
     """How many epochs the batches fill."""
-    epoch_bytes = min(max(_BYTES_A_PARTITION * collection.partitions, _LEAST_EPOCH), _MOST_EPOCH)
+    epoch_bytes = min(max(_BYTES_A_PARTITION * partitions, _LEAST_EPOCH), _MOST_EPOCH)
     return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes)
 
 
@@ -31,7 +31,7 @@ def next_epoch(collection: Collection, waiting: Sequence[Stored[Batch]]) -> Sequ
     sizes = {False: 0, True: 0}
     for count, batch in enumerate(waiting, 1):
         sizes[batch.record.bulk] += batch.record.file.size
-        if _fullness(collection, count, sizes[False], sizes[True]) >= 1:
+        if _fullness(collection.partitions_of(batch.record), count, sizes[False], sizes[True]) >= 1:
             return waiting[:count]
     return waiting
 
@@ -42,6 +42,7 @@ class Backlog:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
         self.batches: dict[str, list[Batch]] = {}
+        self._splits: dict[str, int] = {}
         self._totals: dict[str, tuple[int, int, int]] = {}
 
     async def refresh(self) -> None:
@@ -49,23 +50,33 @@ class Backlog:
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
         self.batches = dict(batches)
+        self._splits = {uid: max(batch.splits for batch in of) for uid, of in batches.items()}
         self._totals = {
             uid: (len(of), sum(b.file.size for b in of if not b.bulk), sum(b.file.size for b in of if b.bulk))
             for uid, of in batches.items()
         }
+
+    def _partitions(self, collection: Collection) -> int:
+        return collection.partitions << self._splits.get(collection.uid, 0)
 
     def is_due(self, collection: Collection, now: int) -> bool:
         waiting = self.batches.get(collection.uid)
         if not waiting:
             return False
         oldest = min(batch.stamp for batch in waiting)
-        return now - oldest >= _SEAL_AFTER or _fullness(collection, *self._totals[collection.uid]) >= 0.5
+        return (
+            now - oldest >= _SEAL_AFTER
+            or _fullness(self._partitions(collection), *self._totals[collection.uid]) >= 0.5
+        )
 
     async def wait_for_room(self, collection: Collection, size: int) -> None:
         give_up = time.monotonic() + _LONGEST_WAIT
         while True:
             count, small, bulk = self._totals.get(collection.uid, (0, 0, 0))
-            if _fullness(collection, count, small, bulk if size > _ALWAYS_ROOM else 0) < _EPOCHS_BEHIND:
+            if (
+                _fullness(self._partitions(collection), count, small, bulk if size > _ALWAYS_ROOM else 0)
+                < _EPOCHS_BEHIND
+            ):
                 return
             if time.monotonic() > give_up:
                 raise Busy(f"{collection.name!r} is being written faster than it can be sealed: try again")

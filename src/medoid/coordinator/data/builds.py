@@ -44,8 +44,12 @@ class Builds:
         order: Callable[[str, list[Target]], M],
         size: int,
         bulk: Sequence[Bytes] = (),
+        holders: Sequence[str] = (),
     ) -> tuple[File, Built]:
-        """Send `order(file name, targets)`, and again to another node if the first fails or is slow."""
+        """Send `order(file name, targets)`, and again to another node if the first fails or is slow.
+
+        It goes to one of the `holders` of its input, if those are given, and else to a home.
+        """
 
         async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
             name = self._clock.new_name("segment")
@@ -56,7 +60,8 @@ class Builds:
             async with self._gate:  # one start for each turn of the event loop, which inserts share
                 await asyncio.sleep(0)
             targets = self._replicas.targets(partition.homes, count=_SPARES)
-            attempts = (partial(attempt, builder, targets) for builder in targets[:_BUILDERS])
+            builders = self._replicas.targets(holders, count=_SPARES) if holders else targets
+            attempts = (partial(attempt, builder, targets) for builder in builders[:_BUILDERS])
             return await self._hedges.first_answer(
                 attempts, 3 * patience(size), f"partition {index} cannot be written"
             )

@@ -22,7 +22,7 @@ from medoid.coordinator.data.quota import COLLECTION_BYTES, Quota
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
 from medoid.rows.origins import unwritten
-from medoid.rows.placement import check_partitions, default_partitions
+from medoid.rows.placement import SPLIT_AT, check_partitions, default_partitions
 from medoid.rows.schema import Schema
 
 
@@ -68,6 +68,7 @@ class Collections:
             partitions=check_partitions(
                 default_partitions(request.expected_rows or 0) if partitions is None else partitions
             ),
+            split_at=request.split_at or (SPLIT_AT if partitions is None else None),
             placement_key=request.placement_key,
             created=time.time(),
             request_id=request.request_id or secrets.token_hex(8),

@@ -13,19 +13,20 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import Batch, Collection, File, Head
 from medoid.catalog.layout import Layout, Partition, Segment
 from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.splits import Splits
 from medoid.coordinator.data.tiers import to_fold
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
-from medoid.net.peers import Peers
 from medoid.protocol.fetching import fetch_many, lay_out
-from medoid.protocol.files import SEAL, Built, BulkBatch, Seal, Target
+from medoid.protocol.files import SEAL, SEAL_SPAN, Built, BulkBatch, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
-from medoid.rows.placement import gather, partition_offsets
+from medoid.rows.placement import Span, gather, partition_offsets
 from medoid.rows.schema import HASH
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
@@ -39,8 +40,9 @@ class _Sealed(NamedTuple):
 
 
 class Epochs:
-    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
-        self._peers = peers
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+        self._peers = context.peers
+        self._splits = Splits(context.peers, context.members, replicas)
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
@@ -54,22 +56,30 @@ class Epochs:
         `batches` are the next ones in commit order, `collection` was read after them, and `imports` are the
         numbers of the unfinished imports.
         """
+        if any(batch.record.splits > head.splits for batch in batches):  # there is a later head
+            return False
         await self._replicas.know(batch.record.file for batch in batches)
         start = await self._layouts.load(collection.uid, head, collection.partitions)
         if head.layout is None:
             start = await self._first_layout(collection)
         async with self._clock.stamp() as stamp:
-            sealed = await self._build(collection, head.epoch + 1, start, batches, stamp)
+            sealed = await self._build(collection, head, start, batches, stamp)
+            built = _with_segments(start, sealed, head.epoch + 1)
+            split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
             def publish(now: Head, layout: Layout) -> tuple[Head, Layout] | None:
-                new = _with_segments(layout if now.layout else start, sealed, head.epoch + 1)
-                if now.epoch != head.epoch or new is None:
+                if now.epoch != head.epoch:
                     return None
+                if (new := _with_segments(layout if now.layout else start, sealed, head.epoch + 1)) is None:
+                    return None
+                if split:  # upkeep may have changed the files meanwhile, but not the rows
+                    new = split.apply(new, head.epoch + 1)
                 replaced = Counter(now.replaced)
                 for item in sealed:
                     replaced.update(item.built.replaced)
                 return Head(
                     epoch=head.epoch + 1,
+                    splits=head.splits + (split.times if split else 0),
                     sealed_through=batches[-1].created,
                     schema=collection.schema,
                     rows=sum(partition.rows for partition in new.partitions),
@@ -86,12 +96,17 @@ class Epochs:
         return Layout(tuple(map(Partition, homes)), fingerprint(nodes))
 
     async def _build(
-        self, collection: Collection, epoch: int, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
+        self, collection: Collection, head: Head, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
     ) -> list[_Sealed]:
-        ref = self._replicas.ref
-        bulk = [BulkBatch(ref(b.record.file), b.created, b.record.origin) for b in batches if b.record.bulk]
-        pulled = sum(batch.file.size for batch in bulk) // collection.partitions
-        inline = await self._cut_small(collection, [batch for batch in batches if not batch.record.bulk])
+        ref, count = self._replicas.ref, len(layout.partitions)
+        bulk = [
+            BulkBatch(ref(b.record.file), b.created, b.record.origin, head.splits - b.record.splits)
+            for b in batches
+            if b.record.bulk
+        ]
+        pulled = sum(batch.file.size << batch.splits_since for batch in bulk) // count
+        rpc = SEAL_SPAN if head.splits else SEAL
+        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk])
         builds = Builds(self._peers, self._clock, self._replicas)
 
         async def build(index: int) -> _Sealed:
@@ -102,7 +117,8 @@ class Epochs:
             def order(name: str, targets: list[Target]) -> Seal:
                 return Seal(
                     partition=index,
-                    epoch=epoch,
+                    span=Span.of(index, count),
+                    epoch=head.epoch + 1,
                     schema=collection.schema,
                     batches=bulk,
                     size=pulled,
@@ -115,7 +131,7 @@ class Epochs:
                 )
 
             try:
-                file, built = await builds.run(index, partition, SEAL, order, size, lay_out(tables))
+                file, built = await builds.run(index, partition, rpc, order, size, lay_out(tables))
             except Unavailable:
                 self._failed[collection.uid] = index
                 raise
@@ -123,14 +139,14 @@ class Epochs:
 
         # The partition that failed last time goes first, or every attempt would fill the disks in vain.
         touched, failed = (
-            range(collection.partitions) if bulk else inline,
+            range(count) if bulk else inline,
             self._failed.pop(collection.uid, -1),
         )
         first = [await build(failed)] if failed in touched else []
         return first + await all_of(build(index) for index in touched if index != failed)
 
     async def _cut_small(
-        self, collection: Collection, batches: Sequence[Stored[Batch]]
+        self, partitions: int, batches: Sequence[Stored[Batch]]
     ) -> dict[int, list[pa.Buffer]]:
         """The small batches' writes by partition. Sending those along saves each node many tiny pulls."""
         if not batches:
@@ -143,7 +159,7 @@ class Epochs:
             parts: dict[int, list[pa.Buffer]] = {}
             for table in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
                 table = gather(table, np.argsort(table[HASH].to_numpy(), kind="stable"))
-                offsets = partition_offsets(table[HASH].to_numpy(), collection.partitions)
+                offsets = partition_offsets(table[HASH].to_numpy(), partitions)
                 for index in np.flatnonzero(np.diff(offsets)).tolist():
                     parts.setdefault(index, []).append(
                         encode_table(table[offsets[index] : offsets[index + 1]])

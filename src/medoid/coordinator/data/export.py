@@ -8,10 +8,11 @@ import pyarrow as pa
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.protocol.fetching import fetch
+from medoid.protocol.fetching import fetch, fetch_rows
+from medoid.protocol.files import PartitionRef
 from medoid.rows.origins import labelled
 from medoid.rows.schema import ARROW_TYPES, HASH
-from medoid.storage.segment import read_segment, share_of
+from medoid.storage.segment import read_segment, share_of, within
 
 _TABLE_BYTES = 16 << 20
 _CELL_BYTES = 64  # a guess, for an ID or an attribute
@@ -25,14 +26,21 @@ def export_memory(snapshot: Snapshot) -> int:
     return max(2 * row * max(snapshot.rows), _LEAST_MEMORY)
 
 
+async def _share(peers: Peers, partition: PartitionRef) -> pa.Table:
+    piece, *others = partition.pieces
+    if others:
+        return await fetch_rows(peers, partition.wanted)
+    segments = [read_segment(read) for read in await all_of(fetch(peers, file) for file in piece.segments)]
+    return await asyncio.to_thread(share_of, within(segments, piece.span), partition.epoch, partition.schema)
+
+
 async def export_rows(
     peers: Peers, snapshots: Snapshots, snapshot: Snapshot, partitions: Iterable[int]
 ) -> AsyncIterator[pa.Table]:
     """At least one table for each partition, even if it is empty."""
     for index in partitions:
         partition = (await snapshots.partitions(snapshot))[index]  # a slow reader outlasts replaced files
-        segments = [read_segment(read) for read in await all_of(fetch(peers, f) for f in partition.segments)]
-        share = await asyncio.to_thread(share_of, segments, snapshot.epoch, snapshot.schema)
+        share = await _share(peers, partition)
         share = labelled(share.drop_columns(HASH), snapshot.schema.origins)
         step = max(1, share.num_rows * _TABLE_BYTES // max(share.nbytes, 1))
         for start in range(0, max(share.num_rows, 1), step):

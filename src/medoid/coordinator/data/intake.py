@@ -14,6 +14,7 @@ from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
 from medoid.catalog.data import (
     BATCHES,
     COLLECTIONS,
+    HEADS,
     IMPORTS,
     PARTS,
     RECEIPTS,
@@ -21,6 +22,7 @@ from medoid.catalog.data import (
     Batch,
     Collection,
     File,
+    Head,
     Receipt,
 )
 from medoid.catalog.etcd import Compare, Op
@@ -54,6 +56,8 @@ class _Prepared(NamedTuple):
     attributes: dict[str, AttributeType]
     origins: dict[str, Origin]
     bulk: bool
+    splits: int
+    """How often the partitions had doubled, as far as is known, when the rows were cut."""
     file: Packed | None
     adds_rows: bool
 
@@ -110,9 +114,11 @@ class Intake:
         for attempt in range(_ATTEMPTS):
             collection = stored.record
             if size <= _CHECKED_INLINE:
-                prepared = _prepare(collection, check)
+                prepared = _prepare(collection, check, None)
             else:
-                prepared = await asyncio.to_thread(_prepare, collection, check)
+                # Cutting by an earlier count is right too, but makes each partition pull more than its own.
+                head = await HEADS.get(self._etcd, uid) if collection.split_at else None
+                prepared = await asyncio.to_thread(_prepare, collection, check, head.record if head else None)
             receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
             if not attempt:
                 once = await self._admit(collection, write, once, prepared)
@@ -170,7 +176,9 @@ class Intake:
         when, also = once.along
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
-            batch = Batch(file=file, bulk=prepared.bulk, origin=once.origin, stamp=stamp)
+            batch = Batch(
+                file=file, bulk=prepared.bulk, splits=prepared.splits, origin=once.origin, stamp=stamp
+            )
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
@@ -237,15 +245,18 @@ class Intake:
             )
 
 
-def _prepare(collection: Collection, check: Check) -> _Prepared:
+def _prepare(collection: Collection, check: Check, head: Head | None) -> _Prepared:
     rows = check(collection.schema)
     attributes = attributes_of(rows.schema)
     merge_attributes(collection.schema.attributes, attributes)
     if not rows.num_rows:
-        return _Prepared(0, 0, {}, {}, False, None, False)
+        return _Prepared(0, 0, {}, {}, False, 0, None, False)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
-    arranged, offsets = arrange(rows.drop_columns(untyped), collection.partitions, collection.placement_key)
-    bulk = is_bulk(arranged, collection.partitions)
+    splits = head.splits if head else 0
+    arranged, offsets = arrange(
+        rows.drop_columns(untyped), collection.partitions << splits, collection.placement_key
+    )
+    bulk = is_bulk(arranged, collection.partitions << splits)
     file = pack_batch(arranged, offsets if bulk else None)
     return _Prepared(
         rows.num_rows,
@@ -253,6 +264,7 @@ def _prepare(collection: Collection, check: Check) -> _Prepared:
         attributes,
         origins_in(rows),
         bulk,
+        splits,
         file,
         VECTOR in rows.column_names,
     )

@@ -37,7 +37,7 @@ class Sealer:
         self._clock = clock
         self._backlog = backlog
         self._layouts = layouts
-        self._epochs = Epochs(context.peers, clock, replicas, layouts)
+        self._epochs = Epochs(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._resting: dict[str, float] = {}
         self._removals: set[asyncio.Task[None]] = set()

@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -17,6 +16,7 @@ from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import M, Rpc
+from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import LIFETIMES, FileRef
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange, partition_offsets
@@ -74,9 +74,8 @@ class Search:
             async with turns:
                 ids = wanted[offsets[index] : offsets[index + 1]]
                 bulk = [encode_table(ids)]
-                urls = sorted(files[0].urls, key=lambda url: not self._peers.is_up(url))
-                attempts = (partial(self._peers.call, url, rpc, message(files), bulk) for url in urls)
-                answer = await hedges.first_answer(attempts, 1, f"partition {index} cannot be searched")
+                what = f"partition {index}"
+                answer, _ = await ask_holders(self._peers, files, rpc, message(files), hedges, what, bulk)
             return Found(index, partition, ids, answer)
 
         indexes = np.flatnonzero(np.diff(offsets)).tolist()

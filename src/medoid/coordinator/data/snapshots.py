@@ -1,5 +1,6 @@
 """Snapshots: names for epochs, and the files that hold their rows today."""
 
+import itertools
 import secrets
 import time
 
@@ -20,6 +21,7 @@ from medoid.catalog.data import (
     SCHEMAS,
     SNAPSHOTS,
     Collection,
+    File,
     Head,
     SnapshotRecord,
     in_the_way,
@@ -38,8 +40,9 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.loops import breathing
-from medoid.node.file_calls import PartitionRef
+from medoid.node.file_calls import PartitionRef, Piece
 from medoid.rows.digest import rows_digest
+from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
@@ -138,7 +141,7 @@ class Snapshots:
             epoch=record.epoch,
             digest=record.digest,
             schema=await self.schema(collection, record),
-            rows=(await self._manifest(collection.uid, record.epoch, collection.partitions)).rows,
+            rows=(await self._manifest(collection.uid, record.epoch, collection.partitions_of(record))).rows,
             placement_key=collection.placement_key,
         )
 
@@ -270,28 +273,47 @@ class Snapshots:
     async def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
         refs = []
         anywhere = tuple(target.name for target in self._replicas.targets(key=snapshot.uid, count=3))
-        async for index, partition in breathing(enumerate(layout.partitions)):
-            files = [s.file for s in partition.segments if s.first_epoch <= snapshot.epoch]
-            holders = tuple(name for name in _readers(partition) if name in self._members.nodes)
+        parts = len(layout.partitions) // len(manifest.rows)
+        async for index in breathing(range(len(manifest.rows))):
+            pieces = self._pieces(layout, range(index * parts, (index + 1) * parts), snapshot.epoch)
+            readers = _readers(layout.partitions[index * parts], index)
+            holders = tuple(name for name in readers if name in self._members.nodes)
             refs.append(
                 PartitionRef(
                     index=index,
                     rows=manifest.rows[index],
-                    size=sum(file.size for file in files),
+                    size=sum(file.size for piece in pieces for file in piece.segments),
                     holders=holders or anywhere,
                     epoch=snapshot.epoch,
                     schema=snapshot.schema,
-                    segments=tuple(map(self._replicas.ref, files)),
+                    pieces=pieces,
                 )
             )
         return refs
 
+    def _pieces(self, layout: Layout, parts: range, epoch: int) -> tuple[Piece, ...]:
+        """One for each run of parts that have the same files; and at least one."""
 
-def _readers(partition: Partition) -> tuple[str, ...]:
+        def files_of(part: int) -> list[File]:
+            return [s.file for s in layout.partitions[part].segments if s.first_epoch <= epoch]
+
+        pieces = []
+        for files, run in itertools.groupby(parts, files_of):
+            if files:
+                alike = list(run)
+                span = Span(alike[0], alike[-1] + 1, len(layout.partitions))
+                pieces.append(Piece(tuple(map(self._replicas.ref, files)), span))
+        return tuple(pieces) or (Piece((), Span()),)
+
+
+def _readers(partition: Partition, index: int) -> tuple[str, ...]:
     """The nodes with most of the partition on their disks: its homes, unless it is on its way to them."""
     if not partition.segments:
         return partition.homes
-    holders = max(partition.segments, key=lambda segment: segment.file.size).file.holders
+    largest = max(partition.segments, key=lambda segment: segment.file.size)
+    holders = largest.file.holders
+    if largest.shared:  # its partitions take turns at being read on each holder
+        return holders[index % len(holders) :] + holders[: index % len(holders)]
     if holders == partition.homes:
         return holders
     return tuple(dict.fromkeys([*(name for name in partition.homes if name in holders), *holders]))
@@ -303,9 +325,10 @@ def _record(
     return SnapshotRecord(
         name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
         epoch=head.epoch,
+        splits=head.splits,
         schema=digest_of(head.schema) if len(msgspec.json.encode(head.schema)) > _WIDE else head.schema,
         rows=head.rows,
-        digest=rows_digest(head.schema, collection.partitions, head.rows, head.checksum),
+        digest=rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum),
         created=time.time(),
         used=now,
         request_id=request_id,

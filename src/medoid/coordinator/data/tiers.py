@@ -20,7 +20,7 @@ def to_fold(segments: Sequence[Segment], incoming: int) -> int:
     """How many of the newest segments a seal takes into the one that it writes."""
     total, count = incoming, 0
     for segment in reversed(segments):
-        if segment.file.size > min(max(_TINY, 2 * total), _LARGE):
+        if segment.shared or segment.file.size > min(max(_TINY, 2 * total), _LARGE):
             break
         total, count = total + segment.file.size, count + 1
     return count
@@ -32,6 +32,8 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
     stop = len(sizes)
     while stop and not quiet and sizes[stop - 1] <= _LARGE:
         stop -= 1
+    if shared := sum(segment.shared for segment in partition.segments):  # they are the oldest
+        return range(max(shared, stop))
     if not stop:
         return range(0)
     worthwhile = quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]

@@ -264,15 +264,17 @@ class _Handlers:
         return _owned(await self._stored(call), call)
 
     async def _info(self, collection: Collection) -> api.CollectionInfo:
+        head = (await self._data.layouts.head(collection)).record
         return api.CollectionInfo(
             name=collection.name,
             uid=collection.uid,
             owner=collection.owner,
             schema=collection.schema,
-            partitions=collection.partitions,
+            partitions=collection.partitions_of(head),
+            split_at=collection.split_at,
             placement_key=collection.placement_key,
             created=collection.created,
-            rows=(await self._data.layouts.head(collection)).record.rows,
+            rows=head.rows,
             ticket=await self._data.clock.now(),
             request_window=self._data.context.config.request_ttl,
         )
@@ -285,7 +287,7 @@ class _Handlers:
             rows=record.rows,
             digest=record.digest,
             schema=await self._data.snapshots.schema(collection, record),
-            partitions=collection.partitions,
+            partitions=collection.partitions_of(record),
             automatic=record.name.startswith(api.AUTOMATIC),
             created=record.created,
         )

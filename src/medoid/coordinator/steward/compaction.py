@@ -20,7 +20,8 @@ from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.files import COMPACT, Compact, Target
+from medoid.protocol.files import COMPACT, COMPACT_SPAN, Compact, Target
+from medoid.rows.placement import Span
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +72,7 @@ class Compaction:
             epochs = sorted({s.record.epoch for s in await SNAPSHOTS.scan(self._context.etcd, uid + "/")})
         builds = Builds(self._context.peers, self._clock, self._replicas)
         merged: list[Merged] = []
+        rpc = COMPACT_SPAN if head.splits else COMPACT
 
         async def merge(index: int, partition: Partition, run: range, size: int) -> None:
             inputs = partition.segments[run.start : run.stop]
@@ -78,11 +80,18 @@ class Compaction:
 
             def order(name: str, targets: list[Target]) -> Compact:
                 return Compact(
-                    segments=refs, epochs=epochs if prune else None, name=name, stamp=stamp, targets=targets
+                    segments=refs,
+                    span=Span.of(index, len(layout.partitions)),
+                    epochs=epochs if prune else None,
+                    name=name,
+                    stamp=stamp,
+                    targets=targets,
                 )
 
             try:
-                file, built = await builds.run(index, partition, COMPACT, order, size)
+                file, built = await builds.run(
+                    index, partition, rpc, order, size, holders=_holders_if_shared(partition)
+                )
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
@@ -98,25 +107,34 @@ class Compaction:
                 size = sum(partition.segments[at].file.size for at in run)
                 box = home_box(self._context.members, partition)
                 work.append((box, size, partial(merge, index, partition, run, size)))
+
+        def publish(now: Head, current: Layout) -> tuple[Head, Layout] | None:
+            return with_merged(merged, now, current) if now.splits == head.splits else None
+
         if not work:
             return False
         async with self._clock.stamp() as stamp:
             await in_waves(work, RATE, lanes=1)
-            return bool(merged) and await self._layouts.update(
-                collection, partial(with_merged, merged), stamp
-            )
+            return bool(merged) and await self._layouts.update(collection, publish, stamp)
+
+
+def _holders_if_shared(partition: Partition) -> tuple[str, ...]:
+    """A part is cut out where its parent's files are, so that only its own rows cross the network."""
+    shared = [segment.file for segment in partition.segments if segment.shared]
+    return max(shared, key=lambda file: file.size).holders if shared else ()
 
 
 def home_box(members: Members, partition: Partition) -> str:
-    return next((members.nodes[name].box for name in partition.homes if name in members.nodes), "")
+    names = _holders_if_shared(partition) or partition.homes
+    return next((members.nodes[name].box for name in names if name in members.nodes), "")
 
 
 def with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
-    """A merge whose inputs are no longer all there is left out, and its file becomes garbage."""
+    """A merge whose inputs are no longer all there, or are shared now, is left out: its file is garbage."""
     partitions = list(layout.partitions)
     for index, inputs, output, pruned in merged:
         old = partitions[index]
-        names, wanted = [s.file.name for s in old.segments], [s.file.name for s in inputs]
+        names, wanted = ([(s.file.name, s.shared) for s in run] for run in (old.segments, inputs))
         start = names.index(wanted[0]) if wanted[0] in names else len(names)
         if names[start : start + len(wanted)] == wanted:
             segments = (*old.segments[:start], *output, *old.segments[start + len(wanted) :])

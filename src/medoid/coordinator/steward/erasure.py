@@ -74,9 +74,14 @@ class Erasure:
             if (await self._layouts.head(known.record)).record.sealed_through < stored.created:
                 return False  # the delete comes first
             found = await self._trace(stored, known.record, wanted)
-            if found and not await self._retire(stored, known.record, found):
-                await self._rewrite(purge, known.record, found)
+            if found and await self._retire(stored, known.record, found):
+                return True
+            # After a split the rows may also be in a file that only another partition lists.
+            head = (await self._layouts.head(known.record)).record
+            if (await self._layouts.load(purge.uid, head)).shares_files:
+                return False
             if found:
+                await self._rewrite(purge, known.record, found)
                 return True
         stock = await self._stocktaker.take(exactly=True)
         if not await self._erase_results(stored, stock):

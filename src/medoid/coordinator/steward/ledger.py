@@ -127,7 +127,7 @@ class Accountant:
             except Unavailable:  # nor can it grow, as nothing can be sealed
                 continue
             count.files("rows", collection.owner, head.layout.size)
-            if segments := [segment for partition in layout.partitions for segment in partition.segments]:
+            if segments := [segment for segment, _ in layout.stored()]:
                 size, versions = sum(s.file.size for s in segments), sum(s.versions for s in segments)
                 count.add_segments(collection.uid, size, versions, earlier[collection.uid])
         for batch in count.stock.batches:

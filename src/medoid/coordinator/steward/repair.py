@@ -180,6 +180,8 @@ class Repair:
 
 
 def _with_homes(homes: Sequence[tuple[str, ...]], placed_on: str, layout: Layout) -> Layout:
+    if len(homes) != len(layout.partitions):  # it has been split meanwhile
+        return layout
     return Layout(
         tuple(replace(p, homes=h) for p, h in zip(layout.partitions, homes, strict=True)), placed_on
     )

@@ -123,8 +123,8 @@ class Survey:
                     listing.unreadable.append(collection.name)
                     continue
                 listing.layouts.append((collection, layout))
-                async for partition in breathing(layout.partitions):
-                    listing.files += [Listed(s.file, collection, partition.homes) for s in partition.segments]
+                async for segment, homes in breathing(layout.stored()):
+                    listing.files.append(Listed(segment.file, collection, homes))
         async for blob in breathing(await self._blobs.refresh(exactly)):
             listing.files.append(Listed(blob.record, blob))
         return listing
