@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 from scipy.optimize import nnls
 
-from medoid.rows.schema import Schema
 from medoid.tree.costs import Costs
 
 RUNS = Path(__file__).with_name("runs") / "scale.jsonl"
@@ -75,8 +74,10 @@ def predict(coefficients: dict[str, np.ndarray], run: dict) -> dict[str, float]:
 
 
 def memory_of(run: dict) -> float:
-    """The bytes that one merger needs, by the planner's own estimate. It takes up to a million rows."""
-    return Costs(Schema(dim=run["dim"]), 0).picking(min(1_000_000, run["points"] // 256), 0, 1)[0]
+    """The bytes that one merger needs, by the planner's own estimate. It takes a 256th of the picks and
+    visits.
+    """
+    return Costs(run["dim"], 0).picking(run["k"], 5 * run["k"], 0.5)[0]
 
 
 def plot(runs: list[dict], path: Path) -> None:

@@ -56,7 +56,14 @@ def time_greedy():
     codes = Space.around(vectors, True).encode(vectors)
     for candidates, rows, k, effort, threads in SHAPES:
         arguments = codes[:candidates], Demand(codes[:rows]), Cosine(), k
-        picks, seconds = timed(greedy, *arguments, effort=effort, threads=threads)
+        picks, seconds = timed(
+            greedy,
+            *arguments,
+            is_paired=candidates == rows,
+            improve=effort >= 1,
+            effort=effort,
+            threads=threads,
+        )
         distance = search.nearest(codes[: rows : rows // 50_000], codes[picks.index], 8)[1]
         print(f"{candidates:>7} x {rows:<7} k {k:<5} effort {effort:<4} threads {threads:<2}", end="")
         print(f" {seconds:5.2f} s  mean score {Cosine().score(distance).mean():.4f}")

@@ -47,7 +47,9 @@ def value(points, index, objective):
 
 def pick(vectors, objective, k, weight=None, **options):
     codes = fit_space(vectors, objective, k).encode(vectors)
-    picks = greedy(codes, Demand(codes, weight), objective, k, **options)
+    picks = greedy(
+        codes, Demand(codes, weight), objective, k, **{"is_paired": True, "improve": True} | options
+    )
     assert len(set(picks.index)) == len(picks.index) == len(picks.gain) == min(k, len(vectors))
     return picks
 
@@ -88,8 +90,8 @@ def test_each_pick_has_the_highest_gain(count, rows, k, objective, seed):
     rng = np.random.default_rng(seed)
     candidates, points, start = (unit(rng.standard_normal((size, 4))) for size in (count, rows, seed % 3))
     weight, space = rng.integers(0, 5, rows) * 10.0 ** rng.integers(-60, 60), Space(objective.unit, None)
-    demand = Demand(space.encode(points), weight)
-    picks = greedy(space.encode(candidates), demand, objective, k, given=space.encode(start))
+    opening = (1 - scores(points, start, objective).max(1, initial=0)).clip(0).astype(np.float32)
+    picks = greedy(space.encode(candidates), Demand(space.encode(points), weight, opening), objective, k)
 
     offers, cover = scores(points, candidates, objective), scores(points, start, objective).max(1, initial=0)
     slack = 1e-5 * weight.max(initial=0)
@@ -99,25 +101,16 @@ def test_each_pick_has_the_highest_gain(count, rows, k, objective, seed):
         assert gain == pytest.approx(gains[index], abs=slack)
         assert gain == pytest.approx(gains.max(), abs=slack)
         cover = np.maximum(cover, offers[:, index])
-    owned = np.flatnonzero(picks.owner >= 0)
+    owned = np.flatnonzero((picks.owner >= 0) & (weight > 0))  # filler picks do not take rows over
     assert offers[owned, picks.index[picks.owner[owned]]] == pytest.approx(cover[owned], abs=1e-5)
     assert (1 - picks.loss)[weight > 0] == pytest.approx(cover[weight > 0], abs=1e-5)
 
 
-def test_a_group_is_worth_what_its_points_are():
-    rng = np.random.default_rng(1)
-    points, candidates = unit(rng.random((50, 8))), unit(rng.random((20, 8)))
-    space, mean = Space(True, None), points.mean(0, keepdims=True)
-    group = Demand(space.encode_means(mean), np.array([50]), 1 - (mean**2).sum(1))
-    picks = greedy(space.encode(candidates), group, Cosine(), 1)
-    assert picks.gain[0] == pytest.approx((points @ candidates.T).sum(0).max(), rel=1e-5)
-
-
 def test_ties_go_to_the_heavier_and_then_the_earlier():
     codes = Space(True, None).encode(np.eye(3, dtype=np.float32)[[0, 0, 1, 1, 2, 2]])
-    picks = greedy(codes, Demand(codes), Cosine(), 6, stands_for=np.array([1, 1, 1, 3, 2, 2]))
+    picks = greedy(codes, Demand(codes, np.array([1, 1, 1, 3, 2, 2])), Cosine(), 6, is_paired=True)
     assert picks.index.tolist() == [3, 4, 0, 5, 1, 2]
-    assert picks.gain.tolist() == [2, 2, 2, 0, 0, 0]
+    assert picks.gain.tolist() == [4, 4, 2, 0, 0, 0]
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
@@ -183,8 +176,8 @@ def test_one_heavy_row_among_many_light_ones_is_served():
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
 @pytest.mark.parametrize("k", [3, 60, 700])
-@pytest.mark.parametrize("groups", [False, True])
-def test_every_kernel_and_thread_count_picks_the_same(objective, k, groups):
+@pytest.mark.parametrize("apart", [False, True])
+def test_every_kernel_and_thread_count_picks_the_same(objective, k, apart):
     rng = np.random.default_rng(k)
     vectors = clustered(2500, 24)[rng.integers(2500, size=3000)]
     outcomes = []
@@ -192,9 +185,9 @@ def test_every_kernel_and_thread_count_picks_the_same(objective, k, groups):
         with shrunk(), mock.patch.dict(os.environ, MEDOID_KERNEL=name):
             codes = Space.around(vectors, objective.unit).encode(vectors, threads)
             demand = Demand(codes)
-            if groups:
-                demand = Demand(codes[500:], 1 + np.arange(2500) % 7, np.arange(2500) % 5 / 50)
-            picks = greedy(codes, demand, objective, k, given=codes[:2], threads=threads)
+            if apart:
+                demand = Demand(codes[500:], 1 + np.arange(2500) % 7, np.float32(1 - np.arange(2500) % 5 / 8))
+            picks = greedy(codes, demand, objective, k, is_paired=not apart, improve=True, threads=threads)
         outcomes.append([array.tobytes() for array in (picks.index, picks.gain, picks.owner, picks.loss)])
     assert all(outcome == outcomes[0] for outcome in outcomes)
 
@@ -214,7 +207,9 @@ def test_owners_and_losses_are_true_on_any_budget(distinct, rows, k, objective, 
     codes = Space.around(vectors, objective.unit).encode(vectors)
     demand = Demand(codes if seed % 2 else codes[:rows])
     with shrunk():
-        picks = greedy(codes, demand, objective, k, effort=effort)
+        picks = greedy(
+            codes, demand, objective, k, effort=effort, is_paired=bool(seed % 2), improve=effort == 1
+        )
     assert len(set(picks.index)) == k
     owned = picks.owner >= 0
     distance = search.row_distances(demand.codes[owned], codes[picks.index[picks.owner[owned]]])

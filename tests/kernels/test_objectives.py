@@ -31,6 +31,6 @@ def test_a_point_at_the_threshold_is_covered():
 
 
 @pytest.mark.parametrize(("objective", "cause"), [("rbf", "gamma"), ("coverage", "threshold")])
-def test_a_missing_parameter_is_named(objective, cause):
+def test_an_impossible_parameter_is_named(objective, cause):
     with pytest.raises(BadRequest, match=cause):
-        objective_of(Request(objective=objective))
+        objective_of(Request(objective=objective, **{cause: -2.0}))

@@ -1,7 +1,5 @@
 """Whole jobs through each shape of tree: valid, repeatable, and near exact greedy."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -10,16 +8,10 @@ from hypothesis import strategies as st
 import medoid
 from bench import check
 from bench.corpus import Corpus
-from medoid import tree
 from medoid.errors import BadRequest, Error
-from medoid.jobs import plan
+from medoid.jobs import picking, plan, tree_tasks
 from medoid.jobs.tasks import Inputs
-from medoid.rows.ipc import decode_table, encode_table
-from medoid.tree import merge, root, wire
-from medoid.tree.batch import Batch, Groups
-from medoid.tree.messages import Quota
-from medoid.tree.sizes import Sizes
-from medoid.tree.vectors import Vectors
+from medoid.kernels._native import KERNELS
 from tests.support.snapshot import Snapshot
 
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 1.1}, {"objective": "coverage", "threshold": 0.56}]
@@ -70,7 +62,7 @@ def test_neither_threads_nor_the_order_of_rows_change_the_subset(corpus, routing
 @pytest.mark.parametrize("routing", ["region", "hash"])
 def test_every_kernel_gives_the_same_subset(corpus, monkeypatch, routing, objective):
     subsets = set()
-    for kernel in medoid.kernels._native.KERNELS:
+    for kernel in KERNELS:
         monkeypatch.setenv("MEDOID_KERNEL", kernel)
         points = medoid.Points(corpus[::4], partitions=8, threads=2)
         subsets.add(tuple(points.select(20, routing=routing, merge_capacity=120, **objective).ids))
@@ -84,21 +76,18 @@ def test_copies_of_one_point_neither_overfill_a_merger_nor_crowd_out_the_rest(mo
     centres = rng.normal(size=(k, 32))
     cluster = np.append(np.zeros(20_000, int), np.arange(1000) % (k - 1) + 1)
     vectors = (centres[cluster] + blur * rng.normal(size=(len(cluster), 32))).astype(np.float32)
-    received, receive = [], merge.receive
+    received, check_intake = [], tree_tasks._check
 
-    def watched(*arguments):
-        received.append(receive(*arguments))
-        return received[-1]
+    def watched(intake, picks, rows):
+        received.append(picks)
+        check_intake(intake, picks, rows)
 
-    monkeypatch.setattr(merge, "receive", watched)
-    monkeypatch.setattr(root, "receive", watched)
+    monkeypatch.setattr(tree_tasks, "_check", watched)
     result = medoid.Points(vectors, partitions=40, threads=2).select(
         k, routing=routing, merge_capacity=capacity
     )
     assert result.rounds == 3
-    # The hash tree's root also draws a sample, which is not merged.
-    merged = [batch for batch in received if routing == "region" or len(batch.groups)]
-    assert max(max(len(batch), len(batch.groups)) for batch in merged) <= capacity
+    assert max(received) <= capacity
     assert len(set(cluster[result.ids])) == k
 
 
@@ -141,6 +130,7 @@ def test_any_job_gives_distinct_eligible_picks_or_a_refusal(
     snapshot = Snapshot(points, partitions, dim=dim, id_type=id_type, vector_type="float16", weights=weights)
     eligible = max(1, int(kept * points))
     request = {"k": k, "routing": routing, "merge_capacity": capacity, "objective": objective}
+    request |= {"cosine": {}, "rbf": {"gamma": 1.0}, "coverage": {"threshold": 0.9}}[objective]
     job = snapshot.job(
         "select", where=f"row < {eligible}", weight=None if weighed is None else "w", **request
     )
@@ -159,9 +149,9 @@ def test_a_merge_that_lacks_a_leaf_fails():
     job = snapshot.job("select", k=5)
     leaves = [
         plan.run_task(job, "leaf", task, Inputs(snapshot.share(task.partition), [], {}))
-        for task in tree.picking_stage(job, {}).tasks
+        for task in picking.next_stage(job, {}).tasks
     ]
-    (task,) = tree.picking_stage(job, {"leaf": [leaf.report for leaf in leaves]}).tasks
+    (task,) = picking.next_stage(job, {"leaf": [leaf.report for leaf in leaves]}).tasks
     pulled = [[leaf.slice(task.pulls[0].buckets) for leaf in leaves[1:]]]
     with pytest.raises(Error, match="sources reported"):
         plan.run_task(job, "root", task, Inputs(None, pulled, {}))
@@ -176,31 +166,10 @@ def test_the_frame_depends_on_the_rows_alone():
     assert frames[0]["unit"].unique().to_pylist() == [True, False]
 
 
-@pytest.mark.parametrize(("variance", "most_error"), [(1.0, 0.02), (1e-9, 0)])
-@pytest.mark.parametrize("paired", [True, False])
-def test_groups_cross_the_wire_rounded_only_when_that_is_harmless(variance, most_error, paired):
-    rng = np.random.default_rng(0)
-    batch = Batch.of_rows(Snapshot(50, 1, id_type="string").share(0), None)
-    means = (100 + rng.normal(size=(50, 8))).astype(np.float32)
-    groups = Groups(rng.random(50), Vectors([means]), np.full(50, variance, np.float32))
-    table = wire.pack(replace(batch, groups=groups), paired)
-    pieces = [decode_table(encode_table(table[a:b])) for a, b in [(0, 1), (1, 1), (1, 20), (20, 50)]]
-    back = wire.unpack(pieces, 8)
-    assert back.to_rows().equals(batch.to_rows())
-    assert (back.groups.weight == groups.weight).all()
-    error = np.abs(back.groups.mean.read() - means).max()
-    assert error <= most_error
-    assert (error > 0) == (most_error > 0)
-    rows = rng.integers(50, size=30)
-    assert (back.groups.mean.take(rows) == back.groups.mean.read()[rows]).all()
-
-
-@pytest.mark.parametrize("objective", OBJECTIVES[:2], ids=["cosine", "rbf"])
-@pytest.mark.parametrize("distinct", [12_000, 25])
-def test_leaves_that_search_only_a_sample_lose_little(corpus, monkeypatch, objective, distinct):
-    points = medoid.Points(corpus[np.arange(len(corpus)) % distinct], partitions=2, threads=2)
-    whole = points.select(30, **objective)
-    monkeypatch.setattr(Sizes, "leaf_quota", lambda _: Quota(whole=100, picks=100, most=100, searched=2000))
-    sampled = points.select(30, merge_capacity=500, **objective)
-    assert len(set(sampled.ids)) == 30
-    assert sampled.value >= 0.97 * whole.value
+def test_rows_that_all_lie_in_one_partition_still_give_k_picks():
+    snapshot = Snapshot(200_000, 40)
+    others = snapshot.table["row"].to_numpy()[snapshot.offsets[2] :]
+    stages = []
+    job = snapshot.job("select", k=9000, merge_capacity=60_000)
+    rows = snapshot.rows_of(snapshot.run(job, on_stage=stages.append, exclude=others).table["$id"])
+    assert len(set(rows) - set(others.tolist())) == 9000

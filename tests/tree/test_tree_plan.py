@@ -8,13 +8,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from medoid import tree
 from medoid.errors import BadRequest, Error
-from medoid.jobs import plan
+from medoid.jobs import picking, plan
+from medoid.jobs.orders import LeafOrder, LeafReport, MergeOrder, MergeReport
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Job
 from medoid.rows.schema import Schema
-from medoid.tree.messages import LeafOrder, LeafReport, MergeOrder, MergeReport
 from medoid.tree.packing import deal
 
 
@@ -24,43 +23,50 @@ def job_of(rows, dim=64, **request):
 
 
 def simulate(job, skew=0.0, kept=1.0):
-    """Every stage, with the picks and the groups that each task pulls. `skew` piles picks into few cells."""
+    """Every stage, and the picks that each task pulls. `skew` piles picks into few regions."""
     rng, reports, stages = np.random.default_rng(0), {}, {}
-    tree.check_capacity(job)
-    stage = stages["leaf"] = tree.picking_stage(job, reports)
+    picking.check_capacity(job)
+    stage = stages["leaf"] = picking.next_stage(job, reports)
     order = msgspec.msgpack.decode(stage.tasks[0].params, type=LeafOrder)
-    chance = 1 / rng.permutation(np.arange(1.0, order.buckets + 1)) ** (
-        skew * (job.request.routing != "hash")
-    )
+    quota, by_region, buckets = order.quota, job.request.routing != "hash", max(order.buckets, 1)
+    chance = 1 / rng.permutation(np.arange(1.0, buckets + 1)) ** (skew * by_region)
     eligible = (np.array(job.rows) * kept).astype(int)
-    counts = rng.multinomial(
-        np.where(eligible > order.quota.whole, order.quota.picks, eligible), chance / chance.sum()
+    picks = np.where(eligible > quota.whole, np.minimum(eligible, quota.picks), eligible)
+    sampled = np.minimum(eligible, quota.rows) * (order.buckets > 0)
+    counts = np.stack(
+        [rng.multinomial(n, chance / chance.sum()) for n in (picks, 6 * sampled * by_region)], 2
     )
-    reports["leaf"] = [
-        msgspec.msgpack.encode(LeafReport.of(p, job.rows[p], int(eligible[p]), row, row * 0.5))
+    leaves = (
+        LeafReport(
+            partition=p,
+            scanned=job.rows[p],
+            candidates=int(eligible[p]),
+            picks=int(picks[p]),
+            rows=int(sampled[p]),
+            is_whole=bool(eligible[p] <= quota.whole and by_region),
+            heaviest=1.0,
+        ).with_counts(row[: order.buckets], row[:, 0] * 0.5)
         for p, row in enumerate(counts)
-    ]
-    stage = tree.picking_stage(job, reports)
-    pulled, loads = np.zeros(counts.shape, np.int8), []
-    for task in stage.tasks:
-        block = slice(*task.pulls[0].tasks), slice(*task.pulls[0].buckets)
-        pulled[block] += 1
-        loads.append(int(counts[block].sum()))
-    assert (pulled[counts > 0] == 1).all()
+    )
+    reports["leaf"] = [msgspec.msgpack.encode(leaf) for leaf in leaves]
+    stage, loads = picking.next_stage(job, reports), []
     if stage.name == "merge":
-        stages["merge"] = stage
+        stages["merge"], pulled = stage, np.zeros((len(counts), 2 * buckets + 4), np.int8)
         orders = [msgspec.msgpack.decode(task.params, type=MergeOrder) for task in stage.tasks]
-        gains = [np.sort(rng.random(order.picks))[::-1].tobytes() for order in orders]
+        for pull in (pull for task in stage.tasks for pull in task.pulls):
+            pulled[slice(*pull.tasks), slice(*pull.buckets)] += 1
+        assert (pulled[:, : 2 * buckets : 2][counts[:, :, 0] > 0] == 1).all()
+        loads = [order.intake.picks for order in orders]
+        assert sum(loads) == picks.sum()
+        worth = [np.sort(rng.random(order.offers, "f4"))[::-1] for order in orders]
         reports["merge"] = [
-            msgspec.msgpack.encode(MergeReport(order.groups or 0, gain))
-            for order, gain in zip(orders, gains, strict=True)
+            msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), 288, "u4").tobytes()))
+            for each in worth
         ]
-        stage = tree.picking_stage(job, reports)
-        pool = sum(pull.buckets[1] for pull in stage.tasks[0].pulls[: len(orders)])
-        assert pool >= min(job.request.k, eligible.sum())
-        loads += [pool, sum(order.groups or 0 for order in orders)]
+        stage = picking.next_stage(job, reports)
+    assert stage.picks >= min(job.request.k, eligible.sum())
     stages["root"] = stage
-    return stages, loads
+    return stages, [*loads, stage.picks]
 
 
 @settings(derandomize=True, deadline=None, max_examples=150)
@@ -110,9 +116,9 @@ def test_a_narrow_filter_gets_a_flat_plan():
 
 def test_a_leaf_that_missed_rows_stops_the_job():
     job = job_of((10, 10), k=2)
-    reports = [LeafReport.of(p, 10 - p, 5, np.array([5]), np.empty(0)) for p in range(2)]
+    reports = [LeafReport(partition=p, scanned=10 - p, candidates=5, picks=5, rows=0) for p in range(2)]
     with pytest.raises(Error, match="did not scan"):
-        tree.picking_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
+        picking.next_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
 
 
 def test_a_bucket_too_large_for_one_merger_is_split_by_leaves():
@@ -120,3 +126,9 @@ def test_a_bucket_too_large_for_one_merger_is_split_by_leaves():
     loads = deal(counts, target=100, capacity=100)
     assert max(load.rows for load in loads) <= 100
     assert sum(load.rows for load in loads) == counts.sum()
+
+
+def test_a_share_ten_times_larger_sends_no_more():
+    small, large = (simulate(job_of((rows,) * 1000, k=50_000))[0]["merge"] for rows in (200_000, 2_000_000))
+    assert (small.picks, small.demand) == (large.picks, large.demand)
+    assert small.picks <= 1000 * 50_000 // 4

@@ -17,6 +17,7 @@ import msgspec
 
 from medoid.jobs.request import Request
 from medoid.jobs.summary import Examples, Group, MapPoints
+from medoid.jobs.tasks import Stage
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"
@@ -61,6 +62,17 @@ class StageTrace(msgspec.Struct, kw_only=True):
     """Bytes: the most that one node held while it ran a task of this stage."""
     bytes_moved: int = 0
     """Bytes that the stage's tasks pulled."""
+    picks: int = 0
+    """The candidates that the level below sent to this stage."""
+    demand: int = 0
+    """The rows of demand that it sent. A root over regions gets edges to the rows instead."""
+    reason: str = ""
+    """Why the plan chose these sizes."""
+
+    @staticmethod
+    def of(stage: Stage) -> "StageTrace":
+        planned = {name: getattr(stage, name) for name in ("name", "round", "picks", "demand", "reason")}
+        return StageTrace(tasks=len(stage.tasks), **planned)
 
 
 class Failure(msgspec.Struct, frozen=True):

@@ -209,7 +209,7 @@ class _Trace:
 
     def begin_stage(self, stage: Stage) -> None:
         self.end_stage()
-        self.stages.append(StageTrace(name=stage.name, round=stage.round, tasks=len(stage.tasks)))
+        self.stages.append(StageTrace.of(stage))
         self._progress(self.stages)
 
     def end_stage(self) -> None:

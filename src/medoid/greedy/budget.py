@@ -31,6 +31,17 @@ _POLISH_ROOM = 1 << 24
 
 
 @dataclass(frozen=True)
+class Care:
+    """What a search must see, whatever that costs."""
+
+    radius: float
+    recall: float
+    """Of the pairs at that squared distance, so many must meet."""
+    rows: int
+    """The least demand on which a candidate may be dropped."""
+
+
+@dataclass(frozen=True)
 class Budget:
     k: int
     candidates: int
@@ -38,6 +49,9 @@ class Budget:
     effort: float
     pair_cost: float
     """The time of one distance, against one between int8 codes of 64 numbers."""
+    is_paired: bool = False
+    improve: bool = False
+    care: Care | None = None
     census: bool = False
     """Whether the survey counts all the demand, with no scaffold."""
 
@@ -49,7 +63,7 @@ class Budget:
     @property
     def swaps(self) -> bool:
         """Swaps improve the whole set at some cost to its prefixes, which a caller in a hurry wants more."""
-        return self.effort >= 1 and not self.exact
+        return self.improve and not self.exact
 
     @property
     def swap_passes(self) -> int:
@@ -71,7 +85,7 @@ class Budget:
 
     @property
     def survey_rows(self) -> int:
-        return self._scaled(_SURVEY_ROWS_PER_PICK * self.k, _LEAST_ROWS)
+        return max(self._scaled(_SURVEY_ROWS_PER_PICK * self.k, _LEAST_ROWS), self._cared_rows)
 
     @property
     def survey_pairs(self) -> int:
@@ -92,15 +106,15 @@ class Budget:
     @property
     def census_edges(self) -> int:
         """The most edges with which a census is worth its time."""
-        return min(_CENSUS_EDGES_PER_CANDIDATE * self.candidates, _MOST_CENSUS_EDGES) * (self.effort >= 1)
+        return min(_CENSUS_EDGES_PER_CANDIDATE * self.candidates, _MOST_CENSUS_EDGES) * self.improve
 
     def sample(self, goal: int) -> int:
         """Demand rows for the phase that ends with `goal` picks."""
         if self.exact:
             return self.rows
         if goal == self.k:
-            return self._scaled(_ROWS_PER_PICK * goal, _LEAST_ROWS)
-        return self._scaled(_EARLY_ROWS_PER_PICK * goal, 1024)
+            return max(self._scaled(_ROWS_PER_PICK * goal, _LEAST_ROWS), self._cared_rows)
+        return max(self._scaled(_EARLY_ROWS_PER_PICK * goal, 1024), self._cared_rows)
 
     def pairs(self, goal: int) -> float:
         """Distances for that phase to take."""
@@ -148,6 +162,10 @@ class Budget:
     @property
     def polish_room(self) -> int:
         return self._scaled(_POLISH_ROOM)
+
+    @property
+    def _cared_rows(self) -> int:
+        return self.care.rows if self.care else 0
 
     def _cheap(self, pairs: int) -> int:
         """Pairs that any job can afford: fewer when each is dear."""

@@ -15,16 +15,11 @@ _LARGEST = 1 << 31
 
 @dataclass(frozen=True)
 class Demand:
-    """Points, or groups of points. A group is its mean, its total weight and its variance.
-
-    The mean squared distance from a group's points to a pick is the distance from its mean plus its variance.
-    """
-
     codes: Codes
     weight: np.ndarray | None = None
     """None counts each row once."""
-    offset: np.ndarray | None = None
-    """Added to every squared distance from the row."""
+    loss: np.ndarray | None = None
+    """Each row's loss before the first pick. None is 1."""
 
     def __len__(self) -> int:
         return len(self.codes)
@@ -37,42 +32,44 @@ class Residual:
     objective: Objective
     codes: Codes
     weight: np.ndarray
-    offset: np.ndarray | None
     loss: np.ndarray
 
     def __len__(self) -> int:
         return len(self.codes)
 
+    @staticmethod
+    def of(demand: Demand, objective: Objective) -> tuple["Residual", float]:
+        """The demand before any pick, and the power of two that brought its weights into float32's range."""
+        loss = np.ones(len(demand), np.float32) if demand.loss is None else np.ascontiguousarray(demand.loss)
+        if demand.weight is None:
+            return Residual(objective, demand.codes, np.ones(len(demand), np.float32), loss), 1.0
+        weight = np.where(loss > 0, demand.weight.astype(np.float64), 0)
+        unit = float(np.ldexp(1.0, np.frexp(weight.max(initial=0))[1] - 1))
+        return Residual(objective, demand.codes, (weight / unit).astype(np.float32), loss), unit
+
     def take(self, rows: np.ndarray, times: np.ndarray | float = 1.0) -> "Residual":
         """Some of the rows, each counted `times` over."""
         weight = (self.weight[rows] * times).astype(np.float32)
-        offset = None if self.offset is None else self.offset[rows]
-        return Residual(self.objective, self.codes[rows], weight, offset, self.loss[rows])
-
-    def loss_at(self, distance: np.ndarray) -> np.ndarray:
-        """Each row's loss with a pick at the given squared distance."""
-        return self.objective.loss(distance if self.offset is None else distance + self.offset)
+        return Residual(self.objective, self.codes[rows], weight, self.loss[rows])
 
     @cached_property
     def limit(self) -> np.ndarray:
         """The squared distance within which a pick would lower each loss."""
-        limit = self.objective.distance_at(self.loss)
-        return limit if self.offset is None else limit - self.offset
+        return self.objective.distance_at(self.loss)
 
     @cached_property
     def at_stake(self) -> np.ndarray:
         """The most that each row could still gain."""
-        least = 0 if self.offset is None else self.objective.loss(self.offset)
-        return self.weight * np.maximum(self.loss - least, 0)
+        return self.weight * self.loss
 
     @cached_property
     def urn(self) -> "Urn":
         return Urn(self.at_stake)
 
     def served(self, sites: Codes, threads: int) -> tuple["Residual", np.ndarray]:
-        """The need once the sites are picked; and each row's best site, or -1 if its loss stays."""
+        """The residual once the sites are picked; and each row's best site, or -1 if its loss stays."""
         nearest, distance = search.nearest(self.codes, sites, threads)
-        loss = self.loss_at(distance)
+        loss = self.objective.loss(distance)
         return replace(self, loss=np.minimum(loss, self.loss)), np.where(loss < self.loss, nearest, -1)
 
     def edges(self, sites: Codes, rows: np.ndarray) -> float:

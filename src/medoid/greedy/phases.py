@@ -113,7 +113,7 @@ class Phases:
             share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
             probes = None
             if share < _DENSE_SHARE:
-                probes = self._cells.probes(sample, share, _LEEWAY, self.threads)
+                probes = self._cells.probes(sample, share, _LEEWAY, self.threads, budget.care)
             if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):
                 return rows, sample, graph
 

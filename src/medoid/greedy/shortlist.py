@@ -46,7 +46,7 @@ def shortlist(
     if budget.census:
         own = np.full(len(candidates), -1), np.zeros(len(candidates))
         return np.sort(_best(candidates, rank, own, residual, budget, threads))
-    paired = len(candidates) == len(residual)
+    paired = budget.is_paired
     scaffold: list[np.ndarray] = []
 
     def scaffolded(residual: Residual, rows: np.ndarray, share: float) -> Residual:
@@ -70,7 +70,7 @@ def shortlist(
     own_row, bonus = np.full(len(candidates), -1), np.zeros(len(candidates))
     if paired and (times > 1).any():
         # A sampled edge to a candidate's own row would dwarf its others, so its true gain stands in.
-        own_loss = residual.loss_at(search.row_distances(candidates, residual.codes))
+        own_loss = residual.objective.loss(search.row_distances(candidates, residual.codes))
         bonus += residual.weight * np.maximum(residual.loss - own_loss, 0)
         own_row[rows] = np.arange(len(rows))
     best = _best(candidates, rank, (own_row, bonus), sample, budget, threads) if len(sample) else rows
@@ -92,7 +92,9 @@ def _best(
     cells = Cells.of(candidates, most, threads, budget.survey_pairs * budget.census)
     order = cells.order()
     leeway = _CENSUS_LEEWAY if budget.census else _LEEWAY
-    probes = cells.probes(sample, budget.survey_pairs / (len(candidates) * len(sample)), leeway, threads)
+    probes = cells.probes(
+        sample, budget.survey_pairs / (len(candidates) * len(sample)), leeway, threads, budget.care
+    )
 
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
         # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a

@@ -23,6 +23,8 @@ class Picks:
     """For each demand row, the place in `index` of its best pick, or -1 if no pick lowered its loss."""
     loss: np.ndarray
     """Each demand row's loss afterwards."""
+    is_exact: bool = False
+    """Whether these are the picks of plain greedy on every pair."""
 
     @staticmethod
     def none(residual: Residual) -> "Picks":
@@ -53,7 +55,7 @@ def gain_graph(
 ) -> Graph | None:
     """The edges that would lower a row's loss, or else those within `limit`. None if they exceed `room`."""
     limit = residual.limit if limit is None else limit
-    pairs = search.pairs(residual.codes, candidates, limit, room, probes, threads, residual.offset)
+    pairs = search.pairs(residual.codes, candidates, limit, room, probes, threads)
     if pairs is None:
         return None
 

@@ -1,43 +1,297 @@
-"""The stages of a "select" job that choose the finalists: the tree, with eligible rows and given points."""
+"""The plan of the tree: "leaf", then "merge" if one task should not take all the picks, then "root"."""
+
+import math
+from dataclasses import dataclass
+from functools import cache
 
 import msgspec
 import numpy as np
 
-from medoid import tree
-from medoid.jobs import eligible, lookup
-from medoid.jobs.parts import pack, unpack
+from medoid.errors import Error
+from medoid.jobs import eligible, lookup, tree_tasks
+from medoid.jobs.orders import Intake, LeafBuckets, LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
+from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.rows.schema import ID, VECTOR, to_matrix
+from medoid.tree.costs import Costs
+from medoid.tree.evidence import Evidence
+from medoid.tree.packing import Load, deal, dues
+from medoid.tree.sizes import Sizes
+from medoid.tree.tuning import TUNING
 
 OUTPUT = Pull("root", (0, 1))
+
+_AGAIN = "leaf.again"
+_EDGE_LEEWAY = 8  # a merger's room, against its due
 
 
 def given_pulls(job: Job) -> tuple[Pull, ...]:
     return (lookup.OUTPUT,) if job.attachments.get("given") else ()
 
 
+def check_capacity(job: Job) -> None:
+    """Refuses a request that two levels cannot meet. One that drops rows waits for the leaves' counts."""
+    sizes = _sizes(job)
+    if (
+        not sizes.fits(sizes.sent(sizes.k))
+        and job.request.where is None
+        and not job.attachments.get("exclude")
+    ):
+        raise sizes.refusal(sizes.sent(sizes.k))
+
+
 def next_stage(job: Job, reports: Reports) -> Stage | None:
-    return tree.picking_stage(job, reports, given_pulls(job), job.attachments.get("given", 0))
+    """The next stage of the tree, or None if the root is done."""
+    if "root" in reports:
+        return None
+    planner = _Planner(job, _sizes(job), Costs(job.schema.dim, job.attachments.get("given", 0)))
+    if "leaf" not in reports:
+        return planner.leaves("leaf", len(job.rows))
+    name = _AGAIN if _AGAIN in reports else "leaf"
+    leaves = _Leaves(name, [msgspec.msgpack.decode(report, type=LeafReport) for report in reports[name]])
+    if [(leaf.partition, leaf.scanned) for leaf in leaves.reports] != list(enumerate(job.rows)):
+        raise Error("the leaves did not scan the rows that the snapshot lists")
+    if "merge" in reports:
+        return planner.root_over_mergers(
+            leaves, [msgspec.msgpack.decode(report, type=MergeReport) for report in reports["merge"]]
+        )
+    if name != _AGAIN and leaves.picks < min(job.request.k, leaves.candidates):
+        # Only a list made from the placement itself leaves its rows in so few partitions.
+        return planner.leaves(_AGAIN, 1)
+    fits_root = planner.sizes.is_flat(leaves.picks, leaves.sampled if leaves.candidates > leaves.picks else 0)
+    if fits_root and all(leaf.suits_root for leaf in leaves.reports):
+        return planner.root_over_leaves(leaves)
+    return planner.mergers(leaves)
 
 
 def scoring_round(reports: Reports) -> Round:
-    round = msgspec.msgpack.decode(reports["root"][0], type=Round)
-    return msgspec.structs.replace(round, number=3 if "merge" in reports else 2)
+    return msgspec.msgpack.decode(reports["root"][0], type=Round)
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    given: np.ndarray | None = None
-    if given_pulls(job):
-        given = to_matrix(unpack(inputs.pulled[-1][0])["given"][VECTOR])
-    if stage_name == "leaf":
-        assert inputs.share is not None
-        keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
-        rows, weights = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
-        return tree.run_leaf(job, task, inputs, rows, weights, given)
-    if stage_name == "merge":
-        return tree.run_merge(job, task, inputs, given)
-    picked = tree.run_root(job, task, inputs, given)
-    finalists = {name: table.select([ID, VECTOR]) for name, table in picked.finalists.items()}
-    round = Round(candidates=picked.candidates, picks=len(finalists["root"]), finalists=len(finalists))
-    return Output(pack(finalists), msgspec.msgpack.encode(round))
+    run = {"merge": tree_tasks.run_merge, "root": tree_tasks.run_root}.get(stage_name, tree_tasks.run_leaf)
+    return run(job, task, inputs)
+
+
+def _sizes(job: Job) -> Sizes:
+    request = job.request
+    assert request.merge_capacity is not None
+    shares = np.array(job.rows, np.int64)
+    return Sizes(request.k, request.routing == "region", request.merge_capacity, shares, job.schema.dim)
+
+
+@dataclass(frozen=True)
+class _Leaves:
+    stage: str
+    reports: list[LeafReport]
+
+    @property
+    def candidates(self) -> int:
+        return sum(leaf.candidates for leaf in self.reports)
+
+    @property
+    def picks(self) -> int:
+        return sum(leaf.picks for leaf in self.reports)
+
+    @property
+    def rows(self) -> int:
+        return sum(leaf.rows for leaf in self.reports)
+
+    @property
+    def unit(self) -> float:
+        """A power of two that no sampled row's weight exceeds."""
+        return math.ldexp(1.0, math.frexp(max(leaf.heaviest for leaf in self.reports))[1])
+
+    @property
+    def sampled(self) -> int:
+        """The rows of those whose picks are not their own demand."""
+        return sum(leaf.rows for leaf in self.reports if not leaf.is_whole)
+
+    @property
+    def earned(self) -> float:
+        left = math.fsum(leaf.left for leaf in self.reports)
+        return math.fsum(leaf.earned * leaf.left for leaf in self.reports) / left if left else 1.0
+
+    @property
+    def buckets(self) -> LeafBuckets:
+        return LeafBuckets(len(self.reports[0].counts))
+
+    def pull(self, buckets: tuple[int, int], leaves: tuple[int, int] | None = None) -> Pull:
+        return Pull(self.stage, leaves or (0, len(self.reports)), buckets)
+
+
+@dataclass(frozen=True)
+class _Planner:
+    job: Job
+    sizes: Sizes
+    costs: Costs
+
+    def leaves(self, name: str, holders: int) -> Stage:
+        sizes, quota = self.sizes, self.sizes.quota(holders)
+        order = LeafOrder(quota, sizes.buckets(quota))
+        attachments = (*self._frame(order.buckets), *eligible.id_lists(self.job))
+        params, pulls = msgspec.msgpack.encode(order), given_pulls(self.job)
+        cost = cache(
+            lambda rows: self.costs.leaf(rows, sizes.k) if order.buckets else self.costs.sending(rows)
+        )
+        tasks = tuple(
+            Task(
+                index=partition,
+                partition=partition,
+                pulls=pulls,
+                attachments=attachments,
+                params=params,
+                memory=cost(rows)[0],
+                seconds=cost(rows)[1],
+            )
+            for partition, rows in enumerate(self.job.rows)
+        )
+        reason = f"one task can take all {sum(self.job.rows):,} rows"
+        if order.buckets:
+            reason = (
+                f"for k = {sizes.k:,}, each leaf sends {quota.picks:,} greedy picks and {quota.rows:,} "
+                f"sampled rows, or more if hubs may hide; a share of up to {quota.whole:,} rows goes whole"
+            )
+        return Stage(name=name, round=1, tasks=tasks, reason=reason)
+
+    def root_over_leaves(self, leaves: _Leaves) -> Stage:
+        intake = Intake(1, leaves.picks, leaves.sampled)
+        cost = self.costs.picking(intake.picks, intake.rows or intake.picks, effort=1.5)
+        reason = f"one task can take all the picks, of {leaves.candidates:,} eligible rows"
+        return self._root(leaves, [leaves.pull(leaves.buckets.coreset)], intake, 0, cost, reason)
+
+    def mergers(self, leaves: _Leaves) -> Stage:
+        sizes, counts = self.sizes, np.stack([leaf.counts for leaf in leaves.reports])
+        loads = deal(counts[:, :, 0], sizes.merger_picks(leaves.picks), sizes.capacity)
+        if len(loads) > sizes.most_mergers:
+            loads = deal(counts[:, :, 0], sizes.capacity, sizes.capacity)
+        evidence = Evidence(objective_of(self.job.request), sizes.k, leaves.earned)
+        work = (
+            self._regional(leaves, loads, counts, evidence)
+            if sizes.by_region
+            else self._hashed(leaves, loads)
+        )
+        offered = sum(order.offers for _, order in work)
+        is_overfull = max(load.rows for load in loads) > sizes.capacity
+        if (
+            is_overfull
+            or len(loads) > sizes.pool
+            or min(sizes.capacity, offered) < min(sizes.k, leaves.picks)
+        ):
+            raise sizes.refusal(max(leaves.picks, max(load.rows for load in loads)))
+        tasks = tuple(
+            self._task(
+                index, pulls, order, self.costs.picking(order.intake.picks, order.intake.rows, 0.5), True
+            )
+            for index, (pulls, order) in enumerate(work)
+        )
+        return Stage(
+            name="merge",
+            round=2,
+            tasks=tasks,
+            picks=leaves.picks,
+            demand=sum(order.intake.rows for _, order in work),
+            reason=f"{evidence}; {len(tasks):,} mergers take the picks of {leaves.candidates:,} rows",
+        )
+
+    def _hashed(self, leaves: _Leaves, loads: list[Load]) -> list[tuple[list[Pull], MergeOrder]]:
+        offers = min(4 * self.sizes.k, self.sizes.capacity // len(loads))
+        buckets, rows, earned, unit = leaves.buckets, leaves.rows, leaves.earned, leaves.unit
+        return [
+            (
+                [leaves.pull(buckets.routed(*load.buckets), load.leaves), leaves.pull(buckets.sample)],
+                MergeOrder(Intake(2, load.rows, rows), min(load.rows, max(offers, 1)), earned, unit=unit),
+            )
+            for load in loads
+        ]
+
+    def _regional(
+        self, leaves: _Leaves, loads: list[Load], counts: np.ndarray, evidence: Evidence
+    ) -> list[tuple[list[Pull], MergeOrder]]:
+        sizes, buckets, reports = self.sizes, leaves.buckets, leaves.reports
+        needs = np.stack([leaf.needs for leaf in reports if leaf.packed_needs]).cumsum(axis=0)[-1]
+        demand, sampled = counts[:, :, 1].sum(axis=0, dtype=np.int64), leaves.rows
+        offered = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool)
+        least = min(sizes.k, TUNING.least_offers[not evidence.is_safe])
+        earned, unit, work, homes = evidence.earned, leaves.unit, [], set()
+        for load, due in zip(loads, dues(loads, counts[:, :, 0], needs), strict=True):
+            pulls = [leaves.pull(buckets.routed(*load.buckets))]
+            if load.leaves != (0, len(reports)):
+                # The leaves split these picks at random, and every part meets all of the demand.
+                pulls = [
+                    pull
+                    for bucket in range(*load.buckets)
+                    for pull in (
+                        leaves.pull(buckets.picks(bucket), load.leaves),
+                        leaves.pull(buckets.demand(bucket)),
+                    )
+                ]
+            intake = Intake(len(pulls), load.rows, int(demand[slice(*load.buckets)].sum()))
+            offers = min(load.rows, max(int(offered * due) + 1, least))
+            room = int(_EDGE_LEEWAY * sizes.edges * max(due, offers / offered) + 1) * sizes.needs_edges(
+                sampled
+            )
+            part, is_home = intake.rows / max(sampled, 1), load.buckets not in homes
+            work.append((pulls, MergeOrder(intake, offers, earned, part, room, unit, is_home)))
+            homes.add(load.buckets)
+        return work
+
+    def root_over_mergers(self, leaves: _Leaves, mergers: list[MergeReport]) -> Stage:
+        offered = np.array([len(merger.worth) for merger in mergers])
+        taken = offered.tolist()
+        if self.sizes.by_region:
+            # Every merger's first offer is taken, because it may bring judges.
+            worth = np.concatenate([merger.worth for merger in mergers])
+            worth[offered.cumsum() - offered] = np.inf
+            best = np.argsort(-worth, kind="stable")[: self.sizes.pool]
+            taken = np.bincount(
+                np.repeat(np.arange(len(mergers)), offered)[best], minlength=len(mergers)
+            ).tolist()
+        pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
+        reason, rows = f"the best of {offered.sum():,} offers, judged ", leaves.rows
+        if self.sizes.needs_edges(leaves.rows):
+            rows = sum(int(merger.edges[:count].sum()) for merger, count in zip(mergers, taken, strict=True))
+            cost = self.costs.root_of_graph(sum(taken), rows, leaves.rows)
+            reason += f"by their edges to a sample of {leaves.rows:,} rows, which is too large to send"
+        else:
+            pulls.append(leaves.pull(leaves.buckets.sample))
+            cost, reason = self.costs.picking(sum(taken), rows, effort=1.5), reason + "on the leaves' sample"
+        return self._root(leaves, pulls, Intake(len(pulls), sum(taken), rows), len(mergers), cost, reason)
+
+    def _root(
+        self,
+        leaves: _Leaves,
+        pulls: list[Pull],
+        intake: Intake,
+        mergers: int,
+        cost: tuple[int, float],
+        reason: str,
+    ) -> Stage:
+        has_finalist = not leaves.reports[0].is_whole
+        if has_finalist:
+            pulls = [*pulls, leaves.pull(leaves.buckets.finalist, (0, 1))]
+        order = RootOrder(intake, mergers, has_finalist, leaves.candidates)
+        return Stage(
+            name="root",
+            round=3 if mergers else 2,
+            tasks=(self._task(0, pulls, order, cost, leaves.buckets.count > 0),),
+            picks=intake.picks,
+            demand=intake.rows or intake.picks,
+            reason=reason,
+        )
+
+    def _task(
+        self, index: int, pulls: list[Pull], order: msgspec.Struct, cost: tuple[int, float], is_framed: bool
+    ) -> Task:
+        return Task(
+            index=index,
+            pulls=(*pulls, *given_pulls(self.job)),
+            attachments=self._frame(is_framed),
+            params=msgspec.msgpack.encode(order),
+            memory=cost[0],
+            seconds=cost[1],
+        )
+
+    @staticmethod
+    def _frame(is_needed: int) -> tuple[str, ...]:
+        return ("frame",) if is_needed else ()

@@ -8,17 +8,9 @@ assign     find ... find.end, assign
 describe   describe ... describe.end
 """
 
-from dataclasses import replace
-
-import pyarrow as pa
-from xxhash import xxh3_128_digest
-
-from medoid import tree
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs import describe, lookup, parameter, picking, score
+from medoid.jobs import describe, framing, lookup, picking, score
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
-from medoid.rows.ipc import encode_table
-from medoid.rows.schema import VECTOR, to_matrix
 
 ALGORITHM_VERSION = 2
 """Raised by any change that alters some task's output."""
@@ -44,11 +36,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    if job.kind == "frame":
-        return _run_frame(job, stage_name, task, inputs)
-    if job.kind == "frame-input":
-        drawn = tree.run_frame(job, stage_name, task, inputs)
-        return Output(pa.table({}), xxh3_128_digest(encode_table(drawn.table)) + drawn.report)
+    if job.kind in framing.KINDS:
+        return framing.run_task(job, stage_name, task, inputs)
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
@@ -56,19 +45,9 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return picking.run_task(job, stage_name, task, inputs)
 
 
-def _run_frame(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    output = tree.run_frame(job, stage_name, task, inputs)
-    if stage_name != "frame":
-        return output
-    sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
-    return replace(output, table=parameter.with_spacing(output.table, sample, inputs.threads))
-
-
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
-    if job.kind == "frame":
-        return tree.frame_stage(job, reports)
-    if job.kind == "frame-input":
-        return None if reports else tree.frame_stage(job, reports)
+    if job.kind in framing.KINDS:
+        return framing.next_stage(job, reports)
     if job.kind == "describe":
         return describe.next_stage(job, reports)
     if job.kind == "select":
@@ -87,7 +66,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 
 def _select(job: Job, reports: Reports) -> Stage | None:
     if not reports:
-        tree.check_capacity(job)
+        picking.check_capacity(job)
     given = picking.given_pulls(job)
     if given:
         if stage := lookup.next_stage(job, reports, round=0):

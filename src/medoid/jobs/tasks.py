@@ -64,6 +64,11 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     round: int
     """The round in which this stage's outputs travel; 0 is preparation."""
     tasks: tuple[Task, ...]
+    picks: int = 0
+    demand: int = 0
+    """What the level below sent to this stage of the tree: candidates, and rows or edges of demand."""
+    reason: str = ""
+    """Why the plan chose these sizes."""
 
 
 @dataclass(frozen=True)

@@ -46,11 +46,18 @@ class Codes:
             self.values, False, group, groups, weight * self.scale if quantised else weight, threads
         )
         totals = np.bincount(group, weight, groups)
-        means = sums[totals > 0] / totals[totals > 0, None]
-        if not quantised:
-            return Space(False, None).encode(means)
-        width = means.shape[1]
-        return _quantise(means, False, np.zeros(width, np.float32), _signs(width)[:0], threads)
+        return self.like(sums[totals > 0] / totals[totals > 0, None], threads)
+
+    def floats(self) -> np.ndarray:
+        """The rows' coordinates in their space."""
+        return self.values * self.scale[:, None] if self.values.dtype == np.int8 else self.values
+
+    def like(self, floats: np.ndarray, threads: int = 1) -> "Codes":
+        """Codes of the same space, for other coordinates."""
+        if self.values.dtype != np.int8:
+            return Space(False, None).encode(floats)
+        width = floats.shape[1]
+        return _quantise(floats, False, np.zeros(width, np.float32), _signs(width)[:0], threads)
 
     @staticmethod
     def concatenate(parts: Sequence["Codes"]) -> "Codes":
@@ -85,6 +92,20 @@ class Space:
     def encode_means(self, means: np.ndarray, threads: int = 1) -> Codes:
         """Codes of means of embedded vectors, which are not normalised again."""
         return self._encode(means, False, threads)
+
+    def decode(self, codes: Codes) -> np.ndarray:
+        """The embedded vectors, as nearly as the codes tell."""
+        rows = codes.floats()
+        if self.centre is None:
+            return rows
+        signs = _signs(rows.shape[1])
+        size = signs.shape[1]
+        for part, flips in reversed(list(zip((slice(size), slice(-size, None)), signs, strict=False))):
+            rows[:, part] = reference.rotated(rows[:, part], np.ones_like(flips)) * flips
+        return rows[:, : len(self.centre)] + self.centre
+
+    def row_bytes(self, dim: int, bits: int) -> int:
+        return 4 * dim if self.centre is None else _width(dim) * bits // 8
 
     def _encode(self, vectors: np.ndarray, unit: bool, threads: int) -> Codes:
         if self.centre is None:

@@ -4,6 +4,7 @@ A point's score is 1 - loss. Losses keep their precision in float32 when scores 
 takes float32 or float64 and returns the same, by + - * / alone, so that it gives the same bits on any CPU.
 """
 
+import math
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from typing import ClassVar
@@ -15,7 +16,7 @@ class Objective(ABC):
     unit: ClassVar[bool]
     """Whether vectors are scaled to length 1 before distances are taken."""
     smooth: ClassVar[bool] = True
-    """Whether a group's mean and variance can stand for its points. If not, only real points will do."""
+    """Whether the score is an inner product in some space, and so changes gently with distance."""
 
     @property
     @abstractmethod
@@ -28,6 +29,13 @@ class Objective(ABC):
 
     def score(self, distance: np.ndarray) -> np.ndarray:
         return 1 - self.loss(distance)
+
+    def best_possible(self, earned: float) -> float:
+        """The most that any picks earn, as a share of the weight, if good ordinary points earn so much.
+
+        A score that is an inner product gives a cluster's average member the square of what any hub gets.
+        """
+        return math.sqrt(earned) if self.smooth else 1.0
 
     @abstractmethod
     def distance_at(self, loss: np.ndarray) -> np.ndarray:

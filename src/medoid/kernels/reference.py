@@ -31,7 +31,7 @@ def _read(vectors: ndarray, unit: bool) -> ndarray:
     return (rows * factors[:, None]).astype(np.float32)
 
 
-def _rotated(rows: ndarray, signs: ndarray) -> ndarray:
+def rotated(rows: ndarray, signs: ndarray) -> ndarray:
     rows = rows * (signs * (1 / np.sqrt(np.float32(len(signs)))))
     for _ in range(len(signs).bit_length() - 1):
         even, odd = rows[:, ::2], rows[:, 1::2]
@@ -56,7 +56,7 @@ def encode(
     rows = np.pad(_read(vectors, unit) - centre, ((0, 0), (0, values.shape[1] - len(centre))))
     size = signs.shape[1]
     for part, flips in zip((slice(size), slice(-size, None)), signs, strict=False):
-        rows[:, part] = _rotated(rows[:, part], flips)
+        rows[:, part] = rotated(rows[:, part], flips)
     peak = np.abs(rows).max(axis=1)
     factor = np.divide(127, peak, out=np.zeros_like(peak), where=peak > 1e-30)
     values[:] = np.rint(rows * factor[:, None])
@@ -148,8 +148,8 @@ def visits(*arguments: ndarray) -> None:
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, limit, offset, cell_start, visits, begin, end, point, distance, threads)"""
-    *codes, limit, offset, cell_start, visits, begin, end, point, distance, _ = arguments
+    """(point codes, site codes, limit, cell_start, visits, begin, end, point, distance, threads)"""
+    *codes, limit, cell_start, visits, begin, end, point, distance, _ = arguments
     used = 0
     for cell in range(len(cell_start) - 1):
         sites = slice(cell_start[cell], cell_start[cell + 1])
@@ -162,6 +162,6 @@ def pairs(*arguments: ndarray) -> int:
                 return -1
             end[sites][rows] = used + counts.cumsum()
             begin[sites][rows] = end[sites][rows] - counts
-            point[found], distance[found] = visitors[near.nonzero()[1]], (block + offset[visitors])[near]
+            point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
             used = found.stop
     return used

@@ -17,20 +17,26 @@ def fit_space(vectors: np.ndarray, objective: Objective, k: int, threads: int = 
     """The cheapest space in which greedy can tell apart neighbours as close as k picks will leave them."""
     rows, dim = vectors.shape
     exact = Space(objective.unit, None)
-    if dim <= _FLOAT_DIMENSIONS or rows * rows * dim <= _FLOAT_WORK:
+    if rows * rows * dim <= _FLOAT_WORK:
         return exact
     rounded = Space.around(vectors, objective.unit)
+    return rounded if resolves(rounded, vectors, objective, k, threads) else exact
+
+
+def resolves(rounded: Space, vectors: np.ndarray, objective: Objective, k: int, threads: int = 1) -> bool:
+    """Whether an int8 space is fine enough for such vectors."""
+    exact, dim = Space(objective.unit, None), vectors.shape[1]
+    if dim <= _FLOAT_DIMENSIONS or len(vectors) < 2:
+        return dim > _FLOAT_DIMENSIONS
     points, sites = spread(vectors[::2], _TRIAL_POINTS), spread(vectors[1::2], min(max(k, 1), _TRIAL_SITES))
     point_codes = rounded.encode(points)
     # Rounding moves a point by a twelfth of a squared step along each axis.
     blur = point_codes.scale**2 * np.float32(dim / 6)
     if np.sort(blur)[len(blur) // 2] > _TOLERANCE * objective.reach / 4:
-        return exact
+        return False
     nearest, seen = search.nearest(point_codes, rounded.encode(sites, threads), threads)
     true = search.row_distances(exact.encode(points), exact.encode(sites[nearest]))
     # Exact copies stay copies. Otherwise, compare the blur with the distances that matter.
     loss, blurred = objective.loss(true), objective.loss(np.where(seen > 0, true + blur, true))
     hidden = np.where((seen == 0) & (true > 0), loss, blurred - loss)
-    if objective.smooth and hidden.cumsum(dtype=float)[-1] > _TOLERANCE * loss.cumsum(dtype=float)[-1]:
-        return exact
-    return rounded
+    return not objective.smooth or hidden.cumsum(dtype=float)[-1] <= _TOLERANCE * loss.cumsum(dtype=float)[-1]

@@ -91,12 +91,8 @@ def pairs(
     room: int,
     probes: Probes | None = None,
     threads: int = 1,
-    offset: np.ndarray | None = None,
 ) -> Pairs | None:
-    """The pairs whose squared distance is below the point's limit, or None if there are more than `room`.
-
-    A point's `offset` is added to its distances afterwards.
-    """
+    """The pairs whose squared distance is below the point's limit, or None if there are more than `room`."""
     order: np.ndarray | slice
     if probes is None:
         order, cell_start = slice(None), np.array([0, len(sites)])
@@ -109,9 +105,8 @@ def pairs(
     runs = np.empty((2, cell_start[-1]), np.int64)
     point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
     limit = np.ascontiguousarray(limit, np.float32)
-    offset = np.zeros_like(limit) if offset is None else np.ascontiguousarray(offset, np.float32)
     count = loops(reference).pairs(
-        *_arrays(points, sites[order]), limit, offset, cell_start, visits, *runs, point, distance, threads
+        *_arrays(points, sites[order]), limit, cell_start, visits, *runs, point, distance, threads
     )
     if count < 0:
         return None

@@ -2,34 +2,38 @@
 
 from dataclasses import dataclass
 
-from medoid.rows.schema import Schema
+_BASE_MEMORY = 96 << 20
+_GRAPH_BYTES = 600  # for each candidate, in greedy's graph of pairs
+_ROW_BYTES = 400  # for each row of demand, besides its numbers: its fields, its visits and its edges
+_EDGE_BYTES = 24  # as pulled, joined and widened
 
-_BASE_MEMORY = 160 << 20
-_GRAPH_BYTES = 1200  # for each row, in greedy's graph of pairs
 
-
-def row_memory(dim: int) -> int:
-    """For a pick with its group: as pulled, joined, and encoded as float32, with greedy's working copies."""
-    return 32 * dim + 2 * _GRAPH_BYTES
+def pick_memory(dim: int) -> int:
+    """As pulled, joined, and encoded as float32 at worst, with greedy's working copies."""
+    return 14 * dim + _GRAPH_BYTES
 
 
 @dataclass(frozen=True)
 class Costs:
-    schema: Schema
+    dim: int
     given_rows: int
 
-    def routing(self, rows: int) -> tuple[int, float]:
-        return (16 << 20) + rows * (10 * self.schema.dim + 128), rows * 8e-7 * self._width
+    def sending(self, rows: int) -> tuple[int, float]:
+        return (16 << 20) + rows * (10 * self.dim + 128), rows * 2e-7 * self._width
 
-    def picking(self, rows: int, picks: int, effort: float, searched: int | None = None) -> tuple[int, float]:
-        """`rows` counts picks and groups alike. Greedy may search only some of them."""
-        dim = self.schema.dim
-        memory = _BASE_MEMORY + rows * row_memory(dim) // 2 + self.given_rows * 10 * dim
-        searched = rows if searched is None else min(rows, searched)
-        greedy = (searched * 3e-6 + min(searched, 20_000) * 1e-5) * (0.7 + 1.3 * effort)
-        passes = rows * (1e-6 + (2 * min(picks, 8192) + self.given_rows) * 2e-10)
-        return memory, (greedy + passes) * self._width
+    def leaf(self, rows: int, k: int) -> tuple[int, float]:
+        memory = _BASE_MEMORY + rows * (10 * self.dim + _GRAPH_BYTES) + self.given_rows * 10 * self.dim
+        return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.01
+
+    def picking(self, picks: int, rows: int, effort: float) -> tuple[int, float]:
+        memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * (4 * self.dim + _ROW_BYTES)
+        greedy = (max(picks, rows) * 2e-6 + min(picks, 20_000) * 1e-5) * (0.5 + 1.5 * effort)
+        return memory + self.given_rows * 10 * self.dim, greedy * self._width
+
+    def root_of_graph(self, picks: int, edges: int, numbers: int) -> tuple[int, float]:
+        memory = 2 * _BASE_MEMORY + picks * 14 * self.dim + edges * _EDGE_BYTES + min(numbers, 2 * edges) * 56
+        return memory, edges * 6e-8 + 0.5 * self._width
 
     @property
     def _width(self) -> float:
-        return 0.5 + self.schema.dim / 128
+        return 0.5 + self.dim / 128

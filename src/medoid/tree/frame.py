@@ -1,80 +1,94 @@
-"""A snapshot's frame: the cells of space by which leaves route, fitted to the rows with the lowest hashes.
+"""A snapshot's frame: the space that all leaves encode their demand in, and the cells that they route by.
 
-Cells are numbered so that any run of them is a compact region.
+It is fitted to the rows with the lowest hashes. Cells are numbered so that any run of them is compact.
 """
 
-import msgspec
+from dataclasses import dataclass
+
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.kernels.codes import Space, embed, group_sums
+from medoid.greedy.greedy import Demand, greedy
+from medoid.kernels.codes import Codes, Space, embed, group_sums
+from medoid.kernels.objectives import Rbf
 from medoid.kernels.search import distances, nearest
-from medoid.rows.schema import VECTOR, from_matrix, to_matrix
+from medoid.rows.schema import from_matrix, to_matrix
+from medoid.tree.tuning import TUNING
 
-_MAX_CELLS = 1024
-_MAX_NUMBERS = 1 << 19  # in all centres together, which every leaf receives
-_ROWS_PER_CELL = 32
-_STEPS = 6
-
-
-def cell_count(job: Job) -> int:
-    return max(1, min(_MAX_CELLS, _MAX_NUMBERS // job.schema.dim, sum(job.rows) // _ROWS_PER_CELL))
+# The part of each cell's rows that moves its centre, in each step of k-means. A cell that is centred on its
+# core, where the picks will lie, is also the nearest cell to more of the points that these picks serve.
+_CORES = (1, 1, 1 / 2, 1 / 3)
+_SEEDING_EFFORT = 0.1
 
 
-def frame_stage(job: Job, reports: Reports) -> Stage | None:
-    if "frame" in reports:
-        return None
-    wanted = cell_count(job) * _ROWS_PER_CELL
-    memory = 32 * wanted * job.schema.dim + (32 << 20)
-    if "draw" in reports:
-        pull = Pull("draw", (0, len(reports["draw"])))
-        return Stage(name="frame", round=0, tasks=(Task(index=0, pulls=(pull,), memory=memory, seconds=0.2),))
-    tasks: list[Task] = []
-    for partition, rows in enumerate(job.rows):
-        params = msgspec.msgpack.encode(wanted)
-        tasks.append(Task(index=partition, partition=partition, params=params, memory=memory, seconds=0.01))
-        if (wanted := wanted - rows) <= 0:
-            break
-    return Stage(name="draw", round=0, tasks=tuple(tasks))
+def cell_count(rows: int, dim: int) -> int:
+    """A power of two, so that a growing collection seldom needs another frame."""
+    least, most = TUNING.cells
+    wanted = min(max(rows // TUNING.points_per_cell, least), most, TUNING.frame_numbers // dim)
+    return 1 << max(min(wanted, rows // TUNING.rows_per_cell), 1).bit_length() - 1
 
 
-def run_frame(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    if stage_name == "draw":
-        assert inputs.share is not None
-        first = to_matrix(inputs.share[VECTOR][: msgspec.msgpack.decode(task.params)])
-        return Output(pa.table({VECTOR: from_matrix(first.copy())}))
-    sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
+def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
+    """Objectives see either directions or the vectors as stored. One set of cells does for both if they
+    agree.
+    """
     if not len(sample):
-        return Output(
-            pa.table({"unit": pa.array([], pa.bool_()), "centre": from_matrix(embed(sample, False))})
-        )
-    # Objectives see either directions or the vectors as stored. One set of cells does for both if they agree.
+        empty = {
+            "unit": np.empty(0, bool),
+            "centre": from_matrix(embed(sample, False)),
+            "rows": np.empty(0, int),
+        }
+        return pa.table(empty)
     lengths_differ = np.abs(embed(sample, True) - embed(sample, False)).max() > 0.01
     views = (True, False) if lengths_differ else (True,)
-    centres = np.concatenate([_fit(sample, unit, cell_count(job), inputs.threads) for unit in views])
-    return Output(pa.table({"unit": np.repeat(views, cell_count(job)), "centre": from_matrix(centres)}))
+    centres, counts = map(
+        np.concatenate, zip(*(_fit(sample, unit, cells, threads) for unit in views), strict=True)
+    )
+    return pa.table({"unit": np.repeat(views, cells), "centre": from_matrix(centres), "rows": counts})
 
 
-def cells_of(frame: pa.Table, vectors: np.ndarray, unit: bool, threads: int) -> tuple[np.ndarray, np.ndarray]:
-    """The cell of each stored vector, and the squared distance to its centre."""
-    centres, for_unit = to_matrix(frame["centre"]), frame["unit"].to_numpy()
-    centres = centres[for_unit == (unit or for_unit.all())]
-    space = Space(unit, Space.around(centres, False).centre)
-    return nearest(space.encode(vectors, threads), space.encode_means(centres), threads)
+@dataclass(frozen=True)
+class Frame:
+    space: Space
+    vectors: np.ndarray
+    counts: np.ndarray
+    """The sampled rows in each cell."""
+
+    @staticmethod
+    def of(table: pa.Table, unit: bool) -> "Frame":
+        for_unit = table["unit"].to_numpy()
+        view = table.filter(for_unit == (unit or for_unit.all()))
+        centres = to_matrix(view["centre"])
+        return Frame(Space(unit, Space.around(centres, False).centre), centres, view["rows"].to_numpy())
+
+    def centres(self) -> Codes:
+        return self.space.encode_means(self.vectors)
+
+    def regions(self, count: int) -> np.ndarray:
+        """The region of each cell: runs with about as many rows in each."""
+        middles = 2 * self.counts.cumsum() - self.counts
+        return np.minimum(middles * count // max(2 * self.counts.sum(), 1), count - 1)
 
 
-def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> np.ndarray:
-    """The centres of a k-means clustering, neighbours side by side."""
+def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> tuple[np.ndarray, np.ndarray]:
+    """Centres, neighbours side by side, and how many rows each has."""
     space = Space.around(sample, unit)
-    codes, centres = space.encode(sample, threads), embed(sample[:cells], unit)
-    for _ in range(_STEPS):
-        cell = nearest(codes, space.encode_means(centres), threads)[0]
-        counts = np.bincount(cell, minlength=cells)
+    codes = space.encode(sample, threads)
+    gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))
+    seeds = greedy(
+        codes, Demand(codes), gentle, cells, is_paired=True, effort=_SEEDING_EFFORT, threads=threads
+    ).index
+    centres = embed(sample[seeds], unit)
+    for core in _CORES:
+        cell, distance = nearest(codes, space.encode_means(centres), threads)
+        cell[distance > np.sort(distance)[int(core * (len(cell) - 1))]] = -1
+        counts = np.bincount(cell + 1, minlength=cells + 1)[1:]
         used = counts > 0
         centres[used] = group_sums(sample, unit, cell, cells, None, threads)[0][used] / counts[used, None]
     sites = space.encode_means(centres)
-    return centres[_ward_order(distances(sites, sites, threads), np.maximum(counts, 1))]
+    counts = np.bincount(nearest(codes, sites, threads)[0], minlength=cells)
+    order = _ward_order(distances(sites, sites, threads), np.maximum(counts, 1))
+    return centres[order], counts[order]
 
 
 def _ward_order(distance: np.ndarray, counts: np.ndarray) -> list[int]:

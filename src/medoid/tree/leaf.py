@@ -1,80 +1,177 @@
-"""The task that reads a partition: it summarises a large share, and sorts its picks by where they go."""
+"""A share's core-set: its greedy picks, and a sample of its demand. Both routings send the same one."""
+
+import math
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 
-from medoid.greedy.greedy import Picks
-from medoid.jobs.request import objective_of
-from medoid.jobs.tasks import Inputs, Job, Output, Task
-from medoid.kernels.search import sort_by_cell
-from medoid.rows.placement import mix, partition_of
-from medoid.tree.batch import Batch
-from medoid.tree.contest import Contest
-from medoid.tree.frame import cells_of
-from medoid.tree.messages import LeafOrder, LeafReport
-from medoid.tree.summary import with_moved_picks, with_own_groups
-from medoid.tree.wire import pack
+from medoid.greedy.demand import Residual, Urn
+from medoid.kernels import coarse, search
+from medoid.kernels.codes import Space, spread
+from medoid.kernels.resolution import fit_space, resolves
+from medoid.tree.coreset import ROW, Role, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.leaf_greedy import LeafGreedy
+from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
 
-_EVIDENCE = 3.5  # points that a pick must serve to be more than a coincidence
-
-
-def run_leaf(
-    job: Job, task: Task, inputs: Inputs, rows: pa.Table, weights: np.ndarray | None, given: np.ndarray | None
-) -> Output:
-    """`rows` are those of the share that may be picked, and `given` the vectors already chosen."""
-    assert inputs.share is not None and task.partition is not None
-    order = msgspec.msgpack.decode(task.params, type=LeafOrder)
-    share = Batch.of_rows(rows, weights)
-    picks = share if len(share) <= order.quota.whole else _summary(job, share, order, given, inputs.threads)
-    finalist = job.request.k if task.partition == 0 and order.sample and picks is not share else 0
-    bucket, needs = _route(job, picks, order.buckets, inputs)
-    counts = np.bincount(bucket, minlength=order.buckets)
-    routed = picks.reorder(sort_by_cell(bucket, order.buckets)) if order.buckets > 1 else picks
-    # A share is in hash order, so its first rows are a uniform sample.
-    extras = [share.take(np.arange(min(order.sample, len(share)))), picks.take(np.arange(finalist))]
-    report = LeafReport.of(task.partition, len(inputs.share), len(share), counts, needs)
-    return Output(
-        pa.concat_tables([pack(routed), *(pack(extra) for extra in extras if len(extra))]),
-        msgspec.msgpack.encode(report),
-        np.concatenate([[0], counts, [len(extra) for extra in extras]]).cumsum(),
-    )
+_TRIAL_VECTORS = 8192
+_NEIGHBOURS = 64
+_HALVINGS = 16
 
 
-def _summary(job: Job, share: Batch, order: LeafOrder, given: np.ndarray | None, threads: int) -> Batch:
-    """The picks that stand for the share, or the share itself if there is no evidence to drop points on."""
-    quota = order.quota
-    contest = Contest.of(share, job.request, quota.picks, given, threads)
-    sampled = len(share) > 2 * quota.searched and contest.given is None
-    searched = contest.among_first(quota.searched) if sampled else contest
-    picks = searched.pick(quota.picks, order.effort)
-    if len(share) <= quota.most and _are_guesses(picks, share.weight[searched.order], len(share)):
-        return share
-    return with_moved_picks(contest, picks) if sampled else with_own_groups(contest, picks)
+class Quota(msgspec.Struct, frozen=True, array_like=True):
+    """One leaf's part of what all may send."""
+
+    leaves: int
+    whole: int
+    """A share of up to this many rows is sent as it is."""
+    picks: int
+    rows: int
+    judges: int
+    visits: float
+    pool: int
+    """The offers that the root will take."""
+    edges: int
+    """The edges that the root has room for, of this leaf's rows."""
 
 
-def _are_guesses(picks: Picks, weight: np.ndarray, rows: int) -> bool:
-    """Whether most of the share is left unserved while the last picks serve hardly more than themselves.
+@dataclass(frozen=True)
+class Coreset:
+    picks: np.ndarray
+    """Rows of the share."""
+    finalist: np.ndarray
+    """The leaf's own answer: k rows, or all."""
+    sample: Sample
+    bits: int
+    """For each number of a sampled row."""
+    evidence: Evidence
+    left: float
+    """The weight that is left to gain."""
 
-    A cluster with a point or two in each partition then looks like noise, and dropping points would lose it.
-    `weight` is that of the points searched, which may be a sample of the share's `rows`.
+
+def coreset(
+    problem: Problem, vectors: np.ndarray, weight: np.ndarray | None, quota: Quota, shared: Space
+) -> Coreset:
+    """`shared` is the frame's space."""
+    k, threads, everything = problem.k, problem.threads, np.arange(len(vectors))
+    trial_vectors = spread(vectors, _TRIAL_VECTORS)
+    is_fine = resolves(shared, trial_vectors, problem.objective, k, threads)
+    space = shared if is_fine else fit_space(trial_vectors, problem.objective, k, threads)
+    opening, unit = problem.opening(space.encode(vectors, threads), weight, space)
+    left = float(opening.at_stake.cumsum(dtype=np.float64)[-1]) if len(vectors) else 0.0
+
+    seeds = min(k, len(vectors)) // TUNING.picks_per_seed
+    greedy = LeafGreedy(problem, opening, quota.leaves, seeds)
+    held_out, times = opening.urn.draw(min(TUNING.trial_rows, len(vectors) // 4 + 1), problem.salt(4))
+    sends_all = len(vectors) <= max(quota.whole, quota.picks)
+    chosen = spread(everything, quota.picks) if sends_all else greedy.picks(quota.picks, held_out)
+    finalist = _distinct([greedy.seeds, chosen, everything[:k]], k)
+    evidence = Evidence(problem.objective, k, _earned(opening, held_out, times, finalist, threads))
+
+    picks: np.ndarray | None = None
+    if not sends_all:
+        sent_seeds = spread(greedy.seeds, -(-TUNING.seed_copies * seeds // quota.leaves))
+        picks = _distinct(
+            [spread(sent_seeds, quota.picks // 4), chosen, everything[: quota.picks]], quota.picks
+        )
+        if not evidence.is_safe:
+            hubs = greedy.possible_hubs(evidence, left)
+            picks = None if hubs is None else _distinct([picks, hubs, greedy.seeds], len(vectors))
+    picks = everything if picks is None else picks
+
+    count = max(quota.rows, -(-evidence.rows // quota.leaves))
+    sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
+    rows["weight"] *= unit
+    near = opening.take(held_out)
+    found, distance = search.top(near.codes, opening.codes[chosen], _NEIGHBOURS, threads)
+    distance[np.append(chosen, -1)[found] == held_out[:, None]] = np.inf
+    for name, edges in [
+        ("ceiling", quota.edges / max(min(count, opening.urn.count), 1) / quota.pool),
+        ("phantom", TUNING.phantom_picks / k),
+    ]:
+        stretch = _stretch(near, greedy.seed_distance[held_out], distance, edges * len(chosen))
+        rows[name] = _loss_within(opening, sampled, stretch, greedy.seed_distance[sampled])
+    rows["phantom"] = np.minimum(rows["phantom"], rows["ceiling"])
+
+    wire = shared if is_fine else Space(shared.unit, None)
+    codes = opening.codes[sampled] if is_fine else wire.encode(vectors[sampled], threads)
+    is_rough = is_fine and evidence.is_safe and problem.objective.smooth
+    bits = _fewest_bits(near, opening, chosen) if is_rough else 8
+    return Coreset(picks, finalist, Sample(codes, wire, rows), bits, evidence, left * unit)
+
+
+def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
+    """The first `count` different rows."""
+    rows = np.concatenate(lists)
+    return rows[np.sort(np.unique(rows, return_index=True)[1])[:count]]
+
+
+def _earned(
+    opening: Residual, held_out: np.ndarray, times: np.ndarray, picks: np.ndarray, threads: int
+) -> float:
+    """The share of what is left that the picks gain on rows that had no say in them."""
+    if not len(held_out):
+        return 1.0
+    trial = opening.take(held_out, times)
+    found, distance = search.top(trial.codes, opening.codes[picks], 2, threads)
+    distance = np.where(picks[found[:, 0]] == held_out, distance[:, 1], distance[:, 0])
+    gains = trial.weight * np.maximum(trial.loss - trial.objective.loss(distance), 0)
+    return math.fsum(gains.tolist()) / math.fsum(trial.at_stake.tolist())
+
+
+def _draw(
+    problem: Problem, opening: Residual, seeded: Residual, count: int, judges: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """The demand, then the judges. Rows that the seeds serve well, as in a huge cluster, get fewer draws."""
+    before, after = (each.at_stake.astype(np.float64) for each in (opening, seeded))
+    unserved = after.cumsum()[-1] / before.cumsum()[-1] if opening.urn.count else 0
+    urn = Urn(after + before * (unserved or 1))
+    draws = urn.draw(count, problem.salt(5)), urn.draw(judges, problem.salt(6))
+    sampled, times = map(np.concatenate, zip(*draws, strict=True))
+    rows = np.zeros(len(sampled), ROW)
+    rows["role"][len(draws[0][0]) :] = Role.JUDGE
+    rows["weight"], rows["opening"] = opening.weight[sampled] * times, opening.loss[sampled]
+    return sampled, rows
+
+
+def _loss_within(residual: Residual, rows: np.ndarray, stretch: float, distance: np.ndarray) -> np.ndarray:
+    """The loss with a pick at a multiple of the squared distance."""
+    if stretch == math.inf:
+        return residual.loss[rows]
+    with np.errstate(over="ignore"):
+        return np.minimum(residual.loss[rows], residual.objective.loss(distance * np.float32(stretch)))
+
+
+def _stretch(trial: Residual, seed_distance: np.ndarray, neighbours: np.ndarray, edges: float) -> float:
+    """The multiple of its distance to a seed within which a row has, on average, so many picks to gain
+    from.
     """
-    total, unserved = weight.cumsum()[-1], (weight * picks.loss).cumsum()[-1]
-    last_gains = np.sort(picks.gain[len(picks.gain) * 3 // 4 :])
-    mean = total / len(weight)
-    beyond_itself = (last_gains[len(last_gains) // 2] - mean) * rows / len(weight)
-    return bool(unserved > total / 2 and beyond_itself < (_EVIDENCE - 1) * mean)
+    losses, rows = trial.objective.loss(neighbours), np.arange(len(trial))
+    most = min(edges, _NEIGHBOURS / 2) * len(trial)
+
+    def fits(stretch: float) -> bool:
+        return int((losses < _loss_within(trial, rows, stretch, seed_distance)[:, None]).sum()) <= most
+
+    if fits(math.inf):
+        return math.inf
+    low, high = 2.0**-10, 2.0**30
+    for _ in range(_HALVINGS):
+        middle = math.sqrt(low * high)
+        low, high = (middle, high) if fits(middle) else (low, middle)
+    return low
 
 
-def _route(job: Job, picks: Batch, buckets: int, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
-    """The bucket of each pick and, by region, each bucket's need."""
-    if buckets == 1:
-        return np.zeros(len(picks), np.int64), np.zeros(1)
-    if job.request.routing == "hash":
-        # Another key than the one that settles ties.
-        return partition_of(mix(picks.hashes, ~job.request.seed), buckets), np.empty(0)
-    objective = objective_of(job.request)
-    cell, distance = cells_of(
-        inputs.attachments["frame"], picks.vectors.read(), objective.unit, inputs.threads
-    )
-    return cell, np.bincount(cell, picks.stands_for * objective.loss(distance), buckets)
+def _fewest_bits(trial: Residual, opening: Residual, picks: np.ndarray) -> int:
+    if len(picks) < 2 or not len(trial):
+        return 8
+    found, distance = search.top(trial.codes, opening.codes[picks], 2)
+    sites, true = opening.codes[picks[found[:, 1]]], distance[:, 1].astype(np.float64)
+    for bits in (2, 4):
+        error = (search.row_distances(coarse.rounded(trial.codes, bits), sites) - true) / np.maximum(
+            true, 1e-30
+        )
+        if math.fsum(np.minimum(error * error, 1).tolist()) <= TUNING.coarse_error**2 * len(trial):
+            return bits
+    return 8

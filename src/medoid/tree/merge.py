@@ -1,41 +1,48 @@
-"""The middle level: greedy on one region's points, or on a random part of the leaves' picks."""
+"""The middle level: greedy on the leaves' picks of one region, or on a random part of them."""
 
-from collections.abc import Sequence
+from dataclasses import dataclass
 
-import msgspec
 import numpy as np
-import pyarrow as pa
 
-from medoid.errors import Error
-from medoid.jobs.tasks import Inputs, Job, Output, Task
-from medoid.tree.batch import Batch
-from medoid.tree.contest import Contest
-from medoid.tree.messages import MergeOrder, MergeReport
-from medoid.tree.summary import with_groups, with_own_groups
-from medoid.tree.wire import pack, unpack
+from medoid.greedy.greedy import greedy
+from medoid.kernels.codes import Codes
+from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
 
 
-def run_merge(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Output:
-    order = msgspec.msgpack.decode(task.params, type=MergeOrder)
-    batch = receive(job, inputs.pulled[0], order.rows)
-    contest = Contest.of(batch, job.request, order.picks, given, inputs.threads)
-    if 0 < order.first < order.picks:
-        picks = contest.pick_in_two_steps(order.first, order.picks, order.effort)
-    else:
-        picks = contest.pick(order.picks, order.effort)
-    offer = (
-        with_own_groups(contest, picks) if order.groups is None else with_groups(contest, picks, order.groups)
+@dataclass(frozen=True)
+class Offers:
+    """Best first."""
+
+    index: np.ndarray
+    codes: Codes
+    worth: np.ndarray
+    """What each gained. It never rises: the root takes a prefix, so an offer is worth as much as any after
+    it.
+    """
+
+
+def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
+    """A merger's demand, with each row once and in order of number, and the judges that it passes on."""
+    number, role = sample.rows["number"].astype(np.uint64), sample.rows["role"]
+    keys = np.sort(number << 32 | role.astype(np.uint64) << 30 | np.arange(len(sample), dtype=np.uint64))
+    order = (keys & (1 << 30) - 1).astype(np.int64)[np.diff(keys >> 32, prepend=np.uint64(1 << 32)) != 0]
+    is_judge = role[order] == Role.JUDGE
+    demand = sample[order[~is_judge]]
+    if not is_home:
+        demand.rows["role"] = Role.VISITOR
+    return demand, sample[order[is_judge & is_home]]
+
+
+def offers(
+    problem: Problem, candidates: Candidates, sample: Sample, count: int, evidence: Evidence, part: float
+) -> Offers:
+    """`sample` is `part` of all the demand."""
+    threads, effort, care = problem.threads, TUNING.merger_effort, evidence.care(part)
+    codes = sample.space.encode(candidates.vectors, threads)
+    picks = greedy(
+        codes, sample.demand(), problem.objective, count, effort=effort, care=care, threads=threads
     )
-    # The root takes a prefix, so a pick is worth as much as the best one after it.
-    gains = np.maximum.accumulate(picks.gain[::-1])[::-1]
-    report = MergeReport(len(offer.groups), gains.astype("<f8").tobytes())
-    table = pack(offer, paired=order.groups is None)
-    return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
-
-
-def receive(job: Job, tables: Sequence[pa.Table], expected: int | None = None) -> Batch:
-    """The pulled tables as one batch. They must hold just the rows that their senders reported."""
-    rows = sum(map(len, tables))
-    if expected is not None and rows != expected:
-        raise Error(f"a merge received {rows:,} rows where its sources reported {expected:,}")
-    return unpack(tables, job.schema.dim)
+    return Offers(picks.index, codes[picks.index], np.maximum.accumulate(picks.gain[::-1])[::-1])

@@ -1,61 +1,93 @@
-"""The last level: it decides the subset, and which rivals are worth scoring too."""
+"""A root that has the demand itself: after the leaves, or after mergers if the sample is small."""
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
-import msgspec
 import numpy as np
-import pyarrow as pa
 
-from medoid.jobs.request import objective_of
-from medoid.jobs.tasks import Inputs, Job, Task
-from medoid.kernels.codes import Codes
-from medoid.kernels.search import nearest
-from medoid.tree.batch import Batch
-from medoid.tree.blur import scattered
-from medoid.tree.contest import Contest
-from medoid.tree.merge import receive
-from medoid.tree.messages import RootOrder
+from medoid.greedy.budget import Care
+from medoid.greedy.demand import Demand, Residual
+from medoid.greedy.greedy import Picks, greedy
+from medoid.kernels.codes import spread
+from medoid.kernels.resolution import fit_space
+from medoid.tree.coreset import ROW, Candidates, Role, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
 
-_STANDARD_ERRORS = 5
-
-
-@dataclass(frozen=True)
-class Picked:
-    finalists: dict[str, pa.Table]
-    """The root's set, then any other that may be better: ID, HASH and VECTOR, best pick first."""
-    candidates: int
-    """The rows of the snapshot that could have been picked."""
+_TRIAL_ROWS = 8192
 
 
-def run_root(job: Job, task: Task, inputs: Inputs, given: np.ndarray | None) -> Picked:
-    order = msgspec.msgpack.decode(task.params, type=RootOrder)
-    batch = receive(job, [table for pull in inputs.pulled[: order.sources] for table in pull], order.rows)
-    if not len(batch):
-        return Picked({"root": batch.to_rows()}, order.candidates)
-    batch = replace(batch, groups=scattered(batch, objective_of(job.request).unit, job.request.k))
-    contest = Contest.of(batch, job.request, job.request.k, given, inputs.threads)
-    own = contest.chosen(contest.pick(job.request.k))
-    finalists = {"root": own}
-    if order.rivals:
-        *rivals, sample = (
-            receive(job, pull) for pull in inputs.pulled[order.sources :][: len(order.rivals) + 1]
+def with_own_demand(
+    problem: Problem, candidates: Candidates, own: np.ndarray, weight: np.ndarray, sample: Sample
+) -> Sample:
+    """The sample, and the candidates of the leaves that sent all their rows, as the demand that they are."""
+    sample = sample.beside(candidates, problem, problem.k)
+    if not len(own):
+        return sample
+    space = sample.space
+    if not len(sample):
+        space = fit_space(
+            spread(candidates.vectors, _TRIAL_ROWS), problem.objective, problem.k, problem.threads
         )
-        to_beat = _losses(contest, own, sample)
-        for name, rival in zip(order.rivals, rivals, strict=True):
-            if not _surely_positive(_losses(contest, rival, sample) - to_beat):
-                finalists[name] = rival
-    return Picked({name: picks.to_rows() for name, picks in finalists.items()}, order.candidates)
+    vectors = candidates.vectors if len(own) == len(candidates) else candidates.vectors[own]
+    opening, _ = problem.opening(space.encode(vectors, problem.threads), None, space)
+    rows = np.zeros(len(own), ROW)
+    rows["weight"], rows["opening"] = weight, opening.loss
+    if not len(sample):
+        return Sample(opening.codes, space, rows)
+    # A sampled leaf has judges, so these rows need theirs too.
+    judges = Sample(opening.codes, space, rows.copy())
+    judges.rows["role"] = Role.JUDGE
+    return Sample.join([sample, Sample(opening.codes, space, rows), judges])
 
 
-def _losses(contest: Contest, picks: Batch, sample: Batch) -> np.ndarray:
-    """The weighted loss of each sampled point."""
-    sites = contest.space.encode(picks.vectors.read(), contest.threads)
-    if contest.given is not None:
-        sites = Codes.concatenate([sites, contest.given])
-    distance = nearest(contest.space.encode(sample.vectors.read()), sites, contest.threads)[1]
-    return contest.objective.loss(distance) * sample.weight
+def choose(problem: Problem, candidates: Candidates | None, sample: Sample) -> Picks:
+    """Greedy, and again with care if what it earns leaves room for hubs. None: the sample's rows are the
+    candidates.
+    """
+    is_paired = candidates is None
+    codes = sample.codes if candidates is None else sample.space.encode(candidates.vectors, problem.threads)
+    demand = (sample if is_paired else sample.having(Role.HOME)).demand()
+    order = problem.shuffled(len(codes))
+    if is_paired:
+        assert demand.weight is not None and demand.loss is not None
+        demand = Demand(codes[order], demand.weight[order], loss=demand.loss[order])
+    sites = demand.codes if is_paired else codes[order]
+
+    def run(care: Care | None) -> Picks:
+        k, threads = problem.k, problem.threads
+        return greedy(
+            sites,
+            demand,
+            problem.objective,
+            k,
+            is_paired=is_paired,
+            effort=TUNING.root_effort,
+            improve=True,
+            care=care,
+            threads=threads,
+        )
+
+    opening, _ = Residual.of(demand, problem.objective)
+
+    def left(loss: np.ndarray) -> float:
+        return float(np.append(0, opening.weight * loss).cumsum(dtype=np.float64)[-1])
+
+    picks = run(None)
+    if left(opening.loss) and not picks.is_exact:
+        evidence = Evidence(problem.objective, problem.k, 1 - left(picks.loss) / left(opening.loss))
+        if care := evidence.care():
+            picks = min(picks, run(care), key=lambda found: left(found.loss))
+    return replace(picks, index=order[picks.index])
 
 
-def _surely_positive(differences: np.ndarray) -> bool:
-    total, squares = differences.cumsum()[-1], (differences * differences).cumsum()[-1]
-    return bool(total > _STANDARD_ERRORS * np.sqrt(squares))
+def judges_of(problem: Problem, sample: Sample) -> Sample:
+    """Those that the leaves drew or, if they sent every row, a draw from these."""
+    if len(judges := sample.having(Role.JUDGE)):
+        return judges
+    rows, times = Residual.of(sample.demand(), problem.objective)[0].urn.draw(
+        TUNING.judge_rows, problem.salt(6)
+    )
+    judges = sample[rows]
+    judges.rows["weight"] *= times
+    return judges

@@ -6,55 +6,33 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from medoid.errors import BadRequest
-from medoid.jobs.request import Request, objective_of
-from medoid.jobs.tasks import Job
-from medoid.tree.costs import row_memory
-from medoid.tree.messages import Quota
+from medoid.tree.costs import pick_memory
+from medoid.tree.frame import cell_count
+from medoid.tree.leaf import Quota
+from medoid.tree.tuning import TUNING
 
-_MAX_MEMORY = 15 << 30  # for one task's picks, whatever the request allows
+_MAX_MEMORY = 8 << 30  # for one task's picks, whatever the request allows
 _MAX_MERGERS = 8192
 _FILL = 0.8  # mergers take whole buckets, so they are not full
-_WHOLE_SHARE = 64  # points for each of the k picks, up to which routing costs less than summing up
-_SEARCHED, _LEAST_SEARCHED = 16_384, 1 << 23  # by all leaves together: for each of the k picks, and in all
-_MANY_LEAVES = 64
-_MERGERS, _MERGER_ROWS = 256, 1 << 16  # more or smaller mergers cost more in requests than they save
-_PICKS_PER_REGION = 32
-_OFFERED = 20
-_SHARP_MERGERS, _SHARP_ROWS = 1024, 1 << 17
+_HASH_BUCKETS = 16  # for each merger
 
 
 @dataclass(frozen=True)
 class Sizes:
-    request: Request
-    capacity: int
-    """The request's, unless memory allows less."""
-    most_capacity: int
+    k: int
+    by_region: bool
+    asked_capacity: int
     shares: np.ndarray
-    centres: int
-    """The picks and the given points together. They set how finely the demand must be told."""
-
-    @staticmethod
-    def of(job: Job) -> "Sizes":
-        assert job.request.merge_capacity is not None
-        most = max(_MAX_MEMORY // row_memory(job.schema.dim), job.request.k)
-        capacity, centres = (
-            min(job.request.merge_capacity, most),
-            job.request.k + job.attachments.get("given", 0),
-        )
-        return Sizes(job.request, capacity, most, np.array(job.rows, np.int64), centres)
+    dim: int
 
     @property
-    def k(self) -> int:
-        return self.request.k
+    def most_capacity(self) -> int:
+        return max(_MAX_MEMORY // pick_memory(self.dim), self.k)
 
     @property
-    def by_region(self) -> bool:
-        return self.request.routing == "region"
-
-    @property
-    def is_sharp(self) -> bool:
-        """Under a threshold the best pick may show in just two or three pairs, so the search is closer."""
-        return not objective_of(self.request).smooth
+    def capacity(self) -> int:
+        """The request's, unless memory allows less."""
+        return min(self.asked_capacity, self.most_capacity)
 
     @property
     def most_mergers(self) -> int:
@@ -69,66 +47,78 @@ class Sizes:
         return max(self.capacity, int(_FILL * self.most_mergers * self.capacity))
 
     @property
-    def hash_buckets(self) -> int:
-        return 16 * min(self.most_mergers, _MERGERS)
+    def whole(self) -> int:
+        return min(TUNING.whole_rows, self.capacity)
+
+    @property
+    def rows(self) -> int:
+        """The sampled demand, unless hubs call for more."""
+        small = min(TUNING.small_rows_per_pick * self.k, TUNING.small_rows)
+        return max(min(TUNING.rows_per_pick * self.k, TUNING.most_rows), small, TUNING.least_rows)
 
     @property
     def pool(self) -> int:
-        """By region: the picks that the root takes from the mergers."""
-        return min(self.capacity, max(4 * self.k, min(8 * self.k, 400_000), 1 << 14))
+        """By region: the offers that the root takes."""
+        small = max(min(TUNING.small_pool_per_pick * self.k, TUNING.small_pool), TUNING.least_pool)
+        return min(self.capacity, max(int(TUNING.pool_per_pick * self.k), small))
 
     @property
-    def offered(self) -> int:
-        """By region: the picks that all mergers make. A region may deserve far more than its due."""
-        return max(3 * self.pool // 2, min(_OFFERED * self.k, 2 * self.capacity))
-
-    @property
-    def groups(self) -> int:
-        """By region: the groups that the root takes. Quality hangs on these more than on the pool."""
-        return min(self.capacity, max(64 * self.centres, 1 << 16))
+    def edges(self) -> int:
+        """By region: the edges that come with the pool."""
+        return max(TUNING.edges_per_pick * self.k, TUNING.least_edges)
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""
         return int(np.minimum(self.shares, limit).sum())
 
-    def leaf_quota(self) -> Quota:
-        k, leaves, everything = self.k, len(self.shares), int(self.shares.sum())
-        most = k + bisect.bisect(range(k + 1, self.capacity + 1), self.room, key=self.sent)
-        picks = min(most, max(2 * k, min(max(32 * k, 1 << 14), 1 << 16) // leaves))
+    def quota(self, leaves: int) -> Quota:
+        """For each of so many leaves that hold the eligible rows."""
+        k, largest = self.k, int(self.shares.max())
+        most = k + bisect.bisect(range(k + 1, largest + 1), self.room, key=self.sent)
+        wanted = max(TUNING.candidates_per_pick * k, TUNING.least_candidates)
+        enough = max(
+            leaves * k, TUNING.shortlist_per_pick * k + TUNING.shortlist_extra, TUNING.least_candidates
+        )
+        picks = min(most, -(-min(wanted, enough) // leaves))
+        whole = largest if self.shares.sum() <= self.whole else min(most, self.whole // leaves)
+        rows, judges, edges = (-(-count // leaves) for count in (self.rows, TUNING.judge_rows, self.edges))
+        visits = TUNING.visits[self.needs_edges(self.rows + TUNING.judge_rows)]
+        return Quota(leaves, whole, picks, rows, judges, visits, self.pool, edges)
+
+    def buckets(self, quota: Quota) -> int:
+        """What a leaf sorts its picks into. Zero if the root will surely take every row itself."""
+        if self.shares.sum() <= self.whole:
+            return 0
         if not self.by_region:
-            picks = max(k, min(picks, self.capacity // leaves))
-            return Quota(picks, picks, picks, everything)
-        if everything <= self.capacity:
-            return Quota(everything, everything, everything, everything)
-        whole = min(most, max(_WHOLE_SHARE * self.centres, picks))
-        if self.is_sharp or self.request.weight is not None:
-            # A uniform sample would miss the few points that decide.
-            return Quota(whole, picks, most, everything)
-        picks = min(picks, max(k, 256)) if leaves >= _MANY_LEAVES else picks
-        return Quota(whole, picks, most, max(max(_SEARCHED * k, _LEAST_SEARCHED) // leaves, 16 * picks))
+            return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
+        least, most = TUNING.regions
+        picks, rows = self.sent(quota.picks), int(self.shares.sum())
+        wanted = min(max(picks // TUNING.merger_picks, rows // TUNING.region_rows, least), most)
+        return min(max(wanted, 2 * picks // self.capacity), cell_count(rows, self.dim))
 
-    def is_flat(self, rows: int, summarised: bool) -> bool:
-        """Whether the root takes the leaves' picks itself. Those that bring groups take it far longer."""
-        assert self.request.merge_capacity is not None
-        if self.by_region and summarised and rows > max(self.pool, self.request.merge_capacity // 4, 1 << 17):
-            return False
-        return rows <= self.capacity
+    def is_flat(self, picks: int, rows: int) -> bool:
+        """Whether the root takes the leaves' picks itself. `rows` is their sampled demand."""
+        return picks <= self.capacity and (
+            picks + rows <= TUNING.flat_rows or self.most_mergers < 2 or not self.by_region
+        )
 
-    def merger_rows(self, rows: int) -> int:
-        """What a merger should take, of `rows` in all."""
-        wanted = min(_MERGERS, max(rows // _MERGER_ROWS, 8), self.most_mergers // 2)
-        if self.by_region:
-            wanted = min(wanted, max(8, self.k // _PICKS_PER_REGION))
-            if self.is_sharp:
-                wanted = max(wanted, min(rows // _SHARP_ROWS, _SHARP_MERGERS))
-        return min(self.capacity, -(-rows // max(wanted, 2)))
+    def needs_edges(self, rows: int) -> bool:
+        """Whether the sample is too large for the root, so that the mergers must list the edges."""
+        return self.by_region and min(rows, int(self.shares.sum())) > TUNING.root_rows
 
-    def fits(self) -> bool:
-        return self.sent(self.k) <= self.room
+    def merger_picks(self, picks: int) -> int:
+        """What a merger should take, of `picks` in all."""
+        least, most = TUNING.regions
+        wanted = min(max(picks // TUNING.merger_picks, least), most, self.most_mergers // 2)
+        return min(self.capacity, -(-picks // max(wanted, 2)))
 
-    def refusal(self) -> BadRequest:
-        picks = self.sent(self.k)
-        least = bisect.bisect(range(picks + 1), False, key=lambda size: replace(self, capacity=size).fits())
+    def fits(self, picks: int) -> bool:
+        return picks <= self.room
+
+    def refusal(self, picks: int) -> BadRequest:
+        least = bisect.bisect(
+            range(picks + 1), False, key=lambda size: replace(self, asked_capacity=size).fits(picks)
+        )
         enough = max(least, self.capacity) * 5 // 4 + 1
         advice = f"a merge capacity of {enough} would do"
         if enough > self.most_capacity:
@@ -137,10 +127,3 @@ class Sizes:
             f"two levels of mergers that take {self.capacity:,} picks each cannot merge the "
             f"{picks:,} picks of {len(self.shares):,} partitions into {self.k:,}: {advice}"
         )
-
-
-def check_capacity(job: Job) -> None:
-    """Refuses a request that two levels cannot meet. One that drops rows waits for the leaves' counts."""
-    sizes = Sizes.of(job)
-    if not sizes.fits() and job.request.where is None and not job.attachments.get("exclude"):
-        raise sizes.refusal()

@@ -1,84 +1,137 @@
-"""A batch as a table: a row for each pick, which also holds any number of groups as packed records."""
+"""Core-sets as a table with a row for each bucket. A merger joins a thousand such rows in a few copies."""
 
 from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from medoid.kernels.codes import Space
-from medoid.rows.schema import HASH, ID, VECTOR, to_matrix
-from medoid.tree.batch import Batch, Groups
-from medoid.tree.vectors import Rounded, Vectors
+from medoid.kernels import coarse
+from medoid.kernels.codes import Codes, Space
+from medoid.rows.schema import ARROW_TYPES, Schema
+from medoid.tree.coreset import ROW, Candidates, Sample
 
-_WEIGHT, _GROUPS = "$weight", "$groups"
-_CENTRE = b"centre"  # in the schema's metadata, if the means are rounded
-_TOLERANCE = 0.02  # rounding error, against the groups' own variance
-
-
-def pack(batch: Batch, paired: bool = True) -> pa.Table:
-    """Each pick holds its own group or, if not `paired`, the first holds them all."""
-    records, centre = _records(batch.groups)
-    ends = np.arange(len(batch) + 1) * (1 if paired else len(records))
-    offsets = np.minimum(ends, len(records)) * records.itemsize
-    groups = pa.Array.from_buffers(
-        pa.large_binary(), len(batch), [None, pa.py_buffer(offsets), pa.py_buffer(records.view(np.uint8))]
-    )
-    table = batch.to_rows().append_column(_WEIGHT, pa.array(batch.weight)).append_column(_GROUPS, groups)
-    return table if centre is None else table.replace_schema_metadata({_CENTRE: centre.tobytes()})
+FLOAT_BITS = 32
+_SHORT = ("weight", "opening", "ceiling", "phantom")
+_ROLE_SHIFT = 14  # a loss is at most 1, so the top two bits of its short form are free
 
 
-def unpack(tables: Sequence[pa.Table], dim: int) -> Batch:
-    tables = [table for table in tables if len(table)] or tables[:1]
-    small = pa.concat_tables(tables).select([ID, HASH, _WEIGHT])
-    groups = [_groups(table, dim) for table in tables]
-    return Batch(
-        small[ID].combine_chunks(),
-        small[HASH].to_numpy(),
-        Vectors([to_matrix(table[VECTOR]) for table in tables]),
-        small[_WEIGHT].to_numpy(),
-        Groups(
-            np.concatenate([records["weight"] for records, _ in groups]),
-            Vectors([means for _, means in groups]),
-            np.concatenate([records["variance"] for records, _ in groups]),
-        ),
-    )
+def shorten(values: np.ndarray) -> np.ndarray:
+    """The nearest bfloat16, as its bits."""
+    return ((values.astype(np.float32).view(np.uint32) + np.uint32(0x8000)) >> 16).astype(np.uint16)
 
 
-def _record_type(dim: int, rounded: bool) -> np.dtype:
-    mean = ("mean", "i1" if rounded else "<f4", (dim,))
-    return np.dtype([("weight", "<f8"), ("variance", "<f4"), ("scale", "<f4"), mean])
+def lengthen(bits: np.ndarray) -> np.ndarray:
+    return np.left_shift(bits, 16, dtype=np.uint32).view(np.float32)
 
 
-def _records(groups: Groups) -> tuple[np.ndarray, np.ndarray | None]:
-    """The groups' records, and the centre of their means if these can be rounded without harm."""
-    means, rounded = groups.mean.read(), None
-    if len(groups):
-        centre = Space.around(means, unit=False).centre
-        assert centre is not None
-        rounded = Rounded.of(means, centre)
-        error = rounded.scale.astype(np.float64) ** 2 * (groups.mean.dim / 12)
-        if (groups.weight * (error - _TOLERANCE * groups.variance)).cumsum()[-1] > 0:
-            rounded = None
-    records = np.zeros(len(groups), _record_type(groups.mean.dim, rounded is not None))
-    records["weight"], records["variance"] = groups.weight, groups.variance
-    if rounded is None:
-        records["mean"] = means
-        return records, None
-    records["scale"], records["mean"] = rounded.scale, rounded.steps
-    return records, rounded.centre
+def blobs(values: np.ndarray, counts: np.ndarray) -> pa.Array:
+    """The bytes of so many of the values for each row."""
+    values = np.ascontiguousarray(values)
+    offsets = np.append(0, counts).cumsum() * (values.nbytes // max(len(values), 1))
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(values.reshape(-1).view(np.uint8))]
+    return pa.Array.from_buffers(pa.large_binary(), len(counts), buffers)
 
 
-def _groups(table: pa.Table, dim: int) -> tuple[np.ndarray, np.ndarray | Rounded]:
-    """The records in a table, and their means, without a copy."""
-    centre = (table.schema.metadata or {}).get(_CENTRE)
-    record_type, data = _record_type(dim, centre is not None), b""
-    if len(table):
-        column = table[_GROUPS]
-        blobs = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-        _, offsets, values = blobs.buffers()
-        start, stop = np.frombuffer(offsets, np.int64)[[blobs.offset, blobs.offset + len(blobs)]]
-        data = values[start:stop] if stop > start else b""
-    records = np.frombuffer(data, record_type)
-    if centre is None:
-        return records, records["mean"]
-    return records, Rounded(records["mean"], records["scale"], np.frombuffer(centre, np.float32))
+def unblob(column: pa.ChunkedArray, dtype: np.dtype | str) -> tuple[np.ndarray, np.ndarray]:
+    """The inverse of `blobs`."""
+    joined = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    if not len(joined):
+        return np.empty(0, dtype), np.empty(0, np.int64)
+    _, offsets, data = joined.buffers()
+    ends = np.frombuffer(offsets, np.int64)[joined.offset : joined.offset + len(joined) + 1]
+    values = np.frombuffer(data[ends[0] : ends[-1]] if ends[-1] > ends[0] else b"", dtype)
+    return values, np.diff(ends) // np.dtype(dtype).itemsize
+
+
+class Packer:
+    """Packs one task's buckets. The sample's rows are rounded once, however many buckets each goes to."""
+
+    def __init__(self, candidates: Candidates, sample: Sample, bits: int) -> None:
+        self._candidates, self._roles = candidates, sample.rows["role"]
+        self._bits = FLOAT_BITS if sample.space.centre is None else bits
+        self._unit = float(np.ldexp(1.0, np.frexp(sample.rows["weight"].max(initial=0))[1]))
+        values, scale = coarse.pack(sample.codes, self._bits)
+        self._records = records = np.empty(len(sample), _record_type(values.shape[1]))
+        records["values"], records["scale"], records["norm"] = values, scale, sample.codes.norm
+        records["number"] = sample.rows["number"]
+        for name in _SHORT:
+            records[name] = shorten(sample.rows[name] / (self._unit if name == "weight" else 1))
+
+    def routed(self, picks: np.ndarray, rows: np.ndarray, roles: np.ndarray, counts: np.ndarray) -> pa.Table:
+        """For each row of `counts`, a bucket of so many picks and then one of so many rows of the sample."""
+        pick_counts, row_counts = ((counts * part).ravel() for part in ([1, 0], [0, 1]))
+        return self._table(self._candidates[picks], pick_counts, rows, roles, row_counts, np.empty(0))
+
+    def buckets(
+        self, picks: Sequence[np.ndarray | None], own: np.ndarray | None = None, sample_at: int | None = None
+    ) -> pa.Table:
+        """A bucket for each list of picks; None is all. With `own` weights, the first are demand too."""
+        tables = []
+        for place, chosen in enumerate(picks):
+            candidates = self._candidates if chosen is None else self._candidates[chosen]
+            rows = np.arange(len(self._roles) if place == sample_at else 0)
+            weights = own if own is not None and place == 0 else np.empty(0)
+            counts = np.array([[len(candidates)], [len(rows)]])
+            tables.append(self._table(candidates, counts[0], rows, self._roles[rows], counts[1], weights))
+        return pa.concat_tables(tables)
+
+    def _table(
+        self,
+        chosen: Candidates,
+        pick_counts: np.ndarray,
+        rows: np.ndarray,
+        roles: np.ndarray,
+        row_counts: np.ndarray,
+        own: np.ndarray,
+    ) -> pa.Table:
+        records = self._records.take(rows)
+        records["opening"] |= roles.astype(np.uint16) << _ROLE_SHIFT
+        return pa.table(
+            {
+                "ids": pa.LargeListArray.from_arrays(np.append(0, pick_counts).cumsum(), chosen.ids),
+                "vectors": blobs(chosen.vectors, pick_counts),
+                "own": blobs(own, pick_counts * (len(own) > 0)),
+                "rows": blobs(records, row_counts),
+                "bits": np.full(len(row_counts), self._bits, np.uint8),
+                "unit": np.full(len(row_counts), self._unit),
+            }
+        )
+
+
+def candidates_in(table: pa.Table, schema: Schema) -> Candidates:
+    ids = table["ids"].combine_chunks().flatten() if len(table) else pa.array([], ARROW_TYPES[schema.id_type])
+    return Candidates(ids, unblob(table["vectors"], schema.vector_type)[0].reshape(-1, schema.dim))
+
+
+def own_weights_in(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
+    """The candidates that are their own demand, and their weights."""
+    weights, counts = unblob(table["own"], "<f8")
+    sizes = table["ids"].combine_chunks().value_lengths().to_numpy()
+    return np.flatnonzero(np.repeat(counts > 0, sizes)), weights
+
+
+def sample_in(table: pa.Table, space: Space, dim: int) -> Sample:
+    """`space` is the frame's. Each leaf has chosen its own number of bits."""
+    bits = table["bits"].to_numpy()
+    kinds = np.unique(bits[pc.binary_length(table["rows"]).to_numpy() > 0]).tolist() or [FLOAT_BITS]
+    table = table.select(["rows", "unit"])
+    parts = [table if len(kinds) == 1 else table.filter(bits == kind) for kind in kinds]
+    return Sample.join([_sample(part, kind, space, dim) for part, kind in zip(parts, kinds, strict=True)])
+
+
+def _record_type(value_bytes: int) -> np.dtype:
+    fields = [("number", "<u4"), ("scale", "<f4"), ("norm", "<f4"), *((name, "<u2") for name in _SHORT)]
+    return np.dtype([("values", "u1", (value_bytes,)), *fields])
+
+
+def _sample(table: pa.Table, bits: int, space: Space, dim: int) -> Sample:
+    space = Space(space.unit, None) if bits == FLOAT_BITS else space
+    records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
+    rows = np.empty(len(records), ROW)
+    rows["number"], rows["role"] = records["number"], records["opening"] >> _ROLE_SHIFT
+    rows["weight"] = lengthen(records["weight"]) * np.repeat(table["unit"].to_numpy(), counts)
+    rows["opening"] = lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
+    rows["ceiling"], rows["phantom"] = lengthen(records["ceiling"]), lengthen(records["phantom"])
+    values = coarse.unpack(records["values"], bits)
+    return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)

@@ -150,7 +150,7 @@ class Driver:
         nodes = with_room(self._world.nodes().values(), planned)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
-            trace=StageTrace(name=planned.name, round=planned.round, tasks=len(planned.tasks)),
+            trace=StageTrace.of(planned),
             placement=Placement(nodes, self._world.is_up, self._seed + planned.name),
             started=now,
             shared={pull for pull, count in pulls.items() if count >= _RELAY_FROM},

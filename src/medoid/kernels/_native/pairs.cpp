@@ -66,7 +66,7 @@ struct Sheet {
     }
   }
 
-  MEDOID_INLINE void collect(int tiles, const int32_t* point, const float* offsets, Found& found) const {
+  MEDOID_INLINE void collect(int tiles, const int32_t* point, Found& found) const {
     uint64_t words[kWords + 1];
     int32_t starts[kWords + 1], used = 0, total = 0;
     for (int i = 0; i < divide_up(tiles * kStrip * kBlock, 64); i++) {
@@ -83,7 +83,7 @@ struct Sheet {
     for (int hit = 0, at = 0; hit < total; hit++) {
       const unsigned place = starts[at] + __builtin_ctzll(word);
       const unsigned row = place / kBlock % kStrip;
-      pairs[hit] = {point[row], (distance[place] > 0 ? distance[place] : 0) + offsets[row]};
+      pairs[hit] = {point[row], distance[place] > 0 ? distance[place] : 0};
       lanes[hit] = place / (kBlock * kStrip) * kBlock + place % kBlock;
       word &= word - 1;
       const uint64_t spent = word == 0;
@@ -96,17 +96,16 @@ struct Sheet {
 // Stops early once there are more than `room` pairs.
 template <class Code>
 void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count, const float* limit,
-            const float* offset, int64_t room, Found& found) {
+            int64_t room, Found& found) {
   const Codes<Code>& points = strip.codes;
   Sheet sheet;
   found.count = 0;
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
     int32_t point[kStrip];
-    float limits[kStrip], offsets[kStrip];
+    float limits[kStrip];
     for (int i = 0; i < kStrip; i++) {
       point[i] = visitors[std::min(at + i, count - 1)];
       limits[i] = at + i < count && limit[point[i]] > 0 ? limit[point[i]] : -kInfinity;
-      offsets[i] = offset[point[i]];
       strip.set(i, point[i]);
     }
     // A burst of prefetches would stall, so they are spread over the tiles.
@@ -120,27 +119,26 @@ void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitor
         __builtin_prefetch(points.scale + later);
         __builtin_prefetch(points.norm + later);
         __builtin_prefetch(limit + later);
-        __builtin_prefetch(offset + later);
       }
       Floats distance[kStrip][2];
       distance_tile(panel, tile * kBlock, strip, distance);
       sheet.write(tile * kBlock, distance, limits);
     }
-    sheet.collect(tiles, point, offsets, found);
+    sheet.collect(tiles, point, found);
   }
 }
 
 // Sites are sorted by cell, and a point meets those of the cells that it visits. Site s gets the places from
-// begin[s] up to end[s], in order of point, whose offset is added to the distance.
+// begin[s] up to end[s], in order of point.
 // Returns how many pairs there are, or -1 if they do not fit.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-              In<float> site_scale, In<float> site_norm, In<float> limit, In<float> offset, In<int64_t> cell_start, In<uint8_t, 2> visits,
+              In<float> site_scale, In<float> site_norm, In<float> limit, In<int64_t> cell_start, In<uint8_t, 2> visits,
               Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out, Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t cells = int64_t(cell_start.size()) - 1, room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
-  require(int64_t(limit.size()) == points.rows && offset.size() == limit.size(), "one limit and offset for each point");
+  require(int64_t(limit.size()) == points.rows, "one limit for each point");
   require(int64_t(visits.shape(0)) == cells && int64_t(visits.shape(1)) == divide_up(points.rows, 64) * 8,
           "one bit for each cell and point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
@@ -172,7 +170,7 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
       listed = run.cell;
       // Lanes that only pad the last block must find nothing.
       for (int lane = run.count; lane < kPanel; lane++) panel.hide(lane);
-      search(panel, strip, visitors.data(), visiting, limit.data(), offset.data(), room - used, found);
+      search(panel, strip, visitors.data(), visiting, limit.data(), room - used, found);
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 

@@ -1,0 +1,49 @@
+"""The "frame" job: "draw" reads the rows with the lowest hashes, and "frame" fits the cells to them."""
+
+import msgspec
+import pyarrow as pa
+from xxhash import xxh3_128_digest
+
+from medoid.jobs import parameter
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.rows.ipc import encode_table
+from medoid.rows.schema import VECTOR, from_matrix, to_matrix
+from medoid.tree.frame import cell_count, fit_frame
+from medoid.tree.tuning import TUNING
+
+KINDS = ("frame", "frame-input")
+
+
+def next_stage(job: Job, reports: Reports) -> Stage | None:
+    if ("frame" if job.kind == "frame" else "draw") in reports:
+        return None
+    cells = cell_count(sum(job.rows), job.schema.dim)
+    wanted = cells * TUNING.rows_per_cell
+    memory = 32 * wanted * job.schema.dim + 32 * cells * cells + (64 << 20)
+    if "draw" in reports:
+        task = Task(
+            index=0, pulls=(Pull("draw", (0, len(reports["draw"]))),), memory=memory, seconds=cells / 2000
+        )
+        return Stage(name="frame", round=0, tasks=(task,))
+    tasks: list[Task] = []
+    for partition, rows in enumerate(job.rows):
+        params = msgspec.msgpack.encode(wanted)
+        tasks.append(Task(index=partition, partition=partition, params=params, memory=memory, seconds=0.01))
+        if (wanted := wanted - rows) <= 0:
+            break
+    return Stage(name="draw", round=0, tasks=tuple(tasks))
+
+
+def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    if stage_name == "draw":
+        assert inputs.share is not None
+        first = to_matrix(inputs.share[VECTOR][: msgspec.msgpack.decode(task.params)])
+        drawn = pa.table({VECTOR: from_matrix(first.copy())})
+        return (
+            Output(drawn)
+            if job.kind == "frame"
+            else Output(pa.table({}), xxh3_128_digest(encode_table(drawn)))
+        )
+    sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
+    frame = fit_frame(sample, cell_count(sum(job.rows), job.schema.dim), inputs.threads)
+    return Output(parameter.with_spacing(frame, sample, inputs.threads))

@@ -1,0 +1,206 @@
+"""The tasks of the tree: tables in, the algorithm of `medoid.tree`, tables out."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import Error
+from medoid.jobs import eligible
+from medoid.jobs.orders import Intake, LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
+from medoid.jobs.parts import pack, unpack
+from medoid.jobs.request import objective_of
+from medoid.jobs.score import Round
+from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.kernels.codes import Space
+from medoid.kernels.search import sort_by_cell
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import HASH, VECTOR, to_matrix
+from medoid.tree import by_hash, by_region, edges, finalists, merge, root, wire
+from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.frame import Frame
+from medoid.tree.leaf import Coreset, coreset
+from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
+
+_NONE = np.empty(0, np.int64)
+
+
+def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert inputs.share is not None and task.partition is not None
+    order, problem = msgspec.msgpack.decode(task.params, type=LeafOrder), _problem(job, inputs)
+    keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
+    rows, weight = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
+    share, own = Candidates.of(rows), np.ones(len(rows)) if weight is None else weight
+    report = LeafReport(
+        partition=task.partition,
+        scanned=len(inputs.share),
+        candidates=len(share),
+        picks=len(share),
+        rows=0,
+        is_whole=True,
+    )
+    if not order.buckets:
+        table = wire.Packer(share, Sample.none(job.schema.dim), 8).buckets(
+            [None, _NONE, _NONE, _NONE], own=own
+        )
+        return Output(table, msgspec.msgpack.encode(report), np.arange(5))
+
+    frame = Frame.of(inputs.attachments["frame"], problem.objective.unit)
+    core = coreset(problem, share.vectors, weight, order.quota, frame.space)
+    # Numbers that no other leaf uses, and that leave few gaps.
+    core.sample.rows["number"] = np.arange(len(core.sample)) * len(job.rows) + task.partition
+    packer = wire.Packer(share, core.sample, core.bits)
+    visits: tuple[np.ndarray, ...]
+    if job.request.routing == "hash":
+        bucket = by_hash.route(rows[HASH].to_numpy()[core.picks], problem.seed, order.buckets)
+        visits, needs = (_NONE, _NONE, _NONE), np.empty(0)
+    else:
+        bucket, visits, needs = _by_region(problem, frame, share, core, order)
+    counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, visits[0])], axis=1)
+    routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], visits[1], visits[2], counts)
+
+    is_whole = len(share) <= order.quota.whole
+    suits_root = len(core.picks) <= 4 * TUNING.flat_rows // order.quota.leaves + order.quota.whole
+    suits_root &= job.request.routing == "hash" or order.quota.rows * order.quota.leaves < TUNING.flat_rows
+    finalist = core.finalist if task.partition == 0 and not is_whole else _NONE
+    is_own = is_whole and job.request.routing != "hash"
+    plain = [core.picks if suits_root or is_whole else _NONE, _NONE, _NONE, finalist]
+    rest = packer.buckets(plain, own=own if is_own else None, sample_at=2 if is_own else 1)
+    report = msgspec.structs.replace(
+        report,
+        picks=len(core.picks),
+        rows=len(core.sample),
+        is_whole=is_own,
+        suits_root=suits_root or is_whole,
+        earned=core.evidence.earned,
+        left=core.left,
+        heaviest=float(core.sample.rows["weight"].max(initial=0)),
+    )
+    table = pa.concat_tables([routed, rest])
+    return Output(table, msgspec.msgpack.encode(report.with_counts(counts, needs)), np.arange(len(table) + 1))
+
+
+def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
+    order, problem = msgspec.msgpack.decode(task.params, type=MergeOrder), _problem(job, inputs)
+    received = _joined(inputs.pulled[: order.intake.pulls])
+    candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received)
+    _check(order.intake, len(candidates), len(sample))
+    demand, judges = merge.apart(sample, order.is_home)
+    demand = demand.beside(candidates, problem, order.offers)
+    evidence = Evidence(problem.objective, problem.k, order.earned)
+    offers = merge.offers(problem, candidates, demand, order.offers, evidence, order.part)
+    worth = (offers.worth / order.unit).astype("<f4")
+    table, counts = candidates[offers.index].to_table().append_column("worth", pa.array(worth)), _NONE
+    if order.room:
+        found = edges.edges_of(problem, offers.codes, demand, order.room)
+        counts, losses = found.counts, wire.shorten(found.gains * np.float32(-found.unit / order.unit))
+        packed = encode_table(wire.Packer(candidates, judges, 8).buckets([_NONE], sample_at=0))
+        table = table.append_column("rows", wire.blobs(found.rows, counts))
+        table = table.append_column("losses", wire.blobs(losses, counts))
+        # The root always takes the first offer.
+        table = table.append_column(
+            "judges", pa.array([bytes(packed)] + [b""] * (len(table) - 1), pa.large_binary())
+        )
+    report = MergeReport(worth.tobytes(), counts.astype("<u4").tobytes())
+    return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
+
+
+def run_root(job: Job, task: Task, inputs: Inputs) -> Output:
+    order, problem = msgspec.msgpack.decode(task.params, type=RootOrder), _problem(job, inputs)
+    sets, judges = (_after_mergers if order.mergers else _after_leaves)(job, inputs, problem, order)
+    if judges is not None:
+        if order.has_finalist:
+            sets["leaf"] = wire.candidates_in(inputs.pulled[order.intake.pulls][0], job.schema)
+        sets = finalists.contenders(problem, sets, judges)
+        sets = {name: finalists.ranked(problem, picks, judges) for name, picks in sets.items()}
+    round = Round(
+        candidates=order.candidates,
+        picks=len(next(iter(sets.values()))),
+        finalists=len(sets),
+        number=3 if order.mergers else 2,
+    )
+    return Output(
+        pack({name: picks.to_table() for name, picks in sets.items()}), msgspec.msgpack.encode(round)
+    )
+
+
+def _after_leaves(
+    job: Job, inputs: Inputs, problem: Problem, order: RootOrder
+) -> tuple[dict[str, Candidates], Sample | None]:
+    """No judges if the picks are those of exact greedy on every row, which is also their best order."""
+    received = _joined(inputs.pulled[:1])
+    candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received)
+    _check(order.intake, len(candidates), len(sample))
+    if not len(candidates):
+        return {"root": candidates}, None
+    own, weight = wire.own_weights_in(received)
+    is_paired = len(own) == len(candidates) and not len(sample)
+    sample = root.with_own_demand(problem, candidates, own, weight, sample)
+    picks = root.choose(problem, None if is_paired else candidates, sample)
+    return {"root": candidates[picks.index]}, None if is_paired and picks.is_exact else root.judges_of(
+        problem, sample
+    )
+
+
+def _after_mergers(
+    job: Job, inputs: Inputs, problem: Problem, order: RootOrder
+) -> tuple[dict[str, Candidates], Sample | None]:
+    tables = [pull[0] for pull in inputs.pulled[: order.mergers]]
+    table = pa.concat_tables(tables)
+    offers, by_worth = Candidates.of(table), np.argsort(-table["worth"].to_numpy(), kind="stable")
+    if "rows" in table.column_names:
+        (rows, counts), (losses, _) = wire.unblob(table["rows"], "<u4"), wire.unblob(table["losses"], "<u2")
+        _check(order.intake, len(offers), len(rows))
+        picks = edges.choose(
+            problem, counts, rows if len(tables) > 1 else rows.copy(), wire.lengthen(losses), by_worth
+        )
+        packed = pa.concat_tables(decode_table(each["judges"][0].as_py()) for each in tables)
+        judges = _sample(job, inputs, packed).beside(offers, problem, problem.k)
+    else:
+        sample = _sample(job, inputs, _joined([inputs.pulled[order.mergers]]))
+        _check(order.intake, len(offers), len(sample))
+        sample = sample.beside(offers, problem, problem.k)
+        picks, judges = root.choose(problem, offers, sample).index, root.judges_of(problem, sample)
+    # Regions' offers add up to a set. By hash, each merger's offers are one.
+    merged = np.arange(len(tables[0])) if job.request.routing == "hash" else by_worth
+    return {"root": offers[picks], "merger": offers[merged[: problem.k]]}, judges
+
+
+def _by_region(
+    problem: Problem, frame: Frame, share: Candidates, core: Coreset, order: LeafOrder
+) -> tuple[np.ndarray, tuple[np.ndarray, ...], np.ndarray]:
+    """Each pick's region, the sample's visits, and each region's need."""
+    router, sample = by_region.Router(frame, order.buckets, problem.threads), core.sample
+    codes = sample.moved_to(frame.space, problem.threads).codes
+    region, row, role = visits = router.visits(codes, sample.rows["role"], order.quota.visits, core.evidence)
+    need = (sample.rows["weight"] * sample.rows["phantom"])[row] * (role == Role.HOME)
+    picked = frame.space.encode(share.vectors[core.picks], problem.threads)
+    return router.home(picked), visits, np.bincount(region, need, order.buckets)
+
+
+def _problem(job: Job, inputs: Inputs) -> Problem:
+    """A job with given points has every task pull them last."""
+    given = to_matrix(unpack(inputs.pulled[-1][0])["given"][VECTOR]) if job.attachments.get("given") else None
+    return Problem(objective_of(job.request), job.request.k, job.request.seed, given, inputs.threads)
+
+
+def _joined(pulled: Sequence[Sequence[pa.Table]]) -> pa.Table:
+    return pa.concat_tables([table for pull in pulled for table in pull])
+
+
+def _sample(job: Job, inputs: Inputs, table: pa.Table) -> Sample:
+    unit, frame = objective_of(job.request).unit, inputs.attachments.get("frame")
+    return wire.sample_in(
+        table, Space(unit, None) if frame is None else Frame.of(frame, unit).space, job.schema.dim
+    )
+
+
+def _check(intake: Intake, picks: int, rows: int) -> None:
+    if (picks, rows) != (intake.picks, intake.rows):
+        raise Error(
+            f"a merge received {picks:,} picks and {rows:,} rows where its sources reported "
+            f"{intake.picks:,} and {intake.rows:,}"
+        )

@@ -1,0 +1,120 @@
+"""Every number that steers the tree, with its reason. journal/core-sets.md has the measurements."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Tuning:
+    # What the leaves send, all together.
+    whole_rows: int = 1_000_000
+    """Up to here one task is as quick as a tree, and loses no candidate."""
+    candidates_per_pick: int = 250
+    """A quarter of this loses 0.05 of the gap, and twice as many gain 0.003."""
+    least_candidates: int = 65_536
+    """What costs a small job nothing."""
+    shortlist_per_pick: int = 8
+    shortlist_extra: int = 16_384
+    """A few leaves see much of the data each, so this many picks do in place of k from each."""
+    rows_per_pick: int = 200
+    """Sampled demand. Half as much loses 0.007 of the gap."""
+    small_rows_per_pick: int = 800
+    small_rows: int = 2_000_000
+    """More demand, for up to 0.01 of the gap, as long as it comes to no more than this."""
+    least_rows: int = 131_072
+    """With few picks, candidates differ by less than a smaller sample's noise."""
+    most_rows: int = 16_000_000
+    """What the root's graph has room for."""
+    judge_rows: int = 65_536
+    """Compare the finalists, and rank the head of the list."""
+    visits: tuple[float, float] = (1.8, 6)
+    """Regions that a sampled row visits on average: to find the offers, and if the root only gets edges."""
+    coarse_error: float = 0.04
+    """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
+
+    # A leaf's greedy.
+    picks_per_seed: int = 4
+    """Random picks stand in for the other leaves' picks. More of them would hide real hubs."""
+    seed_copies: int = 32
+    """Seeds hide their own clusters, so the leaves send this many leaves' worth of them."""
+    leaf_pairs: tuple[int, int] = (512, 3000)
+    """The least and the most distances for each row of a share. They rise with k."""
+    leaf_edges: int = 12
+    """For each row of a share: what is searched in about the same time as the pairs."""
+    leaf_rows_per_pick: int = 32
+    """Demand that is enough to choose among the candidates that are left."""
+    leaf_cut: int = 8
+    """A sample too small for that only keeps one candidate in so many, for a larger one to judge."""
+    trial_rows: int = 256
+    """Held out, to learn what a set is worth within some 0.03."""
+
+    # When the set in hand does not prove half of greedy: see evidence.py.
+    safe_share: float = 0.56
+    """Half, and a margin for the trial's noise."""
+    least_score: float = 0.02
+    """Pairs that score less are not searched for beyond the usual."""
+    rows_per_hub: int = 48
+    """Sampled rows for a pick that is worth so much that it must not be missed."""
+    evidence: float = 5
+    """Rows of a leaf's own that such a pick must have. It then shows two or more in nine cases of ten."""
+    evidence_edges: int = 1 << 25
+    """A leaf that would need a larger graph to tell sends every candidate."""
+    recall: float = 0.8
+    """Of the pairs that matter, both across regions and within one. So two thirds meet."""
+
+    # Mergers and the root.
+    flat_rows: int = 1_300_000
+    """Picks and demand together, past which mergers save more time than their round takes."""
+    merger_picks: int = 48_000
+    """About half a second of greedy. Smaller mergers cost more in requests and borders than they save."""
+    region_rows: int = 500_000
+    """Regions are fixed before the leaves run, and must do even if these send every row."""
+    regions: tuple[int, int] = (8, 256)
+    """The least, so that a box's cores have work; the most, unless a merger would overflow."""
+    root_rows: int = 2_200_000
+    """The largest sample that a root searches itself. For a larger one the mergers list the edges."""
+    pool_per_pick: float = 2.5
+    """Offers that the root takes. Four gain nothing more when the edges are limited."""
+    small_pool_per_pick: int = 8
+    small_pool: int = 20_000
+    least_pool: int = 2048
+    """A small job can afford more."""
+    offers_per_place: float = 2.5
+    """A region may deserve far more of the pool than its due."""
+    least_offers: tuple[int, int] = (256, 4096)
+    """For each merger, unless k is less: as a rule, and when the leaves could not tell where worth lies."""
+    merger_effort: float = 0.5
+    """Twice the effort gains nothing that the root keeps."""
+    root_effort: float = 1.0
+    """Twice the effort gains 0.007 of the gap."""
+    edges_per_pick: int = 720
+    """In the root's graph. This sets how long the root takes."""
+    least_edges: int = 24_000_000
+    """A smaller job can afford more for each pick."""
+    phantom_picks: float = 0.5
+    """A visitor counts as served so well elsewhere that it has this many picks to gain from."""
+    swap_passes: int = 3
+    most_swapped_edges: int = 26_000_000
+    """Swaps gain 0.005 of the gap, and take twice as long as greedy."""
+
+    # The finalists.
+    standard_errors: float = 4
+    """A better set is dropped unscored about once in 30,000 times."""
+    ranked_lengths: tuple[int, ...] = (10, 100, 1000)
+    """The heads of the list that are chosen anew, as sets. Past them, the order of picking is good."""
+    ranking_effort: float = 0.15
+    """The picks are good already, so a short search finds the best few."""
+    ranked_rows: int = 16
+    """A pick that serves fewer sampled rows keeps the place that all the demand gave it."""
+
+    # The frame.
+    cells: tuple[int, int] = (128, 4096)
+    """With 1,024 cells, a quarter fewer points have their pick in their own region."""
+    frame_numbers: int = 1 << 20
+    """In all centres together. Every leaf receives them, and compares its sample with them."""
+    points_per_cell: int = 1024
+    """So that fitting the frame is a small part of a job."""
+    rows_per_cell: int = 32
+    """The sample that the frame is fitted to."""
+
+
+TUNING = Tuning()

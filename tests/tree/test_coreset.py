@@ -1,0 +1,127 @@
+"""A leaf's core-set, and the form in which it travels."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import medoid
+from bench.corpus import Corpus
+from medoid.kernels import coarse, search
+from medoid.kernels.codes import Space, embed
+from medoid.kernels.objectives import Cosine, Coverage, Rbf
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import Schema
+from medoid.tree import finalists, wire
+from medoid.tree.coreset import ROW, Candidates, Role, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.leaf import Quota, coreset
+from medoid.tree.problem import Problem
+
+VECTORS = Corpus(30_000)[np.random.default_rng(0).permutation(30_000)]
+SPACE = Space.around(VECTORS, True)
+QUOTA = Quota(leaves=100, whole=0, picks=500, rows=3000, judges=300, visits=2, pool=2000, edges=30_000)
+
+
+def coreset_of(vectors, objective, weight=None, given=None, k=200):
+    return coreset(Problem(objective, k, 0, given, 1), vectors, weight, QUOTA, SPACE)
+
+
+def sample_of(vectors, space=SPACE):
+    rows = np.zeros(len(vectors), ROW)
+    rows["number"], rows["weight"], rows["opening"] = np.arange(len(rows)), 1, 1
+    return Sample(space.encode(vectors), space, rows)
+
+
+def test_the_sample_estimates_the_gain_of_points_that_the_leaf_never_saw():
+    weight, given = np.random.default_rng(1).lognormal(0, 1.5, len(VECTORS)), VECTORS[:5]
+    weight[::3] = 0
+    core, others = coreset_of(VECTORS, Cosine(), weight, given), Corpus(50, seed=0)[:]
+    assert len(core.picks) == QUOTA.picks
+    true = weight @ np.maximum((VECTORS @ others.T).max(1) - (VECTORS @ given.T).max(1).clip(0), 0)
+    sample = core.sample.having(Role.HOME)
+    loss = Cosine().loss(search.nearest(sample.codes, SPACE.encode(others))[1])
+    assert sample.rows["weight"] @ np.maximum(sample.rows["opening"] - loss, 0) == pytest.approx(
+        true, rel=0.05
+    )
+
+
+def test_a_leaf_that_cannot_tell_sends_every_row():
+    core = coreset_of(VECTORS, Coverage(0.99))
+    assert not core.evidence.is_safe
+    assert len(core.picks) == len(core.sample.having(Role.HOME)) == len(VECTORS)
+
+
+@pytest.mark.parametrize(
+    ("objective", "earned", "is_safe"),
+    [
+        (Coverage(0.9), 0.6, True),
+        (Coverage(0.9), 0.5, False),
+        (Rbf(1), 0.35, True),
+        (Cosine(), 0.3, False),
+        (Cosine(), 0, False),
+    ],
+)
+def test_half_of_greedy_is_safe_only_when_no_set_could_earn_twice_as_much(objective, earned, is_safe):
+    evidence = Evidence(objective, 100, earned)
+    assert evidence.is_safe == is_safe == (evidence.care() is None)
+
+
+@pytest.mark.parametrize(("bits", "most_error"), [(8, 1e-6), (4, 0.04), (2, 0.13)])
+def test_coarse_codes_leave_distances_unbiased(bits, most_error):
+    codes = SPACE.encode(VECTORS[:4000])
+    sites = codes[search.top(codes, codes, 2)[0][:, 1]]
+    error = search.row_distances(coarse.rounded(codes, bits), sites) - search.row_distances(codes, sites)
+    assert error.std() <= most_error
+    assert abs(error.mean()) <= most_error / 10
+
+
+@pytest.mark.parametrize("dim", [64, 50])
+def test_leaves_that_chose_different_bits_are_joined(dim):
+    vectors, tables = VECTORS[:300, :dim].copy(), []
+    space, candidates = Space.around(vectors, True), Candidates(pa.array(map(str, range(300))), vectors)
+    for place, (bits, own) in enumerate([(4, space), (8, space), (8, Space(True, None))]):
+        sample = sample_of(vectors[100 * place :][:100], own)
+        sample.rows["weight"], sample.rows["role"] = 1e80**place / 1e70, place
+        table = wire.Packer(candidates, sample, bits).buckets([np.array([place, 7])], sample_at=0)
+        tables.append(decode_table(encode_table(table)))
+    table = pa.concat_tables(tables)
+    back, picks = (
+        wire.sample_in(table, space, dim),
+        wire.candidates_in(table, Schema(dim=dim, id_type="string")),
+    )
+    assert picks.ids.to_pylist() == ["0", "7", "1", "7", "2", "7"]
+    assert (picks.vectors == vectors[[0, 7, 1, 7, 2, 7]]).all()
+    errors = np.abs(back.codes.values - embed(vectors, True)).reshape(3, -1).max(1)
+    assert (errors <= [0.1, 0.01, 0]).all()
+    assert back.rows["role"][::100].tolist() == [0, 1, 2]
+    assert back.rows["weight"][::100] == pytest.approx([1e-70, 1e10, 1e90], rel=0.005)
+
+
+def test_only_a_finalist_that_is_surely_worse_goes_unscored():
+    everything, problem = (
+        Candidates(pa.array(range(len(VECTORS))), VECTORS),
+        Problem(Cosine(), 50, 0, None, 1),
+    )
+    good = np.array(medoid.select(VECTORS, 50).ids)
+    sets = {"root": np.arange(50), "merger": good, "copy": good[::-1], "leaf": np.append(good[:-1], 0)}
+    sets = {name: everything[rows] for name, rows in sets.items()}
+    assert list(finalists.contenders(problem, sets, sample_of(VECTORS[-1000:]))) == ["merger", "leaf"]
+    assert list(finalists.contenders(problem, sets, sample_of(VECTORS))) == ["merger"]
+
+
+@pytest.mark.parametrize("capacity", [None, 10_000])
+def test_the_head_of_a_long_list_is_a_good_short_list(capacity):
+    points = medoid.Points(VECTORS, partitions=4, threads=2)
+    long = points.select(3000, merge_capacity=capacity)
+    for k in (10, 100, 1000):
+        short = points.select(k)
+        gap = short.value - short.random_value_estimate
+        assert sum(long.gains[:k]) >= short.value - 0.15 * gap
+
+
+def test_the_trace_says_what_each_level_sent_and_why():
+    result = medoid.Points(Corpus(200_000)[:], partitions=10, threads=2).select(100, merge_capacity=30_000)
+    leaf, merge, root = (stage for stage in result.trace if stage.name in ("leaf", "merge", "root"))
+    assert "greedy picks" in leaf.reason and "half of greedy is safe" in merge.reason
+    assert 100 <= root.picks < merge.picks < 200_000 // 2
+    assert merge.demand and root.demand
