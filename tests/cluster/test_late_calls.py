@@ -1,6 +1,7 @@
 """Each call that changes something arrives again, or for the first time, after its sender has gone on."""
 
 import asyncio
+import contextlib
 import json
 import secrets
 
@@ -11,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from tests.operations.test_quotas import team_client
 from tests.support.cluster import eventually
 from tests.support.post import Post
 
@@ -203,6 +205,24 @@ def test_a_drop_that_was_refused_for_a_running_job_does_not_follow_it(cluster, c
     job.wait()
     post.deliver()
     assert collection.snapshot().rows == 100
+
+
+def test_a_write_that_was_refused_for_a_quota_does_not_land_once_there_is_room(start_cluster, post):
+    client = team_client(start_cluster(nodes=3, coordinators=1, disk_room=200 << 20))
+    kept, ballast = client.create_collection("kept", 256), client.create_collection("ballast", 256)
+    vectors = np.random.default_rng(0).normal(size=(4000, 256)).astype(np.float32)
+
+    def has_room(collection, first):
+        with contextlib.suppress(medoid.TooLarge):
+            return collection.insert(range(first, first + len(vectors)), vectors)
+
+    assert not all(has_room(ballast, first) for first in range(0, 100_000, len(vectors)))
+    with post.copying():
+        assert not has_room(kept, 0)
+    ballast.drop()
+    eventually(lambda: has_room(kept, 10_000))
+    assert {reply.status for reply in post.deliver()} == {413}
+    assert kept.snapshot().rows == len(vectors)
 
 
 def test_every_copy_gets_the_first_answer(client, name, post):

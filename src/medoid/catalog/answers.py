@@ -27,14 +27,14 @@ _ANSWERS = Table(RECEIPTS.prefix, Answer)
 class Copy:
     """One arrival of a request."""
 
-    def __init__(self, store: Etcd, ticket: int, revision: int, request: str) -> None:
+    def __init__(self, store: Etcd, ticket: int, revision: int, request: str, marks: bool = True) -> None:
         self._etcd = store
         self._key = f"{sortable(ticket)}/answers/{request}"
         self._acted = f"{_ANSWERS.prefix}{self._key}/acted"
         self._began = store.revision
         self.fence = Fence(
             when=[_ANSWERS.absent(self._key), horizon_allows(ticket)],
-            also=[etcd.put(self._acted, b"")],
+            also=[etcd.put(self._acted, b"")] if marks else [],
             as_of=revision,
         )
 

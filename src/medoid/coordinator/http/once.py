@@ -1,8 +1,10 @@
 """Serving a request that may also arrive elsewhere, again, or after its sender has gone on."""
 
+import contextlib
 import re
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from aiohttp import web
 from xxhash import xxh3_128
@@ -12,7 +14,7 @@ from medoid.catalog.answers import Answer, Copy
 from medoid.catalog.clock import Clock
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.coordinator.context import Context
-from medoid.errors import BadRequest, Busy, Stale, from_status
+from medoid.errors import BadRequest, Busy, Error, Stale, TooLarge, from_status
 
 _LARGEST_KEPT = 4096  # bytes of one answer
 _RECORD_BYTES = 200  # that an answer costs etcd beside its text
@@ -37,7 +39,7 @@ class Once:
         return f"{int(self._clock.time.now)}.{self._etcd.revision}"
 
     async def serve(
-        self, request: web.Request, team: str, body: memoryview | None, handle: Handle
+        self, request: web.Request, team: str, body: memoryview | None, handle: Handle, own_receipt: bool
     ) -> web.StreamResponse:
         """Every copy of the request gets the first one's answer, and changes nothing after it."""
         if not (match := re.match(headers.REQUEST_PATTERN, request.headers[headers.REQUEST])):
@@ -52,19 +54,19 @@ class Once:
         meant = match[0], team, request.method, request.raw_path, request.headers.get(headers.COLLECTION)
         digest = xxh3_128(repr(meant).encode())
         digest.update(body or b"")
+        arrive = partial(Copy, self._etcd, ticket, revision, digest.hexdigest())
+        if own_receipt:
+            return await self._unless_refused(arrive(marks=False), team, handle)
         standing = None
         while standing is None:
-            copy, reply = Copy(self._etcd, ticket, revision, digest.hexdigest()), None
+            copy, reply = arrive(), None
             try:
                 with copy.fence:
                     reply = await handle(copy.fence)
                 answer = Answer(200, _text(reply))
-            except Fenced:
-                answer = Answer(Stale.status, _STALE)
-            except BadRequest as refusal:
-                answer = Answer(refusal.status, str(refusal)[:_LARGEST_KEPT])
-            self._charge(team, answer)
-            standing = await copy.settle(answer)
+            except (Fenced, BadRequest) as error:
+                answer = _refusal(error)
+            standing = await self._settle(copy, team, answer)
         if standing.status != 200:
             raise from_status(standing.status, standing.text or "")
         if standing.text is not None:
@@ -73,9 +75,27 @@ class Once:
             raise Stale(f"the answer to this request was too large to keep: use a new {headers.REQUEST}")
         return reply
 
-    def _charge(self, team: str, answer: Answer) -> None:
+    async def _unless_refused(self, copy: Copy, team: str, handle: Handle) -> web.StreamResponse:
+        """Where a success leaves a receipt, only one answer needs a record: a full quota, which may pass."""
+        try:
+            with copy.fence:
+                return await handle(copy.fence)
+        except (Fenced, TooLarge) as error:
+            standing = await self._settle(copy, team, _refusal(error)) or _refusal(error)
+        with contextlib.suppress(Fenced, TooLarge), copy.fence:  # another copy may have landed just before
+            return await handle(copy.fence)
+        raise from_status(standing.status, standing.text or "")
+
+    async def _settle(self, copy: Copy, team: str, answer: Answer) -> Answer | None:
         seconds = self._window * (_RECORD_BYTES + len(answer.text or "")) / _TEAM_BYTES
         self._paid_until[team] = max(self._paid_until.get(team, 0), time.monotonic()) + seconds
+        return await copy.settle(answer)
+
+
+def _refusal(error: Error) -> Answer:
+    if isinstance(error, Fenced):
+        return Answer(Stale.status, _STALE)
+    return Answer(error.status, str(error)[:_LARGEST_KEPT])
 
 
 def _text(reply: web.StreamResponse) -> str | None:

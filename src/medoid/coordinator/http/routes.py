@@ -63,11 +63,11 @@ class Route:
     bulk: bool = False
     """The body may be Arrow as well as JSON, so the handler decodes it."""
     own_receipt: bool = False
-    """The handler itself makes a request take effect once, and no answer is kept."""
+    """The handler itself makes a request take effect once, so its replies are not kept."""
 
     @property
     def fenced(self) -> bool:
-        return self.method != "GET" and not self.own_receipt
+        return self.method != "GET"
 
 
 Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
@@ -131,5 +131,5 @@ class Router:
                 return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
             if route.fenced and headers.REQUEST in request.headers:
-                return await self._once.serve(request, caller.team, raw, handle)
+                return await self._once.serve(request, caller.team, raw, handle, route.own_receipt)
             return await handle(None)
