@@ -38,6 +38,8 @@ draft added the compares to the handler's own list. Then a failure does not say 
 - **Writes keep their own receipts**, at no extra cost, and under their old keys: during an upgrade an old and a new coordinator must find
   each other's. A write without a uid also leaves one under the collection's name. A repeat that finds it is refused and not
   acknowledged, since it may as well be a script that reuses its IDs.
+- **A wrong guess: "a refusal of a write is permanent."** It was, until quotas came. A write that was refused as too large landed once
+  there was room. So that one refusal of a write is recorded too.
 - **Answers are state that a `read` token can make.** Only 4 KB of each is kept, and a team's rate is bounded.
 
 ## Calls that needed no change

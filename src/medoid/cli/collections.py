@@ -49,7 +49,7 @@ def drop(name: str) -> None:
 @collection.command()
 @click.argument("source", metavar="COLLECTION[@SNAPSHOT]")
 @click.argument("to", metavar="NEW_COLLECTION")
-@click.option("--partitions", type=int, metavar="P", help="Default: one for each 200,000 rows.")
+@click.option("--partitions", type=int, metavar="P", help="A fixed count. Default: by the rows, and growing.")
 def copy(source: str, to: str, partitions: int | None) -> None:
     """Copy the rows into a new collection, say one with more partitions. Run it again to resume."""
     from medoid.cli.importing import row_progress

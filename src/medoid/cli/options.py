@@ -47,7 +47,9 @@ reading = together(
 )
 
 placing = together(
-    click.option("--partitions", type=int, metavar="P", help="Default: one for each 200,000 expected rows."),
+    click.option(
+        "--partitions", type=int, metavar="P", help="A fixed count. Default: by the rows, and growing."
+    ),
     click.option("--expected-rows", type=click.IntRange(1), metavar="N", help="Default: the input's size."),
     click.option(
         "--placement-key", type=click.IntRange(0, 2**63 - 1), metavar="KEY", help="Keys the hash of the IDs."
