@@ -1,0 +1,86 @@
+"""Import through three coordinators under TLS, from several importers at once, and say where the CPU goes.
+
+    python -m bench.importing --gigabytes 4 --importers 6 --nodes 16
+
+A coordinator's event loop is one thread, so its CPU time for each GB bounds the rate of any cluster.
+"""
+
+import argparse
+import json
+import resource
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+from joblib import Parallel, delayed
+
+import medoid
+from bench.cluster import local_cluster
+from bench.corpus import Corpus
+from bench.scale import FILE_BYTES, write_file
+
+MEDOID = [sys.executable, "-m", "medoid"]
+
+
+def cpu_seconds() -> Counter[str]:
+    status = subprocess.run([*MEDOID, "status", "--json"], capture_output=True).stdout
+    seconds: Counter[str] = Counter()
+    for each in json.loads(status)["processes"]:
+        process = psutil.Process(each["pid"])
+        seconds[each["role"]] += sum(process.cpu_times()[:2])
+        main = next(thread for thread in process.threads() if thread.id == process.pid)
+        seconds[f"{each['role']} loops"] += main.user_time + main.system_time
+    return seconds
+
+
+def write_shares(folder: Path, data: Corpus, count: int) -> list[Path]:
+    shares = [folder / f"share-{number}" for number in range(count)]
+    for share in shares:
+        share.mkdir()
+    step = min(FILE_BYTES // (data.dim * data.dtype.itemsize), -(-len(data) // count))
+    Parallel(8)(
+        delayed(write_file)(shares[number % count], data, start, min(start + step, len(data)))
+        for number, start in enumerate(range(0, len(data), step))
+    )
+    return shares
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--gigabytes", type=float, default=4)
+    parser.add_argument("--dim", type=int, default=64)
+    parser.add_argument("--importers", type=int, default=6)
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--partitions", type=int, help="default: as for so many rows")
+    options = parser.parse_args()
+    data = Corpus(int(options.gigabytes * 1e9 / (4 * options.dim)), options.dim)
+    placing = ["--partitions", options.partitions] if options.partitions else ["--expected-rows", len(data)]
+
+    with tempfile.TemporaryDirectory() as folder, local_cluster(options.nodes, "--tls"):
+        shares = write_shares(Path(folder), data, options.importers)
+        size = sum(file.stat().st_size for share in shares for file in share.iterdir()) / 1e9
+        before, began = cpu_seconds(), time.monotonic()
+        children = resource.getrusage(resource.RUSAGE_CHILDREN)
+        importers = [
+            subprocess.Popen(list(map(str, [*MEDOID, "import", "big", share, *placing])), stdout=sys.stderr)
+            for share in shares
+        ]
+        assert not any(importer.wait() for importer in importers)
+        imported = time.monotonic() - began
+        assert medoid.Client().collection("big").snapshot("v1").rows == len(data)
+        seconds = time.monotonic() - began
+        importing = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(children[:2])
+        used = cpu_seconds() - before + Counter(importers=importing)
+
+    print("CPU seconds a GB:", {name: round(value / size, 2) for name, value in sorted(used.items())})
+    print(f"three coordinators' loops would be full at {3000 * size / used['coordinator loops']:.0f} MB/s")
+    print(f"{size:.1f} GB imported in {imported:.1f} s, and a ready snapshot after {seconds:.1f} s")
+    print(f"{1000 * size / seconds:.0f} MB/s")
+
+
+if __name__ == "__main__":
+    main()
