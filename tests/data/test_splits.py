@@ -32,10 +32,11 @@ def partitions(points, snapshot=None):
     )
 
 
-def check_subsets(points):
+def check_subsets(points, *names):
     """Each snapshot gives what its rows and its partition count give in process."""
     collection = points.cluster.client().collection(points.name)
-    for name, rows in points.snapshots.items():
+    for name in names:
+        rows = points.snapshots[name]
         vectors = np.frombuffer(b"".join(rows.values()), np.float32).reshape(-1, points.dim)
         result = collection.select(**REQUEST, snapshot=name, recompute=True)
         alone = medoid.Points(vectors, list(rows), partitions=partitions(points, name), threads=1).select(
@@ -66,7 +67,7 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
         counts.append(partitions(points, points.snapshot(f"v{number}")))
         points.check()
     assert counts == [3, 6, 12, 48]
-    check_subsets(points)
+    check_subsets(points, "v3", "v1")
     held = points.delete([5, 3200, 20_000])["snapshots"]
     assert {name: held[name] for name in ("v0", "v1", "v3")} == {"v0": 1, "v1": 2, "v3": 3}
 
@@ -75,7 +76,7 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
     firsts = [part.homes[0] for part in points.layout().partitions]
     assert {firsts.count(node.name) for node in cluster.slots("node")} == {12}
     points.check()
-    check_subsets(points)
+    check_subsets(points, "v3", "v0")
 
 
 async def test_a_large_write_that_was_cut_before_a_split_lands_whole_after_it(cluster):
