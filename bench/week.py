@@ -10,7 +10,9 @@ import contextlib
 import os
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 
 import numpy as np
 import psutil
@@ -124,38 +126,44 @@ async def repeat_job(job: str, count: int) -> None:
         await store.in_batches(records())
 
 
-def ordinary_work(points: medoid.Collection, seconds: float) -> None:
-    inserts, submits, jobs, end = [], [], [], time.monotonic() + seconds
-    while time.monotonic() < end:
-        inserts.append(timed(lambda: points.insert([0], np.random.default_rng().normal(size=(1, 16)))))
-        start = time.perf_counter()
-        job = points.submit(10)
-        submits.append(time.perf_counter() - start)
-        job.wait()
-        jobs.append(time.perf_counter() - start)
-        time.sleep(0.3)
-    for what, times in ("insert", inserts), ("submit, on a fresh snapshot", submits), ("whole job", jobs):
-        report(f"  {what}", times)
-
-
-def records(count: int) -> None:
+def small_collection() -> medoid.Collection:
     points = medoid.Client().create_collection("c", 16, partitions=4)
     points.insert(range(10_000), np.random.default_rng(0).normal(size=(10_000, 16)), source="web")
-    print("with no records")
-    ordinary_work(points, 30)
+    return points
+
+
+def ordinary_work(clusters: dict[str, medoid.Collection], seconds: float) -> None:
+    """On each cluster in turn, so that all meet the same noise."""
+    times, end = defaultdict(list), time.monotonic() + seconds
+    while time.monotonic() < end:
+        for name, points in clusters.items():
+            vector = np.random.default_rng().normal(size=(1, 16))
+            times["insert", name].append(timed(partial(points.insert, [0], vector)))
+            start = time.perf_counter()
+            job = points.submit(10)
+            times["submit on a fresh snapshot", name].append(time.perf_counter() - start)
+            job.wait()
+            times["whole job", name].append(time.perf_counter() - start)
+    for key in sorted(times):
+        report(", ".join(key), times[key])
+
+
+def records(count: int, nodes: int) -> None:
+    points = small_collection()
     job = points.select(10, where="source in ('web', 'books')").job
     print(f"storing {count:,} jobs and snapshots: {timed(lambda: asyncio.run(repeat_job(job, count))):.0f} s")
     time.sleep(SETTLE / 2)
-    ordinary_work(points, 90)
+    own = os.environ["MEDOID_DIR"]
+    with local_cluster(nodes):
+        ordinary_work({"with the records": points, "on an empty cluster": small_collection()}, 90)
+    os.environ["MEDOID_DIR"] = own
     backup = Home().folder / "backup.json"
     for what, work in {
         "jobs list": medoid.Client().jobs,
         "snapshot list": points.snapshots,
-        "the same again": points.snapshots,
         "delete, naming the snapshots": lambda: points.delete([1]),
         "one snapshot's details": lambda: points.snapshot_info(points.snapshot().name),
         "status": status,
-        "status again": status,
         "backup": lambda: command("catalog", "backup", backup),
     }.items():
         print(f"{what}: {timed(work):.2f} s")
@@ -202,7 +210,9 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
     with local_cluster(args.nodes):
-        snapshots(args.rows, args.dim, args.count) if args.what == "snapshots" else records(args.jobs)
+        snapshots(args.rows, args.dim, args.count) if args.what == "snapshots" else records(
+            args.jobs, args.nodes
+        )
 
 
 if __name__ == "__main__":

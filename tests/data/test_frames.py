@@ -55,7 +55,7 @@ def test_frames_are_shared_while_they_can_be_and_dropped_when_idle(cluster, monk
     async def expire_idle_frames():
         async with coordinator(cluster) as data:
             store = data.context.etcd
-            stock = await Stocktaker(store, Mirror(store, BLOBS)).take()
+            stock = await Stocktaker(store, Mirror(store, BLOBS), data.snapshots.mirror).take()
             await expiry.Expiry(data.context, data.clock).expire(stock)
 
     monkeypatch.setattr(expiry, "_FRAME_IDLE_FOR", 0)

@@ -76,7 +76,7 @@ async def test_expiry_that_looked_before_a_job_came_and_went_spares_its_snapshot
     used = points.snapshot().name
     async with coordinator(cluster, snapshot_ttl=0) as data:
         store = data.context.etcd
-        stock = await Stocktaker(store, Mirror(store, BLOBS)).take()
+        stock = await Stocktaker(store, Mirror(store, BLOBS), data.snapshots.mirror).take()
         points.select(3, snapshot=used)
         taken = await data.clock.now()
         while await data.clock.now() == taken:

@@ -8,7 +8,7 @@ POST   C/rows                         ?Write, an Arrow stream or Rows -> Written
 POST   C/deletes                      ?Write, Delete -> Deleted
 GET    C/purges/{purge}               -> PurgeInfo
 POST   C/snapshots                    CreateSnapshot -> SnapshotInfo
-GET    C/snapshots                    -> list[SnapshotInfo], oldest first
+GET    C/snapshots                    ?Named -> list[SnapshotInfo], oldest first
 DELETE C/snapshots/{snapshot}         -> null
 GET    C/snapshots/{snapshot}/rows    ?Export -> an Arrow stream with the columns "$id", "$vector", attributes
 GET    C/snapshots/{snapshot}/export  ?Export -> a Parquet file, as `medoid export` writes
@@ -149,6 +149,11 @@ class SnapshotInfo(msgspec.Struct, frozen=True, kw_only=True):
     automatic: bool
     created: float
     """Unix time."""
+
+
+class Named(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str | None = None
+    """Only this snapshot."""
 
 
 class Export(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

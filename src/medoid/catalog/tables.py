@@ -84,7 +84,7 @@ class Mirror(Generic[T]):
         self._lock = asyncio.Lock()
         self._records: dict[str, Stored[T]] = {}
 
-    async def refresh(self, exactly: bool = True) -> list[Stored[T]]:
+    async def refresh(self) -> list[Stored[T]]:
         """The records as they were at some moment during the call."""
         async with self._lock:
             if len(self._records) < _READ_WHOLE or not await self._catch_up():

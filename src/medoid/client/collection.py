@@ -191,7 +191,7 @@ class Collection:
         return self._call("GET", "snapshots", reply=list[SnapshotInfo])
 
     def snapshot_info(self, name: str) -> SnapshotInfo:
-        for info in self.snapshots():
+        for info in self._call("GET", "snapshots", reply=list[SnapshotInfo], query={"name": name}):
             if info.name == name:
                 return info
         raise NotFound(f"collection {self.name!r} has no snapshot {name!r}")

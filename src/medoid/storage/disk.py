@@ -143,25 +143,42 @@ class Disk:
     def rescan(self) -> None:
         """Notice files that were removed, added or changed behind this process's back."""
         touched = []
-        with self._lock:
-            self._make_folder()
-            found: dict[str, _Copy] = {}
-            for entry in list(os.scandir(self._folder)):
-                if not (match := _COPY.fullmatch(entry.name)):
-                    continue
-                name, status = match[1], entry.stat()
-                copy = _Copy(int(match[2]), status.st_size, status.st_mtime_ns)
-                if (known := self._copies.get(name)) and known.stamp == copy.stamp:
-                    if (known.size, known.modified) == (copy.size, copy.modified):
-                        copy = known
-                    else:
-                        touched.append(name)
-                if name not in found or found[name].stamp < copy.stamp:
-                    found[name] = copy
-            self._copies = found
+        self._make_folder()
+        # Listing a large folder takes long, so writes go on meanwhile. Only what differs is looked at again.
+        known = {
+            f"{name}.{copy.stamp}": (copy.size, copy.modified) for name, copy in self._copies.copy().items()
+        }
+        differing = []
+        for entry in list(os.scandir(self._folder)):
+            with contextlib.suppress(FileNotFoundError):
+                status = entry.stat()
+                if known.pop(entry.name, None) != (status.st_size, status.st_mtime_ns):
+                    differing.append(entry.name)
+        for match in filter(None, map(_COPY.fullmatch, [*known, *differing])):
+            with self._lock:
+                if self._look_at(match[1], int(match[2])):
+                    touched.append(match[1])
         for name in touched:
             with contextlib.suppress(Unavailable):
                 self.verify(name)
+
+    def _look_at(self, name: str, stamp: int) -> bool:
+        """Bring `_copies` in step with one file. True if it was known, and has changed."""
+        known = self._copies.get(name)
+        is_that = known is not None and known.stamp == stamp
+        try:
+            status = (self._folder / f"{name}.{stamp}").stat()
+        except FileNotFoundError:
+            if is_that:
+                del self._copies[name]
+            return False
+        copy = _Copy(stamp, status.st_size, status.st_mtime_ns)
+        if known and (
+            known.stamp > stamp or (is_that and (known.size, known.modified) == (copy.size, copy.modified))
+        ):
+            return False
+        self._copies[name] = copy
+        return is_that
 
     @contextlib.contextmanager
     def _open(self, name: str) -> Iterator[tuple[int, int]]:

@@ -44,7 +44,7 @@ class Data:
         )
         self.purges = Purges(context.etcd, clock, self.sealer, self.blobs, quota)
         self.search = Search(context.peers, replicas, self.layouts)
-        self._steward = Steward(context, clock, replicas, self.layouts)
+        self._steward = Steward(context, clock, replicas, self.layouts, self.snapshots)
 
     async def health(self) -> Health:
         health = await self._steward.health()

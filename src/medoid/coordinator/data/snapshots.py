@@ -29,7 +29,7 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
 from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
-from medoid.catalog.tables import Stored
+from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
@@ -83,6 +83,7 @@ class Snapshots:
         self._blobs = blobs
         self._collections = collections
         self._quota = quota
+        self.mirror = Mirror(context.etcd, SNAPSHOTS)
         self._schemas: Cache[Schema] = Cache(50_000, lambda schema: len(schema.attributes))
         self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
         self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
@@ -119,8 +120,14 @@ class Snapshots:
             raise _missing(collection.name, name)
         return stored.record
 
+    async def stored(self, uid: str) -> list[Stored[SnapshotRecord]]:
+        """A collection's records, those of deleted snapshots included."""
+        return [
+            stored async for stored in breathing(await self.mirror.refresh()) if stored.key.startswith(uid)
+        ]
+
     async def all(self, collection: Collection) -> list[SnapshotRecord]:
-        found = await SNAPSHOTS.scan(self._etcd, collection.uid + "/")
+        found = await self.stored(collection.uid)
         return [each.record for each in sorted(found, key=_age) if not each.record.deleted]
 
     async def schema(self, collection: Collection, record: SnapshotRecord) -> Schema:

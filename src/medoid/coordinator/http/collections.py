@@ -74,7 +74,7 @@ def collection_routes(data: Data) -> list[Route]:
         Route(
             "POST", snapshots, on.create_snapshot, "write", body=api.CreateSnapshot, reply=api.SnapshotInfo
         ),
-        Route("GET", snapshots, on.list_snapshots, "read", reply=list[api.SnapshotInfo]),
+        Route("GET", snapshots, on.list_snapshots, "read", query=api.Named, reply=list[api.SnapshotInfo]),
         Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
         Route("GET", snapshots + "/{snapshot}/rows", on.stream_rows, "read", query=api.Export),
         Route("GET", snapshots + "/{snapshot}/export", on.export_snapshot, "read", query=api.Export),
@@ -201,6 +201,12 @@ class _Handlers:
     async def list_snapshots(self, call: Call) -> list[api.SnapshotInfo]:
         """List a collection's snapshots, oldest first."""
         collection = await self._find(call)
+        if call.query.name is not None:
+            return [
+                await self._snapshot_info(
+                    collection, await self._data.snapshots.get(collection, call.query.name)
+                )
+            ]
         return [
             await self._snapshot_info(collection, record)
             async for record in breathing(await self._data.snapshots.all(collection))

@@ -9,12 +9,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, SNAPSHOTS, Collection, Head
+from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, Collection, Head
 from medoid.catalog.layout import Layout, Partition, Pruned, Segment
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tiers import to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
@@ -38,7 +39,10 @@ class Merged(NamedTuple):
 
 
 class Compaction:
-    def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+    def __init__(
+        self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts, snapshots: Snapshots
+    ) -> None:
+        self._snapshots = snapshots
         self._context = context
         self._clock = clock
         self._replicas = replicas
@@ -69,7 +73,7 @@ class Compaction:
         epochs: list[int] = []
         if any(partition.dead for partition in layout.partitions):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
-            epochs = sorted({s.record.epoch for s in await SNAPSHOTS.scan(self._context.etcd, uid + "/")})
+            epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
         builds = Builds(self._context.peers, self._clock, self._replicas)
         merged: list[Merged] = []
         rpc = COMPACT_SPAN if head.splits else COMPACT

@@ -39,6 +39,7 @@ from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.stock import Stock, Stocktaker
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import NotFound
+from medoid.net.loops import breathing
 from medoid.protocol.files import ERASE, TRACE, Erase, Target, Trace, Traces
 from medoid.rows.ipc import encode_table
 
@@ -83,7 +84,7 @@ class Erasure:
             if found:
                 await self._rewrite(purge, known.record, found)
                 return True
-        stock = await self._stocktaker.take(exactly=True)
+        stock = await self._stocktaker.take()
         if not await self._erase_results(stored, stock):
             await self._expiry.expire(stock)  # which takes the retired snapshots' frames
             await self._clock.refresh()
@@ -160,10 +161,10 @@ class Erasure:
 
     async def _erase_results(self, stored: Stored[Purge], stock: Stock) -> bool:
         """Those whose snapshot is gone: nothing tells any more what they hold. True if there were any."""
-        snapshots = {snapshot.key for snapshot in stock.snapshots}
+        snapshots = {snapshot.key async for snapshot in breathing(stock.snapshots)}
         jobs = [
             job.key
-            for job in stock.jobs
+            async for job in breathing(stock.jobs)
             if job.record.collection_uid == stored.record.uid
             and job.record.info.state in ("running", "done")
             and job.record.snapshot_key not in snapshots

@@ -2,36 +2,78 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
 
 from medoid.api.operations import Gauge, Health
 from medoid.catalog import foreign
-from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Table
+from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 
 _LAGGING = 120  # seconds
 _SECOND_LOOK = 0.2
+MANY_BLOBS = 20_000  # more take too long to count while someone waits
+_COUNT_LASTS = 300  # seconds
 
 
-async def check_health(survey: Survey, now: int) -> Health:
-    listing = await survey.take()
-    if short := await _short_of_copies(survey, listing):
+class _Count(msgspec.Struct, frozen=True, kw_only=True):
+    """Of some files, and their copies."""
+
+    at: int
+    files: int
+    size: int
+    short: list[int]
+    """How many files have no copy, one, and two."""
+    on_draining: dict[str, int]
+
+
+_BLOB_COUNT = Table("blob-count", _Count)  # by the steward, while there are many
+
+
+async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now: int) -> None:
+    if len(listing.blobs) < MANY_BLOBS:
+        op = _BLOB_COUNT.delete("")
+    else:
+        op = _BLOB_COUNT.put(
+            "", await _count(survey, listing.blobs, await _short_of_copies(survey, listing.blobs), now)
+        )
+    await store.txn((), [op])
+
+
+async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
+    """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do."""
+    published = await _BLOB_COUNT.get(store, "")
+    counts = [published.record] if published and now - published.record.at < _COUNT_LASTS else []
+    health = Health(
+        notes=[
+            f"{each.files:,} results and the like were last checked {now - each.at} s ago" for each in counts
+        ]
+    )
+    listing = await survey.take(blobs=not counts)
+    if short := await _short_of_copies(survey, listing.files):
         # A copy may have been on its way, or its file on the way out.
         await asyncio.sleep(_SECOND_LOOK)
-        listing = await survey.take(exactly=True)
-        short = {
-            name: count for name, count in (await _short_of_copies(survey, listing)).items() if name in short
-        }
-    missing = sum(COPIES - count for count in short.values())
-    lost = sum(not count for count in short.values())
+        listing = await survey.take(blobs=not counts)
+        again = await _short_of_copies(survey, listing.files)
+        short = {name: count for name, count in again.items() if name in short}
+    counts.append(await _count(survey, listing.files, short, now))
+    files, by_copies = (
+        sum(each.files for each in counts),
+        [sum(of) for of in zip(*(each.short for each in counts), strict=True)],
+    )
+    lost, missing = by_copies[0], sum((COPIES - copies) * number for copies, number in enumerate(by_copies))
     lag = max(0, now - min((batch.stamp for batch in listing.unsealed), default=now))
     full = [name for name, held in survey.holdings.items() if held.answers and held.full]
 
-    health = Health(problems=[foreign.warning(other) for other in await _other_catalogs(survey, listing)])
+    health.problems += map(foreign.warning, await _other_catalogs(survey, listing))
     if lost:
-        health.problems.append(f"{lost:,} of {len(listing.files):,} files have no copy within reach.")
+        health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
-        health.problems.append(f"{missing:,} copies are missing, of {len(short):,} files.")
+        health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.")
     if listing.unreadable:
         health.problems.append(f"The list of files cannot be read for {_some(listing.unreadable)}.")
     if lag > _LAGGING:
@@ -41,25 +83,41 @@ async def check_health(survey: Survey, now: int) -> Health:
     if full:
         health.problems.append(f"The disk is full or refuses writes on {_some(full)}.")
     health.gauges += [
-        Gauge("files", len(listing.files)),
-        Gauge("stored_bytes", sum(listed.file.size for listed in listing.files)),
+        Gauge("files", files),
+        Gauge("stored_bytes", sum(each.size for each in counts)),
         Gauge("missing_copies", missing),
         Gauge("unreachable_files", lost),
         Gauge("unsealed_batches", len(listing.unsealed)),
         Gauge("unsealed_bytes", sum(batch.file.size for batch in listing.unsealed)),
         Gauge("sealing_lag_seconds", lag),
     ]
-    if draining := [name for name, node in survey.nodes.items() if node.draining]:
-        left = Counter(name for listed in listing.files for name in listed.file.holders)
-        unknown = len(listing.unreadable)
-        health.gauges += [Gauge("copies_on_draining_node", left[n] + unknown, {"node": n}) for n in draining]
+    for name in (name for name, node in survey.nodes.items() if node.draining):
+        # What has not been counted yet is not nothing.
+        left = len(listing.unreadable) + sum(each.on_draining.get(name, 1) for each in counts)
+        health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
     return health
 
 
-async def _short_of_copies(survey: Survey, listing: Listing) -> dict[str, int]:
+async def _count(survey: Survey, files: Sequence[Listed], short: dict[str, int], now: int) -> _Count:
+    on_draining, size = {name: 0 for name, node in survey.nodes.items() if node.draining}, 0
+    async for listed in breathing(files):
+        size += listed.file.size
+        for name in on_draining.keys() & listed.file.holders if on_draining else ():
+            on_draining[name] += 1
+    by_copies = Counter(short.values())
+    return _Count(
+        at=now,
+        files=len(files),
+        size=size,
+        short=[by_copies[n] for n in range(COPIES)],
+        on_draining=on_draining,
+    )
+
+
+async def _short_of_copies(survey: Survey, files: Sequence[Listed]) -> dict[str, int]:
     return {
         listed.file.name: count
-        async for listed in breathing(listing.files)
+        async for listed in breathing(files)
         if (count := survey.copies(listed.file)) < COPIES
     }
 

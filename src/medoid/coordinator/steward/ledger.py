@@ -49,7 +49,7 @@ class _Count:
         async for stored in breathing(self.stock.snapshots):
             uid, record = stored.key.partition("/")[0], stored.record
             if owner := self.owners.get(uid):
-                keeper = _keeper(record, owner, self.stock.cited_by.get(stored.key, set()))
+                keeper = _keeper(record, owner, self.stock.cited_by.get(stored.key, ()))
                 self.record(keeper, stored)
                 self.framers.setdefault(frame_name(uid, record.frame), keeper)
                 if keeper == owner or (uid, record.epoch) not in self.keepers:
@@ -138,7 +138,7 @@ class Accountant:
                 count.record(count.owners.get(stored.key.partition("/")[0]), stored)
 
 
-def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: set[str]) -> str:
+def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: tuple[str, ...]) -> str:
     """The team without which the snapshot would not be there."""
     if owner in cited_by or not (snapshot.deleted or snapshot.name.startswith(AUTOMATIC)):
         return owner

@@ -36,7 +36,7 @@ class Purger:
         """True if some purge has work that need not wait."""
         purges, busy = await PURGES.scan(self._etcd), False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
-        listing = await self._survey.take(exactly=True) if erased else None
+        listing = await self._survey.take() if erased else None
         for stored in purges:
             try:
                 wanted = await self._wanted(stored.key)

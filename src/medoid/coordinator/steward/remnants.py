@@ -43,7 +43,7 @@ class Remnants:
         self._watches: dict[str, _Watch] = {}
 
     async def step(self, stored: Stored[Purge], wanted: pa.Table, listing: Listing) -> None:
-        """`listing` is exact, and was read after the purge's record."""
+        """`listing` was read after the purge's record."""
         purge = stored.record
         if listing.floor <= purge.at or listing.unreadable:  # a file may yet be committed, or be in use
             return

@@ -15,12 +15,13 @@ from medoid.catalog.tables import Mirror, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage, HeldFiles
-from medoid.coordinator.steward.health import check_health
+from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.remnants import Remnants
@@ -39,7 +40,9 @@ _LONGEST_REST = 20.0
 
 
 class Steward:
-    def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+    def __init__(
+        self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts, snapshots: Snapshots
+    ) -> None:
         self._context = context
         self._clock = clock
         self._layouts = layouts
@@ -50,10 +53,10 @@ class Steward:
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         held = HeldFiles(context.etcd, replicas)
         self._garbage = Garbage(context, clock, held, self._survey)
-        self._compaction = Compaction(context, clock, replicas, layouts)
+        self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
-        self._stocktaker = Stocktaker(context.etcd, blobs)
+        self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         erasure = Erasure(context, clock, replicas, layouts, self._stocktaker, self._expiry)
         survey = Survey(context, clock, layouts, blobs)
         self.purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
@@ -74,7 +77,7 @@ class Steward:
 
     async def health(self) -> Health:
         async with self._health_lock:
-            return await check_health(self._health_survey, await self._clock.now())
+            return await check_health(self._context.etcd, self._health_survey, await self._clock.now())
 
     async def _tick(self) -> None:
         context = self._context
@@ -92,7 +95,7 @@ class Steward:
 
     async def _mend(self) -> None:
         if not self.elected:
-            self._survey.holdings = {}
+            self._survey.forget()
             return self._garbage.forget()
         start = time.monotonic()
         try:
@@ -102,6 +105,7 @@ class Steward:
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
             busy = await self._repair.run(listing)
             await self._garbage.collect(listing)
+            await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
         except Unavailable:
             await asyncio.sleep(1)
             raise

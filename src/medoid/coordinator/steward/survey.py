@@ -4,7 +4,8 @@ import asyncio
 import math
 import time
 from dataclasses import dataclass, field
-from typing import NamedTuple
+
+import msgspec
 
 from medoid.catalog import foreign
 from medoid.catalog.clock import Clock
@@ -21,7 +22,7 @@ from medoid.protocol.nodes import NodeInfo
 _ASKED_AT_ONCE = 64
 
 
-class Listed(NamedTuple):
+class Listed(msgspec.Struct, frozen=True, gc=False):
     file: File
     record: Stored | Collection
     """The record that lists it; for a segment, its collection."""
@@ -36,6 +37,8 @@ class Listing:
     abandoned: set[str]
     """Other catalogs whose files may be deleted."""
     files: list[Listed] = field(default_factory=list)
+    blobs: list[Listed] = field(default_factory=list)
+    """Those of the files that have logical names."""
     layouts: list[tuple[Collection, Layout]] = field(default_factory=list)
     unreadable: list[str] = field(default_factory=list)
     """Collections whose layout could not be read: their segments are missing here."""
@@ -66,10 +69,20 @@ class Survey:
         self._blobs = blobs
         self.nodes: dict[str, NodeInfo] = {}
         self.holdings: dict[str, Holdings] = {}
+        self._shown: dict[str, tuple[str, set[str]]] = {}
+        """The machine and the files of each node that answers."""
 
-    async def take(self, exactly: bool = False) -> Listing:
+    def forget(self) -> None:
+        self.holdings, self._shown = {}, {}
+
+    async def take(self, blobs: bool = True) -> Listing:
         """List the catalog, then bring `nodes` and `holdings` up to date."""
-        listing = await self._list(exactly)
+        listing = await self._list()
+        if blobs:
+            listing.blobs = [
+                Listed(blob.record, blob) async for blob in breathing(await self._blobs.refresh())
+            ]
+            listing.files += listing.blobs
         await self._context.members.refresh()
         nodes, turns = self._context.members.nodes, asyncio.Semaphore(_ASKED_AT_ONCE)
         holdings = {name: self.holdings.get(name) or Holdings() for name in nodes}
@@ -80,6 +93,9 @@ class Survey:
 
         await asyncio.gather(*map(ask, nodes))
         self.nodes, self.holdings = nodes, holdings
+        self._shown = {
+            name: (nodes[name].machine, held.names) for name, held in holdings.items() if held.answers
+        }
         return listing
 
     @property
@@ -100,9 +116,13 @@ class Survey:
 
     def copies(self, file: File) -> int:
         """The machines on which a listed holder has just shown the file."""
-        return len({self.nodes[name].machine for name in file.holders if self.has(name, file)})
+        machines, shown = set(), self._shown  # this runs for every file, several times a round
+        for name in file.holders:
+            if (node := shown.get(name)) and file.name in node[1]:
+                machines.add(node[0])
+        return len(machines)
 
-    async def _list(self, exactly: bool) -> Listing:
+    async def _list(self) -> Listing:
         store = self._context.etcd
         await self._clock.refresh()
         listing = Listing(self._clock.time.floor, self._clock.time.catalog, await foreign.abandoned(store))
@@ -125,8 +145,6 @@ class Survey:
                 listing.layouts.append((collection, layout))
                 async for segment, homes in breathing(layout.stored()):
                     listing.files.append(Listed(segment.file, collection, homes))
-        async for blob in breathing(await self._blobs.refresh(exactly)):
-            listing.files.append(Listed(blob.record, blob))
         return listing
 
     async def _ask(self, node: NodeInfo, held: Holdings) -> None:
