@@ -17,6 +17,7 @@ from medoid.api.purges import MOST_NAMED
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
+    BATCHES,
     COLLECTIONS,
     HEADS,
     LAST_JOBS,
@@ -72,7 +73,9 @@ class Erasure:
         purge = stored.record
         known = await COLLECTIONS.get(self._etcd, purge.info.collection)
         if known and known.record.uid == purge.uid:
-            if (await self._layouts.head(known.record)).record.sealed_through < stored.created:
+            batches = await BATCHES.scan(self._etcd, purge.uid + "/")
+            sealed = (await self._layouts.head(known.record)).record.sealed_through
+            if any(sealed < batch.created <= stored.created for batch in batches):
                 return False  # the delete comes first
             found = await self._trace(stored, known.record, wanted)
             if found and await self._retire(stored, known.record, found):
