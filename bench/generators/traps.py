@@ -38,7 +38,7 @@ class Recipe:
     reach: float = 0.2  # a spoke's score under rbf, which sets gamma
     star: int = 20  # points in each of k stars, with the hub
     taper: float = 0.0  # the i-th star has (k / i) ** taper times as many
-    huddle: float = 0.0  # the cosine between hubs; every group shrinks to match
+    huddle: float = 0.0  # the cosine between any two stars' centres; every group shrinks to match
     clump: int = 1  # each spoke is one of so many near copies
     hollow: int = 0  # further stars, twice as large, with no hub
     misses: int = 0  # further stars, four times as large, whose spokes lie the margin under the threshold
@@ -143,7 +143,8 @@ class Trap(Planted):
     def centres(self, groups: np.ndarray) -> np.ndarray:
         centres, huddle = super().centres(groups), self.recipe.huddle
         if huddle:
-            is_star, axis = (groups >= 0) & (groups < self.k), self.direction("huddle", np.arange(1))
+            stars = self.k + self.recipe.hollow + self.recipe.misses + self.recipe.taken
+            is_star, axis = (groups >= 0) & (groups < stars), self.direction("huddle", np.arange(1))
             centres[is_star] = unit(huddle**0.5 * axis + (1 - huddle) ** 0.5 * centres[is_star])
         return centres
 
