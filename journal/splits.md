@@ -40,3 +40,18 @@ A machine-at-a-time upgrade from 05bc88b, run once by a script on three machines
 last machine was done. The next seal made it 64, with every row.
 
 Collections from 05bc88b do not split. Their records do not say whether the user chose the count, and its manual promised that it was fixed.
+
+## A wrong guess: that more partitions were enough
+
+With the split done, 400,000 rows of 768 were still refused under `--memory 4G`. The leaves fitted, but the tree of 3e9d062 sent any snapshot
+of up to 757,000 such rows whole to its root, which then wanted 6.3 GB. With that limit lowered to 2^27 numbers, `python -m bench.growing`
+gave this, for k = 100 on 8 nodes. The box was overloaded, so the times are rough.
+
+| Rows | Partitions | Seconds to load | A job meanwhile | A job just after | A job on the first snapshot |
+|---|---|---|---|---|---|
+| 50,000 | 1 | | | 5.3 | |
+| 400,000 | 2 | 11.3 | 13.5 | 9.2 | 3.3 |
+| 800,000 | 4 | 6.9 | 13.1 | 8.5 | 2.8 |
+| 1,500,000 | 8 | 9.2 | 16.2 | 26.6 | 3.0 |
+
+The first snapshot gave the same subset each time, and the nodes held at most 3.64 GiB (PSS).
