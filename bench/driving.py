@@ -14,6 +14,18 @@ from bench.cluster import load, local_cluster
 from bench.corpus import Corpus
 from bench.job import print_trace
 from medoid.cli.status import look
+from medoid.client.layout import Home
+from medoid.net.security import AUTHORITY, SECRET
+
+
+def cpu_of(process) -> float:
+    return sum(psutil.Process(process.pid).cpu_times()[:2])
+
+
+def idle_cpu(process) -> float:
+    before = cpu_of(process)
+    time.sleep(3)
+    return cpu_of(process) - before
 
 
 def main() -> None:
@@ -25,17 +37,22 @@ def main() -> None:
     parser.add_argument("--merge-capacity", type=int)
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
-    with local_cluster(options.nodes, "--machines", options.machines, "--coordinators", 1, "--tls"):
-        roles = {
-            role: [psutil.Process(each.pid) for each in look().processes if each.role == role]
-            for role in ("coordinator", "node")
-        }
-        collection = medoid.Client().create_collection("tiny", dim=64, partitions=options.nodes)
+    with local_cluster(options.nodes, "--machines", options.machines, "--coordinators", 2, "--tls"):
+        medoid.Client().create_collection("tiny", dim=64, partitions=options.nodes)
         load("tiny", Corpus(options.nodes * options.rows), writers=1)
+        processes = look().processes
+        # The steward's upkeep is no part of a job, so the other coordinator drives.
+        steward = max((each for each in processes if each.role == "coordinator"), key=idle_cpu)
+        (driver,) = [each for each in processes if each.role == "coordinator" and each is not steward]
+        nodes, credentials = [each for each in processes if each.role == "node"], Home().credentials
+        client = medoid.Client(
+            driver.url, (credentials / SECRET).read_text(), ca_file=credentials / AUTHORITY
+        )
+        collection = client.collection("tiny")
         collection.snapshot("v1")
 
         def used() -> list[float]:
-            return [sum(sum(each.cpu_times()[:2]) for each in processes) for processes in roles.values()]
+            return [cpu_of(driver), sum(map(cpu_of, nodes))]
 
         runs = []
         for seed in range(options.repeats):
@@ -49,7 +66,7 @@ def main() -> None:
             print("{:.2f} s; CPU s: coordinator {:.2f}, nodes {:.1f}".format(*runs[-1]), flush=True)
         print_trace(result)
     medians = map(statistics.median, zip(*runs, strict=True))
-    print("median: {:.3f} s; CPU s, upkeep included: coordinator {:.2f}, nodes {:.1f}".format(*medians))
+    print("median: {:.3f} s; CPU s: coordinator {:.2f}, nodes {:.1f}".format(*medians))
 
 
 if __name__ == "__main__":

@@ -26,11 +26,15 @@ def timed(step: str) -> Iterator[None]:
 
 
 def print_trace(result: medoid.Result) -> None:
-    print(f"{'stage':<14}{'round':>6}{'tasks':>7}{'wall s':>9}{'CPU s':>9}{'peak MB':>9}{'moved MB':>10}")
+    print(
+        f"{'stage':<14}{'round':>6}{'tasks':>7}{'wall s':>9}{'CPU s':>9}{'peak MB':>9}{'moved MB':>10}",
+        "  a task's seconds: median (most)",
+    )
     for stage in result.trace:
         print(
             f"{stage.name:<14}{stage.round:>6}{stage.tasks:>7}{stage.seconds:>9.2f}{stage.cpu_seconds:>9.1f}"
-            f"{stage.peak_memory / 1e6:>9.0f}{stage.bytes_moved / 1e6:>10.1f}"
+            f"{stage.peak_memory / 1e6:>9.0f}{stage.bytes_moved / 1e6:>10.1f}",
+            *(f" {name} {median:.2f} ({most:.2f})" for name, (median, most) in stage.times.items()),
         )
 
 

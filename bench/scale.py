@@ -88,6 +88,7 @@ def job(options: argparse.Namespace) -> None:
                     )
                     for s in result.trace
                 },
+                times={s.name: s.times for s in result.trace if s.times},  # a task's: median, most
             )
 
 

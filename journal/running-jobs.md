@@ -49,9 +49,8 @@ free to move if the box turns out slow.
 ## The relay is transport, not plan
 
 Relay tasks in the plan would have had recovery for free, but the plan may not know which nodes share a box, so the
-subset would have entered each box eight times. Instead a task gets a list of nodes to ask, nearest first, and each hop
-asks the rest of the list. A dead hop is skipped. Nodes that relayed count as holders, so losing the root's machine
-during scoring does not rerun the merge.
+subset would have entered each box eight times. Instead an order names one relay on each box ([driving.md](driving.md)). Nodes that hold a copy
+count as holders, so losing the root's machine during scoring does not rerun the merge.
 
 ## What the simulation found
 

@@ -13,15 +13,15 @@ from aiohttp import web
 
 from bench.corpus import Corpus
 from medoid.api.operations import Status
-from medoid.net.loops import running
+from medoid.net.loops import first_of, running
 from medoid.node.config import NodeConfig
 from medoid.node.server import run_node
-from medoid.protocol import tasks as calls
+from medoid.protocol import outputs, tasks
 from tests.support.cluster import eventually
 
 DATA = Corpus(24_000, dim=32, seed=5)
 PARTITIONS = 12
-RPCS = {rpc.path: rpc for rpc in (calls.RUN, calls.PULL, calls.RELAY)}
+RPCS = {rpc.path: rpc for rpc in (outputs.PULL, outputs.LEND, outputs.PIECE)}
 
 
 def listen():
@@ -39,8 +39,24 @@ async def proxy(listener, target, traffic):
         async with session.post(target + request.path, data=body, headers=headers) as reply:
             return web.Response(status=reply.status, body=await reply.read())
 
+    async def forward_line(request):
+        async def pump(source, sink, take):
+            async for frame in source:
+                take(frame.data)
+                await sink.send_bytes(frame.data)
+
+        def note(data):
+            traffic.extend(msgspec.msgpack.decode(data, type=list[tasks.Command]))
+
+        await (front := web.WebSocketResponse()).prepare(request)
+        headers = {"Authorization": request.headers["Authorization"]}
+        async with session.ws_connect(target + request.path, headers=headers) as back:
+            await first_of(pump(front, back, note), pump(back, front, lambda _: None))
+        return front
+
     app = web.Application(client_max_size=1 << 30)
     app.router.add_post("/{path:.*}", forward)
+    app.router.add_get(tasks.LINE, forward_line)
     runner = web.AppRunner(app, shutdown_timeout=0.1)
     await runner.setup()
     async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
@@ -68,16 +84,19 @@ def watched_node(cluster, slot, traffic):
 def count_rounds(traffic):
     """A round is a wave of transfers between two waves of tasks. The last, in which the finalists go out
     to the partitions, includes its replies."""
-    runs = [call for call in traffic if isinstance(call, calls.RunTask)]
-    reading = {run.stage: run.task.partition is not None for run in runs}
-    reads = Counter(partition for _, partition in {(run.stage, run.task.partition) for run in runs})
+    runs = [call for call in traffic if isinstance(call, tasks.Run)]
+    started = [(run.order.stage, start.task.partition) for run in runs for start in run.starts.values()]
+    reading = {stage: partition is not None for stage, partition in started}
+    reads = Counter(partition for _, partition in set(started))
     assert [reads[partition] for partition in range(PARTITIONS)] == [2] * PARTITIONS
 
     receivers, running_now = [], None
     for call in traffic:
-        if isinstance(call, calls.RunTask):
-            running_now = call.stage
-        elif isinstance(call, calls.Slices) or call.file is None:  # a file is the snapshot's frame
+        if isinstance(call, tasks.Run):
+            running_now = call.order.stage
+        elif isinstance(call, outputs.Piece) and call.table.file:
+            continue  # the snapshot's frame
+        elif not isinstance(call, tasks.Command):
             receivers.append(running_now)
     waves = [stage for stage, _ in itertools.groupby(receivers)]
     scoring = [stage for stage, reads_data in reading.items() if reads_data][-1]
@@ -98,7 +117,7 @@ async def test_a_job_takes_two_or_three_rounds(start_cluster, routing):
             traffic.clear()
             result = points.select(200, snapshot="v1", routing=routing, merge_capacity=capacity)
             assert count_rounds(traffic) == result.rounds == rounds
-            ran = {call.stage for call in traffic if isinstance(call, calls.RunTask)}
+            ran = {call.order.stage for call in traffic if isinstance(call, tasks.Run)}
             assert ran == {stage.name for stage in result.trace if stage.round}
 
     parts = (part for slot in cluster.slots("node") for part in watched_node(cluster, slot, traffic))

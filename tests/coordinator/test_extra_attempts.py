@@ -1,5 +1,7 @@
 """When the driver runs a task more than once, and when it does not."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -15,18 +17,20 @@ SUM = Stage(name="sum", round=2, tasks=(Task(index=0, pulls=(Pull("scan", (0, 8)
 
 
 class Job:
-    """Eight nodes on four boxes. Partition p is on node p, and on the node two further on."""
+    """Eight nodes on four boxes. Partition p is on node p, and on the node `second` further on."""
 
-    def __init__(self, *stages, nodes=None):
+    def __init__(self, *stages, nodes=None, second=2):
         self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
         world = World(
-            lambda: self.nodes, lambda name: name not in self.down, lambda p: [f"n{p}", f"n{(p + 2) % 8}"]
+            lambda: self.nodes,
+            lambda name: name not in self.down,
+            lambda p: [f"n{(p + copy) % len(self.nodes)}" for copy in (0, second)],
         )
         self.driver = Driver(lambda reports: (*stages, None)[len(reports)], world, "seed")
 
-    def step(self, seconds=0):
+    def step(self, seconds=0, silent=()):
         self.now += seconds
-        return [command for command in self.driver.step(self.now) if isinstance(command, Attempt)]
+        return [command for command in self.driver.step(self.now, silent) if isinstance(command, Attempt)]
 
     def end(self, attempts, outcome=None):
         for attempt in attempts:
@@ -82,3 +86,39 @@ def test_a_task_goes_where_it_fits_and_one_that_fits_nowhere_refuses_the_job():
     assert {attempt.node.box for attempt in needing(2 << 30).step()} == {"m2"}
     with pytest.raises(TooLarge, match=r"needs --memory 5\.6G.*has 4\.0G"):
         needing(5 << 30).step()
+
+
+def scans(count):
+    return replace(SCANS, tasks=tuple(Task(index=p, partition=p, seconds=1) for p in range(count)))
+
+
+def test_a_silent_machines_tasks_start_elsewhere_at_once_and_may_still_win():
+    job = Job(SCANS)
+    first = job.step()
+    job.down = {"n0", "n1"}
+    backups = job.step(0.2, silent=job.down)
+    assert sorted((each.task.index, each.spare) for each in backups) == [(0, False), (1, False)]
+    assert job.step(0.2, silent=job.down) == []
+    job.end(first)
+    assert job.step() == [] and job.driver.finished
+
+
+def test_a_box_that_is_behind_in_all_its_tasks_is_helped_but_one_late_task_is_not():
+    job = Job(scans(80), nodes=make_nodes(80, per_box=8), second=9)
+    attempts = job.step()
+    job.now = 2
+    job.end([each for each in attempts if each.node.box != "m3" and each.task.index != 0])
+    assert job.step(0.2) == []
+    assert sorted(each.task.index for each in job.step(0.3)) == list(range(24, 32))
+
+
+def test_a_box_that_has_run_out_of_work_takes_over_queued_tasks_whose_partitions_it_holds():
+    job = Job(scans(24), nodes=make_nodes(4, per_box=1), second=1)
+    ran = Counter()
+    for _ in range(20):
+        attempts = job.step(0.11)
+        ran.update(each.node.name for each in attempts)
+        job.end([each for each in attempts if each.node.name != "n0"])
+        if ran.total() == 24:
+            break
+    assert (ran, job.retries()) == ({"n0": 2, "n1": 10, "n2": 6, "n3": 6}, 0)

@@ -12,7 +12,7 @@ import pytest
 from medoid.net.loops import running
 from medoid.node.box import turns
 from medoid.node.box.board import Board, Need
-from medoid.node.box.turns import ROW, RUNNING, WAITING
+from medoid.node.box.turns import READY, ROW, RUNNING, WAITING
 
 MIB = 1 << 20
 
@@ -52,6 +52,11 @@ def test_work_on_files_needs_memory_but_no_core():
         {"state": RUNNING, "memory": 50}, {}, {"threads": 0, "memory": 20}, {"threads": 0, "memory": 20}
     )
     assert admit(rows, cores=1, memory=100) == [2]
+
+
+def test_a_task_that_has_pulled_its_inputs_is_not_stuck_behind_one_that_waits_for_its_memory():
+    assert admit(board({"memory": 50}, {"state": READY, "memory": 90}), cores=1, memory=100) == [1]
+    assert admit(board({"state": RUNNING}, {"state": READY}), cores=1, memory=100) == []
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -116,7 +121,7 @@ async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dea
 
 def hog(folder, started):
     async def hold():
-        async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", 5)):
+        async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", quick=False)):
             started.set()
             os.kill(os.getpid(), signal.SIGSTOP)
 
@@ -131,7 +136,7 @@ async def test_a_paused_node_does_not_keep_the_cores(tmp_path):
     try:
         assert started.wait(60)
         mine = Board(tmp_path, cores=1, memory=100)
-        async with running(mine.run()), asyncio.timeout(60), mine.turn(Need(0, 1, "b", 5)):
+        async with running(mine.run()), asyncio.timeout(60), mine.turn(Need(0, 1, "b", quick=False)):
             assert paused.is_alive()
     finally:
         paused.kill()

@@ -1,74 +1,190 @@
-"""Relaying a table between nodes."""
+"""Tables on their way between nodes: kept, lent, pulled in slices, and shared with every box."""
 
+import asyncio
 import itertools
 import os
-from types import SimpleNamespace
+from collections import Counter
 
+import msgspec
 import pyarrow as pa
+import pytest
 
+from medoid.errors import NotFound
 from medoid.jobs.tasks import Output
+from medoid.net.peers import Unreachable
+from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
+from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache
+from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
-from medoid.protocol.tasks import Relayed, Slices
-from medoid.rows.ipc import encode_table
+from medoid.node.tasks.inbox import Inbox
+from medoid.protocol.outputs import KEEP, LEND, PIECE, PULL, Shared, Slice, Slices
+from medoid.protocol.tasks import Bytes
 
 TABLE = pa.table({"x": range(1_000)})
+LARGE = pa.table({"x": range(400_000)})
 
 
-async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(tmp_path):
-    async def fetch(*_, **__):
-        return {"k": len(encoded := encode_table(TABLE))}, memoryview(encoded)
+class Network:
+    """Nodes in this process. The first letter of a node's URL is its site."""
 
-    cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-    exchange = Exchange("here", SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
-    assert await exchange.obtain(Relayed(job="j", key="k", via=["here"], holder="there")) == (TABLE, "here")
-    assert await exchange.pull(Slices("j", {"k": "here"})) == {"k": TABLE}
-    assert await exchange.pull(Slices("j", {"k": "here"}, (0, 1))) == {}
-    assert cache.report("k", "j") is None
+    def __init__(self, folder):
+        self._folder, self._handlers = folder, {}
+        self.calls, self.sent = [], Counter()
+        self.dead, self.paused, self.resumed = set(), set(), asyncio.Event()
 
-
-async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_last_job(tmp_path):
-    board = Board(tmp_path, cores=1, memory=1_000)
-    cache = Cache(board, tmp_path)
-    await cache.put("k", "first", Output(TABLE))
-    assert board.may_keep(100)
-    assert cache.rows("k", "second") == TABLE
-    cache.release("first")
-    assert cache.rows("k", "second") == TABLE
-    cache.release("second")
-    assert cache.report("k", "second") is None
+    def add(self, url, memory=1 << 30):
+        return Node(self, url, Cache(Board(self._folder / url[0], 1, memory), self._folder))
 
 
-async def test_one_node_of_another_host_answers_for_its_neighbours(tmp_path):
-    nodes, calls = {}, []
+class Node:
+    def __init__(self, network, url, cache):
+        self.network, self.url, self.cache = network, url, cache
+        self.exchange, self.broadcast = Exchange(url, self, cache), Broadcast(url, self, None, cache)
+        network._handlers[url] = {
+            PULL: self.exchange.serve_slices,
+            LEND: self.exchange.serve_loan,
+            KEEP: self.broadcast.serve_keep,
+            PIECE: self.broadcast.serve_piece,
+        }
 
-    def add(url):
-        async def fetch(target, _, slices, **__):
-            calls.append((url, target))
-            answer = await nodes[target].serve_slices(slices, None)
-            return answer.reply, memoryview(b"".join(answer.bulk))
+    def put(self, key, output, job="j"):
+        self.cache.put(key, kept := self.cache.copy(output), job)
+        return kept
 
-        cache = Cache(Board(tmp_path, cores=1, memory=1 << 30), tmp_path)
-        nodes[url] = Exchange(url, SimpleNamespace(fetch=fetch, is_up=lambda _: True), None, cache)
-        return cache
+    def inbox(self):
+        return Inbox(self.url, ord(self.url[0]), self, self.exchange)
 
-    holders = {f"k{i}": f"{host}:{i}" for i, host in enumerate("aabbbc")}
-    for i, (key, url) in enumerate(holders.items()):
-        await add(url).put(key, "j", Output(TABLE, offsets=[0, i, 1_000]))
-    found = await nodes["a:0"].pull(Slices("j", holders | {"lost": "b:3"}, (1, 2)))
-    assert found == {key: TABLE.slice(i) for i, key in enumerate(holders)}
-    assert sorted(target[0] for caller, target in calls if caller == "a:0") == ["a", "b", "c"]
+    def is_up(self, url):
+        return True
+
+    def answers(self, url):
+        return url not in self.network.paused
+
+    async def fetch(self, url, rpc, message, *_, **__):
+        network = self.network
+        network.calls.append((self.url, url, rpc))
+        if url in network.dead:
+            raise Unreachable(url)
+        if url in network.paused:
+            await network.resumed.wait()
+        answer = await network._handlers[url][rpc](message, None)
+        reply, bulk = (answer.reply, b"".join(answer.bulk)) if isinstance(answer, WithBulk) else (answer, b"")
+        network.sent[url] += len(bulk)
+        return reply, memoryview(bulk)
 
 
-async def test_a_spilled_output_gives_the_same_slices_or_none(tmp_path):
+@pytest.fixture
+def network(tmp_path):
+    return Network(tmp_path)
+
+
+def sites_of(*slices):
+    return {each: ord(each.holder[0]) for each in slices}
+
+
+def shared(kept, holder):
+    return Shared(job="j", key="k", holder=holder, encoded=Bytes(len(kept.data), kept.digest))
+
+
+async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(network):
+    here, there = network.add("a0"), network.add("b0")
+    wanted = shared(there.put("k", Output(TABLE, offsets=[0, 1, 1_000])), "b0")
+    assert await here.broadcast.obtain(wanted, "a0", ["a0"]) == (TABLE, "a0")
+    whole, bucket = Slice("k", "a0"), Slice("k", "a0", (0, 1))
+    for node in here, network.add("a1"):
+        assert await node.exchange.of_site(Slices("j", [whole, bucket])) == {whole: TABLE}
+    assert here.cache.get("k", "j") is None
+
+
+async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_last_job(network):
+    node = network.add("a0", memory=1_000)
+    node.put("k", Output(TABLE), "first")
+    assert node.cache.has_room(100)
+    assert node.cache.rows("k", "second") == TABLE
+    node.cache.release("first")
+    assert node.cache.rows("k", "second") == TABLE
+    node.cache.release("second")
+    assert node.cache.get("k", "second") is None
+
+
+@pytest.mark.parametrize(("table", "memory"), [(TABLE, 1 << 30), (LARGE, 1 << 30), (LARGE, 1_000)])
+async def test_a_task_pulls_once_from_each_other_site(network, table, memory):
+    nodes = [network.add(f"{site}{i}", memory) for i, site in enumerate("aabbbc")]
+    for i, node in enumerate(nodes):
+        node.put(f"k{i}", Output(table, offsets=[0, i, len(table)]))
+    wanted = [Slice(f"k{i}", node.url, (1, 2)) for i, node in enumerate(nodes)]
+    lost, inbox = Slice("lost", "b3", (1, 2)), nodes[0].inbox()
+    assert await inbox.fill("j", sites_of(*wanted, lost)) == [lost]
+    assert [inbox[each] for each in wanted] == [table.slice(i) for i in range(len(nodes))]
+    assert sorted(url[0] for caller, url, _ in network.calls if caller == "a0" and url[0] != "a") == [
+        "b",
+        "c",
+    ]
+
+
+async def test_neighbours_read_a_large_output_from_its_holders_memory(network):
+    reader, holder = network.add("a0"), network.add("a1")
+    loan = holder.put("k", Output(LARGE)).lend().reply
+    assert await reader.exchange.of_site(Slices("j", [whole := Slice("k", "a1")])) == {whole: LARGE}
+    assert network.sent["a1"] == 0
+
+    holder.cache.release("j")
+    other = holder.put("other", Output(LARGE.slice(1))).lend().reply
+    stale = msgspec.structs.replace(loan, descriptor=(*other.descriptor[:2], loan.descriptor[2]))
+    with pytest.raises(FileNotFoundError):
+        Encoded.borrowed(stale, None)
+
+
+async def test_a_silent_site_is_reported_once_and_its_slices_still_count_if_they_come(network):
+    inbox = network.add("a0").inbox()
+    for url in "b0", "c0":
+        network.add(url).put(url, Output(TABLE))
+    wanted = sites_of(Slice("b0", "b0"), late := Slice("c0", "c0"))
+    network.paused.add("c0")
+    assert await inbox.fill("j", wanted) == [late]
+    asyncio.get_running_loop().call_later(0.2, network.resumed.set)
+    assert await inbox.fill("j", wanted) == []
+    assert (inbox[late], len(network.calls)) == (TABLE, 2)
+
+
+@pytest.mark.parametrize("dead", [(), ("B0", "C0")])
+async def test_a_shared_table_enters_each_box_once_and_no_node_sends_much_of_it(network, dead):
+    keepers = [network.add(f"{site}0") for site in "ABCDEFGHIJKLMNOPQRSTUVWX"]
+    relays = [keeper.url for keeper in keepers]
+    kept = network.add("z0").put("k", Output(LARGE))
+    network.dead.update(dead)
+    pairs = [
+        (node, keeper)
+        for keeper in keepers
+        if keeper.url not in dead
+        for node in (keeper, network.add(keeper.url[0] + "1"))
+    ]
+    found = await asyncio.gather(
+        *(node.broadcast.obtain(shared(kept, "z0"), keeper.url, relays) for node, keeper in pairs)
+    )
+    assert found == [(LARGE, keeper.url) for _, keeper in pairs]
+    assert max(network.sent.values()) < 5 * len(kept.data)
+    assert network.sent.total() < (len(keepers) + 3) * len(kept.data)
+
+
+async def test_pieces_of_other_bytes_are_never_put_together(network):
+    keepers = [network.add(f"{site}0") for site in "ABCDEF"]
+    wanted = shared(Encoded.of(Output(LARGE)), "z0")
+    network.add("z0").put("k", Output(pa.table({"x": range(1, 400_001)})))
+    with pytest.raises(NotFound):
+        await keepers[0].broadcast.obtain(wanted, "A0", [keeper.url for keeper in keepers])
+
+
+async def test_a_spilled_output_gives_the_same_slices_or_none(network):
     table = pa.table({"x": range(200_000), "y": ["a", None] * 100_000}, metadata={"kept": "yes"})
     output = Output(table, offsets=[0, 0, 7, 70_000, 200_000, 200_000])
-    cache = Cache(Board(tmp_path, cores=1, memory=1_000), tmp_path)
-    await cache.put("k", "j", output)
+    node = network.add("a0", memory=1_000)
+    spilled = node.put("k", output)
     for buckets in [None, *itertools.combinations(range(6), 2)]:
-        assert cache.rows("k", "j", buckets).equals(output.slice(buckets), check_metadata=True)
+        assert node.cache.rows("k", "j", buckets).equals(output.slice(buckets), check_metadata=True)
 
-    os.pwrite(cache._entries["k"].output._file.fileno(), b"rot", 5_000)
-    assert cache.rows("k", "j", (1, 2)) is None
-    assert cache.report("k", "j") is None
+    os.pwrite(spilled._file.fileno(), b"rot", 5_000)
+    assert node.cache.rows("k", "j", (1, 2)) is None
+    assert node.cache.get("k", "j") is None

@@ -62,6 +62,9 @@ class StageTrace(msgspec.Struct, kw_only=True):
     """Bytes: the most that one node held while it ran a task of this stage."""
     bytes_moved: int = 0
     """Bytes that the stage's tasks pulled."""
+    times: dict[str, tuple[float, float]] = {}
+    """Where a task's seconds went, as (median, most): to `dispatch`, which is planning, queueing at the
+    coordinator and messages both ways; to `pull` its inputs; to `wait` for its turn; and to `run`."""
     picks: int = 0
     """The candidates that the level below sent to this stage."""
     demand: int = 0

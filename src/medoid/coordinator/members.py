@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import defaultdict
 
 import msgspec
 
@@ -38,9 +39,13 @@ class Members:
             nodes = [records.decode(entry.value, NodeInfo) for entry in await self._etcd.scan(_NODES)]
             if changed.revision > self._revision:
                 self.nodes, self._revision = {node.name: node for node in nodes}, changed.revision
+                machines = defaultdict[str, list[str]](list)
+                for node in nodes:
+                    machines[node.machine].append(node.url)
+                self._peers.kin = {node.url: machines[node.machine] for node in nodes}
 
     async def keep_warm(self) -> None:
-        """Hold two connections to each node, for a task and its ping: a thousand handshakes take seconds."""
+        """Hold two connections to each node, for a call and its ping: a thousand handshakes take seconds."""
         for node in list(self.nodes.values()):
             if time.monotonic() - self._warmed.get(node.url, -math.inf) > KEEP_CONNECTIONS / 2:
                 self._warmed[node.url] = time.monotonic()

@@ -37,6 +37,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),
+            queries.sites.run(),
             data.background(),
             api.run(),
         ):

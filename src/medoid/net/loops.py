@@ -87,3 +87,25 @@ class SingleFlight(Generic[T]):
                 task.cancel()
                 if self._flights.get(key) is flight:
                     del self._flights[key]
+
+
+class Lingering(Generic[T]):
+    """One run for each key, which no caller can cancel. A success also answers for some seconds more."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds = seconds
+        self._runs: dict[Hashable, asyncio.Future[T]] = {}
+
+    def start(self, key: Hashable, work: Callable[[], Awaitable[T]]) -> asyncio.Future[T]:
+        """Await it under `asyncio.shield`."""
+
+        def ended(run: asyncio.Future[T]) -> None:
+            if run.cancelled() or run.exception():
+                del self._runs[key]
+            else:
+                run.get_loop().call_later(self._seconds, self._runs.pop, key)
+
+        if key not in self._runs:
+            self._runs[key] = asyncio.ensure_future(work())
+            self._runs[key].add_done_callback(ended)
+        return self._runs[key]

@@ -6,10 +6,11 @@ any reply counts as an answer.
 """
 
 import asyncio
+import contextlib
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self
 
@@ -21,9 +22,10 @@ from medoid.net.security import Security
 from medoid.net.server import PING
 from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
 
-PING_AFTER = 0.5
+PING_AFTER = 0.4
 PATIENCE = 1.5
 _MOST_PATIENCE = 6.0
+_SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
 
@@ -39,9 +41,6 @@ class _Peer:
     answers: int = 0
     calls: set[asyncio.Timeout] = field(default_factory=set)
     probe: asyncio.Task[bool] | None = None
-
-    def heard(self) -> None:
-        self.up, self.quiet_since, self.answers = True, time.monotonic(), self.answers + 1
 
 
 def open_session(security: Security, keep_seconds: float = 30) -> aiohttp.ClientSession:
@@ -79,6 +78,10 @@ class Peers:
         self._awaited: set[str] = set()
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
+        self.silent: set[str] = set()
+        """Peers whose answer to a ping is overdue, though they are not yet given up."""
+        self.kin: Mapping[str, Sequence[str]] = {}
+        """The peers that may fail along with each. They are pinged too when it stops answering."""
 
     async def __aenter__(self) -> Self:
         self._session = open_session(self._security, self._keep_seconds)
@@ -98,21 +101,52 @@ class Peers:
         self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
+        async with self.watching(url, timeout):
+            return await self._exchange(url, rpc, Body(message, bulk))
+
+    async def open_line(self, url: str, path: str) -> aiohttp.ClientWebSocketResponse:
+        """Call it while `watching`."""
+        line = await self._session.ws_connect(
+            url + path,
+            headers={"Authorization": self._security.header},
+            max_msg_size=0,
+            timeout=aiohttp.ClientWSTimeout(ws_close=_TICK),
+        )
+        self.heard(url)
+        return line
+
+    @contextlib.asynccontextmanager
+    async def watching(self, url: str, timeout: float | None) -> AsyncIterator[asyncio.Timeout]:
+        """Ends the block with Unreachable if the peer fails or stays silent."""
+        try:
+            async with asyncio.timeout(timeout) as deadline:
+                self.expect(url, deadline)
+                try:
+                    yield deadline
+                finally:
+                    self.stop_expecting(url, deadline)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            if self._peers[url].up:
+                self._probe_kin(url)
+            self._peers[url].up = False
+            raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
+
+    def expect(self, url: str, deadline: asyncio.Timeout) -> None:
+        """The peer owes an answer. If it is given up, the deadline passes."""
         peer = self._peers[url]
         if not peer.calls:
             peer.quiet_since = time.monotonic()
+        peer.calls.add(deadline)
         self._awaited.add(url)
         self._wake.set()
-        try:
-            async with asyncio.timeout(timeout) as deadline:
-                peer.calls.add(deadline)
-                try:
-                    return await self._exchange(url, rpc, Body(message, bulk))
-                finally:
-                    peer.calls.discard(deadline)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            peer.up = False
-            raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
+
+    def stop_expecting(self, url: str, deadline: asyncio.Timeout) -> None:
+        self._peers[url].calls.discard(deadline)
+
+    def heard(self, url: str) -> None:
+        peer = self._peers[url]
+        peer.up, peer.quiet_since, peer.answers = True, time.monotonic(), peer.answers + 1
+        self.silent.discard(url)
 
     def is_up(self, url: str) -> bool:
         """False if the last attempt to reach the peer failed; it is then tried again in the background."""
@@ -120,6 +154,10 @@ class Peers:
         if not peer.up and time.monotonic() - peer.quiet_since > PING_AFTER:
             self._start_probe(url)
         return peer.up
+
+    def answers(self, url: str) -> bool:
+        """Like `is_up`, but quicker to say no: for choices that are cheap to get wrong."""
+        return self.is_up(url) and url not in self.silent
 
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""
@@ -137,11 +175,12 @@ class Peers:
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
             response = await post()  # a pooled connection may have outlived the peer's last process
         async with response:
-            peer = self._peers[url]
-            peer.heard()
+            self.heard(url)
             if response.status != 200:
                 raise from_status(response.status, msgspec.json.decode(await response.read())["error"])
-            return await read_body(response.content, response.content_length, rpc.reply, peer.heard)
+            return await read_body(
+                response.content, response.content_length, rpc.reply, lambda: self.heard(url)
+            )
 
     async def _watch(self) -> None:
         while True:
@@ -161,6 +200,10 @@ class Peers:
             peer.probe = asyncio.create_task(self._probe(url, peer))
         return peer.probe
 
+    def _probe_kin(self, url: str) -> None:
+        for other in self.kin.get(url, ()):
+            self._start_probe(other)
+
     def _patience(self) -> float:
         """When live peers are slow to answer, the machines are overloaded: retries would make it worse."""
         waited, when = self._slow_answer
@@ -176,11 +219,17 @@ class Peers:
         waited = 0.0
         while waited < self._patience() and not (await asyncio.wait([ping], timeout=_TICK))[0]:
             waited += _TICK
+            if peer.up and peer.answers == answers:
+                if waited == _TICK:
+                    self._probe_kin(url)
+                if waited >= _SILENT_AFTER * self._patience():
+                    self.silent.add(url)
         if ping.done() and peer.answers > answers and peer.up and waited * _MARGIN >= self._patience():
             self._slow_answer = waited, time.monotonic()
         ping.cancel()
         peer.quiet_since = time.monotonic()
         peer.up = peer.answers > answers
+        self.silent.discard(url)
         if not peer.up:
             for deadline in peer.calls:
                 if not deadline.expired():

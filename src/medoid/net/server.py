@@ -38,8 +38,7 @@ def serve(
     """Answer `rpc` with `handler(message, bulk)`, which is cancelled if the caller hangs up."""
 
     async def handle(request: web.Request) -> web.StreamResponse:
-        if not app[_SECURITY].admits(request.headers.get("Authorization", "")):
-            raise Unauthorized("this call needs the cluster's secret")
+        _check_secret(request)
         answer = await handler(*await read_body(request.content, request.content_length, rpc.message))
         body = Body(answer.reply, answer.bulk) if isinstance(answer, WithBulk) else Body(answer, ())
         if body.size <= SLICE:
@@ -51,6 +50,26 @@ def serve(
         return response
 
     app.router.add_post(rpc.path, handle)
+
+
+def serve_line(
+    app: web.Application, path: str, handler: Callable[[web.WebSocketResponse], Awaitable[None]]
+) -> None:
+    """Accept WebSockets, each for as long as its `handler` runs."""
+
+    async def handle(request: web.Request) -> web.StreamResponse:
+        _check_secret(request)
+        line = web.WebSocketResponse(max_msg_size=0, compress=False, timeout=0.1)
+        await line.prepare(request)
+        await handler(line)
+        return line
+
+    app.router.add_get(path, handle)
+
+
+def _check_secret(request: web.Request) -> None:
+    if not request.app[_SECURITY].admits(request.headers.get("Authorization", "")):
+        raise Unauthorized("this call needs the cluster's secret")
 
 
 @web.middleware

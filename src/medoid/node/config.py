@@ -1,5 +1,6 @@
 """How a node is set up."""
 
+import socket
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,3 +22,7 @@ class NodeConfig:
     """Cores for tasks, for the whole box."""
     memory: int
     """Bytes for tasks and their outputs, for the whole box."""
+
+    @property
+    def box(self) -> str:
+        return f"{socket.gethostname()}:{self.box_dir}"

@@ -14,19 +14,24 @@ from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import running
 from medoid.net.peers import Peers
-from medoid.net.server import make_app, run_until_signalled
+from medoid.net.server import make_app, run_until_signalled, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
+from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
+from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import JOIN, Join
+from medoid.protocol.tasks import LINE
 
 log = logging.getLogger(__name__)
+
+_KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
 
 
 async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     sys.setswitchinterval(0.001)  # after each system call the event loop must win the GIL back from a task
-    async with Peers(config.security) as peers:
+    async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board)
@@ -34,7 +39,10 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)
         runner.add_routes(app)
-        async with running(board.run(), files.scrub(), runner.background(), _join(config, peers)):
+        neighbours = Dispatcher(peers)
+        serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
+        work = board.run(), files.scrub(), runner.background(), neighbours.run(), _join(config, peers)
+        async with running(*work):
             await run_until_signalled(app, listener)
 
 
@@ -43,7 +51,7 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
     join = Join(
         name=config.name,
         machine=config.machine,
-        box=f"{socket.gethostname()}:{config.box_dir}",
+        box=config.box,
         cores=config.cores,
         memory=config.memory,
         url=config.url,

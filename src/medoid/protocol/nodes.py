@@ -1,11 +1,19 @@
 """How a node introduces itself."""
 
+import zlib
+from functools import cached_property
+
 import msgspec
 
 from medoid.net.wire import Rpc
 
 
-class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
+def site_of(box: str, machine: str) -> int:
+    """A *site* is the nodes that share both memory and fate. On real hardware that is a machine's."""
+    return zlib.crc32(f"{box} {machine}".encode())
+
+
+class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     name: str
     machine: str
     """The unit of failure: copies go on different machines."""
@@ -18,6 +26,10 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     algorithm: int
     draining: bool = False
     """Set by an operator: the node gets no new files, and its copies move away."""
+
+    @cached_property
+    def site(self) -> int:
+        return site_of(self.box, self.machine)
 
 
 class Join(NodeInfo, frozen=True, kw_only=True):

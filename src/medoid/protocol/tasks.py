@@ -1,16 +1,24 @@
-"""What a driver asks of a node's task runner, and what nodes ask of each other."""
+"""What travels on a line to a node: orders to run tasks, and news of how they went.
 
-import logging
+A driver sends one order to each site, to any of its nodes, which passes the tasks on to its neighbours.
+"""
 
 import msgspec
 
-from medoid.errors import Unavailable
 from medoid.jobs.tasks import Task
-from medoid.net.peers import Peers
-from medoid.net.wire import Rpc
 from medoid.protocol.files import FileRef, PartitionRef
 
-log = logging.getLogger(__name__)
+LINE = "/rpc/tasks.line"
+
+Place = tuple[str, int, str]
+"""An output and a node: stage, task, URL."""
+
+
+class Bytes(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded output that is in its holder's memory, and so can be sent in pieces."""
+
+    size: int
+    digest: int
 
 
 class Source(msgspec.Struct, frozen=True):
@@ -18,84 +26,96 @@ class Source(msgspec.Struct, frozen=True):
 
     holders: list[str]
     """For each source task, the URL of the node that holds its output."""
-    via: list[str] = []
-    """The nodes that relay a widely shared output, nearest first."""
+    sites: list[int]
+    """The site of each of those."""
+    shared: bool = False
+    """Many tasks need this one output whole, so it comes by way of the order's relays."""
+    encoded: Bytes | None = None
 
 
-class Relayed(msgspec.Struct, frozen=True, kw_only=True):
-    """A table that many nodes need, and the way to it: a task's output, or a job's attachment."""
+class Order(msgspec.Struct, frozen=True, kw_only=True):
+    """What the tasks of one stage on one site have in common."""
 
-    job: str
-    key: str
-    via: list[str]
-    holder: str | None = None
-    file: FileRef | None = None
-
-
-class RunTask(msgspec.Struct, frozen=True, kw_only=True):
     job: str
     team: str
     algorithm: int
     digest: str
     """Of all that the job's outputs depend on."""
     plan: msgspec.Raw
-    """The graph's Job, encoded once for all tasks."""
+    """The contract's Job, encoded once for all tasks."""
     stage: str
+    files: dict[str, FileRef]
+    """The job's attachments."""
+    relays: list[str]
+    """One node of each box that takes part in the stage."""
+    keeper: str | None
+    """The relay on this box, which fetches shared tables for it."""
+    quick: bool
+    due: float
+    """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
+
+
+class Start(msgspec.Struct, frozen=True, array_like=True):
+    node: str
+    """Its URL."""
     task: Task
     partition: PartitionRef | None
     sources: list[Source]
-    attachments: dict[str, Relayed]
     threads: int
-    box_seconds: float
-    """Estimated time that this stage needs on the node's box."""
-    spare: bool = False
+    spare: bool
     """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
 
 
-class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+class Run(msgspec.Struct, frozen=True, tag=True):
+    order: Order
+    starts: dict[int, Start]
+    """By ticket: a number that the sender uses once."""
+
+
+class Cancel(msgspec.Struct, frozen=True, tag=True):
+    ticket: int
+
+
+class Release(msgspec.Struct, frozen=True, tag=True):
+    """The job has ended, so these nodes may free its outputs."""
+
+    job: str
+    nodes: list[str]
+
+
+class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True):
     report: bytes
+    encoded: Bytes | None = None
     cached: bool = False
     cpu_seconds: float = 0.0
     peak_memory: int = 0
     bytes_moved: int = 0
-    copies: list[tuple[str, int, str]] = []
-    """Relayed outputs, each with a node that now holds it too: (stage, task, URL)."""
+    pull: float = 0.0
+    wait: float = 0.0
+    run: float = 0.0
 
 
-class Lost(msgspec.Struct, frozen=True, tag=True):
-    """The task did not run, because these outputs could not be pulled: (stage, task, URL tried)."""
+class Lost(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The task did not run, because these outputs could not be pulled."""
 
-    outputs: list[tuple[str, int, str]]
+    outputs: list[Place]
 
 
-class Slices(msgspec.Struct, frozen=True):
-    job: str
-    holders: dict[str, str]
-    """For each output's key, the URL of the node that has it."""
-    buckets: tuple[int, int] | None = None
+class Failed(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    status: int
+    error: str
+
+
+class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The task goes on. Its box now holds a copy of a shared output."""
+
+    output: Place
+
+
+Command = Run | Cancel | Release
+News = Done | Lost | Failed | Copied
 
 
 def output_key(digest: str, stage: str, index: int) -> str:
     """The plan is a pure function, so a task's place in it names its inputs."""
     return f"{digest}/{stage}/{index}"
-
-
-RUN: Rpc[RunTask, Done | Lost] = Rpc("tasks.run", RunTask, Done | Lost)  # type: ignore[arg-type]
-PULL = Rpc("tasks.pull", Slices, dict[str, int])
-"""The reply has the size of each slice in the bulk bytes. It leaves out those that are not to be had."""
-RELAY = Rpc("tasks.relay", Relayed, type(None))
-RELEASE = Rpc("tasks.release", str, type(None))
-"""The job with this ID has ended."""
-
-
-async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[str, memoryview]:
-    """The encoded slices, by key, that a node could give."""
-    found = {}
-    try:
-        sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
-    except Unavailable as error:
-        log.info("a pull failed: %s", error, extra={"job": slices.job})
-        return {}
-    for key, size in sizes.items():
-        found[key], bulk = bulk[:size], bulk[size:]
-    return found

@@ -8,9 +8,13 @@ _OPTIONS = pa.ipc.IpcWriteOptions(allow_64bit=True)
 
 def encode_table(table: pa.Table) -> pa.Buffer:
     sink = pa.BufferOutputStream()
+    write_table(table, sink)
+    return sink.getvalue()
+
+
+def write_table(table: pa.Table, sink: pa.NativeFile) -> None:
     with pa.ipc.new_stream(sink, table.schema, options=_OPTIONS) as writer:
         writer.write_table(table)
-    return sink.getvalue()
 
 
 def decode_table(data: bytes | memoryview | pa.Buffer) -> pa.Table:

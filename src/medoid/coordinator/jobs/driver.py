@@ -4,8 +4,9 @@ A task is *wanted* while its stage is the current one, or while a wanted task ne
 pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
+import itertools
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement, with_room
@@ -24,6 +25,10 @@ _IN_FLIGHT_PER_CORE = 2
 _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
 _WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
 _RELAY_FROM = 5  # tasks that pull one whole output
+_STEALING_DEPTH = 16  # of each queue's last tasks
+
+_Inputs = dict[tuple[str, tuple[int, int]], Source | None]
+"""One step's memo of where each span of outputs is."""
 
 
 class Stuck(Unavailable):
@@ -42,6 +47,8 @@ class Driver:
         self._in_flight = Counter[str]()
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
+        self._indexed: Mapping[str, NodeInfo] | None = None
+        self._by_url: dict[str, NodeInfo] = {}
         self._next_review = self._last_success = 0.0
         self._plan_ended = False
 
@@ -78,15 +85,19 @@ class Driver:
         if isinstance(outcome, Done):
             return self._succeed(slot, attempt, outcome, now)
         if isinstance(outcome, Busy) and attempt.spare:
-            slot.tries -= 1
-            slot.stage.trace.retries -= 1
+            self._uncount(slot)
             self._full_until[attempt.node.box] = now + _FULL_FOR
-        elif isinstance(outcome, Lost) and self._doubts(slot, outcome):
-            slot.unreached.update(url for _, _, url in outcome.outputs)
+        elif isinstance(outcome, Lost) and not (outcome := self._believed(slot, outcome)).outputs:
+            self._uncount(slot)
         else:
             self._fail(slot, attempt, outcome, now)
         if not slot.attempts:
             self._wanted.move(slot, State.UNPLACED)
+
+    def copied(self, stage: str, index: int, url: str) -> None:
+        """One more node can give an output."""
+        if url not in (holders := self._stages[stage].slots[index].holders):
+            holders.append(url)
 
     def lose(self, stage: str, index: int, url: str, now: float) -> None:
         """A node cannot give an output that it was thought to hold."""
@@ -94,35 +105,40 @@ class Driver:
         if url in slot.holders:
             slot.holders.remove(url)
             # It may be cut off from its readers alone, and would gladly answer the driver again.
-            slot.resting[self._names().get(url, "")] = now + 1
+            if node := self._node_at(url):
+                slot.resting[node.name] = now + 1
         if self._plan_ended and slot.stage is self._current and not slot.holders:
             self._want(slot)
 
     def lose_silent(self, first: int, now: float) -> None:
         """Make again each result, from the `first` on, whose holder is down."""
-        names = self._names()
         for slot in self._current.slots[first:]:
-            for url in [url for url in slot.holders if not self._world.is_up(names.get(url, ""))]:
+            for url in [url for url in slot.holders if not self._live(url)]:
                 self.lose(slot.stage.trace.name, slot.task.index, url, now)
 
-    def step(self, now: float) -> list[Attempt | Stop]:
-        """What to do next; or the error that refuses the job. Call it after events, and every so often."""
+    def step(self, now: float, silent: Collection[str] = ()) -> list[Attempt | Stop]:
+        """What to do next; or the error that refuses the job. Call it after events, and every so often.
+
+        `silent` names nodes that have just stopped answering, and whose attempts may yet succeed.
+        """
         if not self._wanted and not self._plan_ended:
             self._advance(now)
         commands: list[Attempt | Stop] = []
+        if review := now >= self._next_review:
+            self._next_review = now + 0.1
+            self._steal()
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
         seen: set[Slot] = set()
         while True:
-            inputs: dict[Pull, list[str] | None] = {}
+            inputs: _Inputs = {}
             for slot in [slot for slot in self._wanted.slots(State.UNPLACED) if slot not in seen]:
                 seen.add(slot)
                 self._place(slot, inputs, now)
             commands += self._start_queued(inputs, now)
             if seen.issuperset(self._wanted.slots(State.UNPLACED)):
                 break
-        if now >= self._next_review:
-            self._next_review = now + 0.1
-            commands += self._review(now)
+        if review:
+            commands += self._review(now, silent)
         stops, self._stops = self._stops, []
         return [*stops, *commands]
 
@@ -135,14 +151,19 @@ class Driver:
         troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted.slots() if slot.trouble)
         return min(troubles, default=(0, None))[1]
 
-    def _names(self) -> dict[str, str]:
-        return {node.url: node.name for node in self._world.nodes().values()}
+    def _node_at(self, url: str) -> NodeInfo | None:
+        if (nodes := self._world.nodes()) is not self._indexed:
+            self._indexed, self._by_url = nodes, {node.url: node for node in nodes.values()}
+        return self._by_url.get(url)
+
+    def _live(self, url: str) -> NodeInfo | None:
+        node = self._node_at(url)
+        return node if node and self._world.is_up(node.name) else None
 
     def _advance(self, now: float) -> None:
         for name, done in self._stages.items():
             if name not in self._reports:
-                self._reports[name] = [slot.report or b"" for slot in done.slots]
-                done.trace.seconds = now - done.started
+                self._reports[name] = done.close(now)
         planned = self._plan(self._reports)
         if planned is None:
             self._plan_ended = True
@@ -153,7 +174,11 @@ class Driver:
             trace=StageTrace.of(planned),
             placement=Placement(nodes, self._world.is_up, self._seed + planned.name),
             started=now,
-            shared={pull for pull, count in pulls.items() if count >= _RELAY_FROM},
+            shared={
+                pull
+                for pull, count in pulls.items()
+                if count >= _RELAY_FROM and pull.tasks[1] - pull.tasks[0] == 1
+            },
         )
         stage.slots = [Slot(stage, task) for task in planned.tasks]
         for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
@@ -163,22 +188,27 @@ class Driver:
         if slot.state is State.IDLE:
             self._wanted.move(slot, State.UNPLACED)
 
-    def _holders(self, pull: Pull) -> list[str] | None:
-        """A live holder of each of a pull's sources, or None: those without one are then wanted again."""
-        names, urls = self._names(), []
-        for slot in self._stages[pull.stage].slots[slice(*pull.tasks)]:
-            if url := next((url for url in slot.holders if self._world.is_up(names.get(url, ""))), None):
-                urls.append(url)
+    def _holders(self, stage: str, span: tuple[int, int]) -> Source | None:
+        """A live holder of each of these outputs, or None: those without one are then wanted again."""
+        nodes = []
+        for slot in self._stages[stage].slots[slice(*span)]:
+            if node := next(filter(None, map(self._live, slot.holders)), None):
+                nodes.append(node)
             else:
                 self._want(slot)
-        return urls if len(urls) == pull.tasks[1] - pull.tasks[0] else None
+        if len(nodes) < span[1] - span[0]:
+            return None
+        return Source([node.url for node in nodes], [node.site for node in nodes])
 
-    def _sources(self, slot: Slot, inputs: dict[Pull, list[str] | None]) -> list[list[str]] | None:
-        """The holders for each of a task's pulls, or None if it must wait. `inputs` is one step's memo."""
-        spans = [Pull(pull.stage, pull.tasks) for pull in slot.task.pulls]
-        inputs.update({span: self._holders(span) for span in spans if span not in inputs})
-        found = [urls for span in spans if (urls := inputs[span]) is not None]
-        return found if len(found) == len(spans) else None
+    def _sources(self, slot: Slot, inputs: _Inputs) -> list[Source] | None:
+        """The holders for each of a task's pulls, or None if it must wait."""
+        found = []
+        for pull in slot.task.pulls:
+            if (span := (pull.stage, pull.tasks)) not in inputs:
+                inputs[span] = self._holders(*span)
+            if source := inputs[span]:
+                found.append(source)
+        return found if len(found) == len(slot.task.pulls) else None
 
     def _choose(self, slot: Slot, now: float, full: Collection[str] = ()) -> NodeInfo | None:
         partition = slot.task.partition
@@ -187,7 +217,7 @@ class Driver:
         avoid.update(attempt.node.name for attempt in slot.attempts)
         return slot.stage.placement.choose(slot.task, holders, avoid, full, again=slot.tries > 0)
 
-    def _place(self, slot: Slot, inputs: dict[Pull, list[str] | None], now: float) -> None:
+    def _place(self, slot: Slot, inputs: _Inputs, now: float) -> None:
         if self._sources(slot, inputs) is None:
             return
         node = slot.node
@@ -201,7 +231,7 @@ class Driver:
         elif not slot.trouble:
             self._note_trouble(slot, "no node that can run it is up", now)
 
-    def _start_queued(self, inputs: dict[Pull, list[str] | None], now: float) -> Iterator[Attempt]:
+    def _start_queued(self, inputs: _Inputs, now: float) -> Iterator[Attempt]:
         """A box gets only a little more than it can run, so that the rest can still go elsewhere."""
         for box, queue in list(self._queues.items()):
             while queue:
@@ -220,9 +250,9 @@ class Driver:
             if not queue:
                 del self._queues[box]
 
-    def _start(self, slot: Slot, node: NodeInfo, sources: list[list[str]], now: float) -> Attempt:
+    def _start(self, slot: Slot, node: NodeInfo, sources: list[Source], now: float) -> Attempt:
         stage, task = slot.stage, slot.task
-        relays = stage.placement.relays(node) if len(stage.slots) >= _RELAY_FROM else []
+        relayed = len(stage.slots) >= _RELAY_FROM
         # A task that had to move, or is late, holds up the whole job.
         threads = node.cores if slot.moved or slot.attempts else stage.placement.threads(task, node)
         attempt = Attempt(
@@ -232,11 +262,9 @@ class Driver:
             started=now,
             threads=threads,
             box_seconds=stage.placement.box_seconds(node),
-            sources=[
-                Source(urls, relays * (pull in stage.shared))
-                for pull, urls in zip(task.pulls, sources, strict=True)
-            ],
-            relays=relays,
+            sources=[self._for(node, stage, *pair) for pair in zip(task.pulls, sources, strict=True)],
+            relays=stage.placement.relays if relayed else [],
+            keeper=stage.placement.keeper(node) if relayed else None,
             spare=any(self._world.is_up(other.node.name) for other in slot.attempts)
             and now - (slot.late_since or now) < _WEDGED_AFTER,
         )
@@ -246,51 +274,79 @@ class Driver:
         self._in_flight[node.box] += 1
         return attempt
 
-    def _review(self, now: float) -> Iterator[Attempt]:
+    def _for(self, node: NodeInfo, stage: StageRun, pull: Pull, source: Source) -> Source:
+        """A whole output comes by relay if many need it, and else from a copy on the node's site, if any."""
+        if pull.buckets is not None or len(source.holders) != 1:
+            return source
+        slot = self._stages[pull.stage].slots[pull.tasks[0]]
+        if pull in stage.shared:
+            return Source(source.holders, source.sites, shared=True, encoded=slot.encoded)
+        near = (other for url in slot.holders if (other := self._live(url)) and other.site == node.site)
+        return Source([holder.url], [node.site]) if (holder := next(near, None)) else source
+
+    def _steal(self) -> None:
+        """Move queued tasks to other holders of their partitions, on boxes that have run out of work."""
+        taken = Counter[str]()
+
+        def is_idle(node: NodeInfo) -> bool:
+            return node.box not in self._queues and self._in_flight[node.box] + taken[node.box] < node.cores
+
+        for queue in self._queues.values():
+            for slot, node in itertools.islice(reversed(queue), _STEALING_DEPTH):
+                if slot.state is State.QUEUED and slot.node is node and slot.task.partition is not None:
+                    placement, holders = slot.stage.placement, self._world.holders(slot.task.partition)
+                    if not slot.tries and (thief := placement.idle_holder(holders, is_idle)):
+                        placement.assign(slot.task, thief)
+                        taken[thief.box] += 1
+                        slot.node = thief
+                        self._wanted.move(slot, State.UNPLACED)
+            while queue and queue[-1][0].node is not queue[-1][1]:
+                queue.pop()
+
+    def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""
         running = self._wanted.slots(State.RUNNING)
-        since, reason = self._worst_trouble() or (now, "")
-        if now - since > STUCK_SECONDS and not running:
+        since, reason = (None if running else self._worst_trouble()) or (now, "")
+        if now - since > STUCK_SECONDS:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+        for slot in running if silent else ():
+            if all(attempt.node.name in silent for attempt in slot.attempts):
+                yield from self._back_up(slot, (), now)
         full = {box for box, until in self._full_until.items() if until > now}
         for slot in late_slots(running, now):
             slot.late_since = slot.late_since or now
-            if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now, full)):
-                yield self._start(slot, node, sources, now)
+            yield from self._back_up(slot, full, now)
+
+    def _back_up(self, slot: Slot, full: Collection[str], now: float) -> Iterator[Attempt]:
+        if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now, full)):
+            yield self._start(slot, node, sources, now)
 
     def _succeed(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
         if slot.report not in (None, done.report):
             raise Error(
                 f"{attempt.stage} task {attempt.task.index} gave another answer on {attempt.node.name}"
             )
-        trace, self._last_success = slot.stage.trace, now
-        trace.done += slot.report is None
-        trace.cached += done.cached
-        trace.cpu_seconds += done.cpu_seconds
-        trace.bytes_moved += done.bytes_moved
-        trace.peak_memory = max(trace.peak_memory, done.peak_memory)
-        if not done.cached:
-            slot.stage.durations.append(now - attempt.started)
-        slot.report, slot.holders = done.report, [attempt.node.url]
-        for stage, index, url in done.copies:
-            holders = self._stages[stage].slots[index].holders
-            if url not in holders:
-                holders.append(url)
+        self._last_success = now
+        slot.stage.record(slot, attempt, done, now)
+        slot.report, slot.encoded, slot.holders = done.report, done.encoded, [attempt.node.url]
         self._drop(slot)
         if not self._current.wanted:
             for needless in self._wanted.slots():
                 self._drop(needless)
 
-    def _doubts(self, slot: Slot, lost: Lost) -> bool:
-        """Whether the holders may only have been busy: asking again is cheaper than running them again."""
-        names = self._names()
-        return all(
-            url not in slot.unreached and self._world.is_up(names.get(url, "")) for *_, url in lost.outputs
-        )
+    def _believed(self, slot: Slot, lost: Lost) -> Lost:
+        """A holder that is up may only have been busy, and asking again is cheaper than running again."""
+        sure = [place for place in lost.outputs if place[2] in slot.unreached or not self._live(place[2])]
+        slot.unreached.update(url for *_, url in lost.outputs)
+        return Lost(sure)
+
+    def _uncount(self, slot: Slot) -> None:
+        """The attempt computed nothing."""
+        slot.tries -= 1
+        slot.stage.trace.retries -= slot.tries > 0
 
     def _fail(self, slot: Slot, attempt: Attempt, outcome: Lost | Error, now: float) -> None:
         if isinstance(outcome, Lost):
-            slot.unreached.update(url for _, _, url in outcome.outputs)
             for output in outcome.outputs:
                 self.lose(*output, now)
             reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"

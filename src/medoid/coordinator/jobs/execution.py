@@ -1,9 +1,9 @@
 """Carries out a driver's commands: the I/O around the state machine."""
 
 import asyncio
-import contextlib
 import logging
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -16,20 +16,27 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.sites import Sites
 from medoid.coordinator.jobs.state import Attempt, World
-from medoid.errors import Busy, Error, Unavailable
+from medoid.errors import Busy, Error, Unavailable, from_status
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.loops import every, running
-from medoid.net.peers import PING_AFTER
-from medoid.protocol import tasks as calls
+from medoid.protocol.dispatch import Ticket
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.tasks import Done, Lost, Relayed, RunTask, Slices, pull_slices
+from medoid.protocol.outputs import Slice, Slices, pull_slices
+from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Start, output_key
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
-_releases: set[asyncio.Future] = set()  # the event loop keeps only weak references
+
+_BIG_PAIRS = 10**12  # points times picks
+_QUICK_SECONDS = 1.0
+"""A stage that needs no longer than this on a box goes in the box's quick lane."""
+_BIG_JOBS_QUICK_SECONDS = 0.1
+_STEP_EVERY = 0.1
+_SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
 
 
 def digest_of(*parts: object) -> str:
@@ -47,25 +54,31 @@ class Work:
     attachments: Mapping[str, str]
     """The name of each one's blob."""
 
+    @property
+    def big(self) -> bool:
+        return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0)) > _BIG_PAIRS
+
 
 class Execution:
     """One job on the nodes. Leaving the context stops its tasks and frees their outputs."""
 
-    def __init__(self, context: Context, data: Data, work: Work) -> None:
-        self._context = context
+    def __init__(self, context: Context, data: Data, sites: Sites, work: Work) -> None:
+        self._peers = context.peers
         self._data = data
+        self._sites = sites
         self._work = work
         self._plan = msgspec.Raw(msgspec.msgpack.encode(work.job))
+        self._quick_seconds = _BIG_JOBS_QUICK_SECONDS if work.big else _QUICK_SECONDS
+        self._began = time.monotonic()
         self._partitions: list[PartitionRef] = []
         self._files: dict[str, FileRef] = {}
-        self._calls: dict[Attempt, asyncio.Task[None]] = {}
+        self._tickets: dict[Attempt, Ticket] = {}
+        self._checks: set[asyncio.Task[None]] = set()
         self._ended: list[tuple[Attempt, Done | Lost | Error]] = []
         self._wake = asyncio.Event()
-        self._used: set[str] = set()
+        self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
-        world = World(
-            self._nodes, context.members.is_up, lambda partition: self._partitions[partition].holders
-        )
+        world = World(sites.nodes, sites.answers, lambda partition: self._partitions[partition].holders)
         self.driver = Driver(partial(next_stage, work.job), world, work.digest)
 
     async def __aenter__(self) -> Self:
@@ -73,11 +86,14 @@ class Execution:
         return self
 
     async def __aexit__(self, *_: Any) -> None:
-        for call in self._calls.values():
-            call.cancel()
-        if not self.keep_outputs:
-            _releases.add(release := asyncio.ensure_future(self._release()))
-            release.add_done_callback(_releases.discard)
+        for ticket in self._tickets.values():
+            self._sites.cancel(ticket)
+        for check in self._checks:
+            check.cancel()
+        if not self.keep_outputs:  # the result goes out first
+            asyncio.get_running_loop().call_later(
+                0.1, self._sites.release, self._work.id, self._used.values()
+            )
 
     async def outputs(self) -> AsyncIterator[Output]:
         """Run the job, and give the outputs of its last stage in order."""
@@ -89,92 +105,90 @@ class Execution:
 
     async def _fetch(self, index: int) -> Output | None:
         stage, url, report = self.driver.result(index)
-        key = calls.output_key(self._work.digest, stage, index)
-        async with running(self._probe_if_slow()):
-            found = await pull_slices(self._context.peers, url, Slices(self._work.id, {key: url}))
-            if found:
-                return Output(decode_table(found[key]), report)
-            await asyncio.sleep(0.2)  # for the probes that began with the failed call's own
+        wanted = Slice(output_key(self._work.digest, stage, index), url)
+        if found := await pull_slices(self._peers, url, Slices(self._work.id, [wanted])):
+            return Output(decode_table(found[wanted]), report)
         self.driver.lose(stage, index, url, time.monotonic())
         self.driver.lose_silent(index, time.monotonic())
         return None
 
-    async def _probe_if_slow(self) -> None:
-        """A silent node's neighbours are likely silent too, and finding that out one by one takes long."""
-        await asyncio.sleep(PING_AFTER)
-        await asyncio.gather(*map(self._context.peers.probe, self._used))
-
     async def _drive(self) -> None:
-        async with running(self._follow_files()):
+        async with running(self._follow_files(), self._tick()):
             while True:
+                self._wake.clear()
                 now = time.monotonic()
                 ended, self._ended = self._ended, []
                 for attempt, outcome in ended:
                     self.driver.ended(attempt, outcome, now)
-                for command in self.driver.step(now):
+                orders = defaultdict[tuple[str, int], list[Attempt]](list)
+                for command in self.driver.step(now, self._sites.silent()):
                     if isinstance(command, Attempt):
-                        self._calls[command] = asyncio.create_task(self._attempt(command))
-                    elif call := self._calls.pop(command.attempt, None):
-                        call.cancel()
+                        orders[command.stage, command.node.site].append(command)
+                    elif ticket := self._tickets.pop(command.attempt, None):
+                        self._sites.cancel(ticket)
+                for attempts in orders.values():
+                    self._start(attempts)
                 if self.driver.finished:
                     return
-                self._wake.clear()
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._wake.wait(), 0.1)
+                await self._wake.wait()
 
-    async def _attempt(self, attempt: Attempt) -> None:
-        work, task = self._work, attempt.task
-        call = RunTask(
+    async def _tick(self) -> None:
+        while True:
+            await asyncio.sleep(_STEP_EVERY)
+            self._wake.set()
+
+    def _start(self, attempts: list[Attempt]) -> None:
+        """They are of one stage, and on one site."""
+        work, first = self._work, attempts[0]
+        quick = first.box_seconds <= self._quick_seconds
+        order = Order(
             job=work.id,
             team=work.team,
             algorithm=ALGORITHM_VERSION,
             digest=work.digest,
             plan=self._plan,
-            stage=attempt.stage,
-            task=task,
-            partition=None if task.partition is None else self._partitions[task.partition],
-            sources=attempt.sources,
-            attachments={name: self._attachment(name, attempt) for name in task.attachments},
-            threads=attempt.threads,
-            box_seconds=attempt.box_seconds,
-            spare=attempt.spare,
+            stage=first.stage,
+            files=self._files,
+            relays=first.relays,
+            keeper=first.keeper,
+            quick=quick,
+            # In a burst of small jobs the oldest finishes before the next takes its cores.
+            due=first.box_seconds - (first.started - self._began) * quick,
         )
-        self._used.add(attempt.node.url)
-        outcome: Done | Lost | Error
-        try:
-            outcome = await self._context.peers.call(attempt.node.url, calls.RUN, call, timeout=None)
-            if isinstance(outcome, Lost):
-                await self._check_holders(outcome)
-        except Busy as error:
-            outcome = error
-        except Error as error:
-            log.info("%s task %d failed: %s", attempt.stage, task.index, error, extra={"job": work.id})
-            outcome = error
-        except Exception as fault:  # or the driver would wait for this attempt for ever
-            log.exception("a call to %s failed", attempt.node.name, extra={"job": work.id})
-            outcome = Error(f"internal error: {fault!r}")
-        self._calls.pop(attempt, None)
+        for attempt in attempts:
+            task, node = attempt.task, attempt.node
+            partition = None if task.partition is None else self._partitions[task.partition]
+            start = Start(node.url, task, partition, attempt.sources, attempt.threads, attempt.spare)
+            self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt))
+            self._used[node.url] = node
+        self._sites.start(first.node.site, [self._tickets[attempt] for attempt in attempts])
+
+    def _hear(self, attempt: Attempt, news: News) -> None:
+        if isinstance(news, Copied):
+            return self.driver.copied(*news.output)
+        del self._tickets[attempt]
+        if isinstance(news, Done):
+            return self._end(attempt, news)
+        self._checks.add(check := asyncio.create_task(self._look_into(attempt, news)))
+        check.add_done_callback(self._checks.discard)
+
+    def _end(self, attempt: Attempt, outcome: Done | Lost | Error) -> None:
         self._ended.append((attempt, outcome))
         self._wake.set()
 
-    async def _check_holders(self, lost: Lost) -> None:
-        """Give up the outputs whose holders do not answer this coordinator either."""
-        probes = {url: asyncio.ensure_future(self._context.peers.probe(url)) for *_, url in lost.outputs}
-        await asyncio.wait(probes.values(), timeout=PING_AFTER)
-        for stage, index, url in lost.outputs:
-            if not (probes[url].done() and probes[url].result()):
-                self.driver.lose(stage, index, url, time.monotonic())
-
-    def _attachment(self, name: str, attempt: Attempt) -> Relayed:
-        file = self._files[name]
-        return Relayed(job=self._work.id, key=f"file/{file.digest}", via=attempt.relays, file=file)
-
-    def _nodes(self) -> dict[str, NodeInfo]:
-        return {
-            name: node
-            for name, node in self._context.members.nodes.items()
-            if node.algorithm == ALGORITHM_VERSION
-        }
+    async def _look_into(self, attempt: Attempt, news: Lost | Failed) -> None:
+        """See whether the nodes that another could not reach answer this coordinator."""
+        if isinstance(news, Failed):
+            self._end(attempt, error := from_status(news.status, news.error))
+            if not isinstance(error, Busy):
+                where = f"{attempt.stage} task {attempt.task.index}"
+                log.info("%s failed: %s", where, error, extra={"job": self._work.id})
+                await self._peers.probe(attempt.node.url)
+            return
+        urls = filter(self._peers.answers, {url for *_, url in news.outputs})
+        if probes := [asyncio.ensure_future(self._peers.probe(url)) for url in urls]:
+            await asyncio.wait(probes, timeout=_SECOND_OPINION)
+        self._end(attempt, news)
 
     async def _follow_files(self) -> None:
         """Repair and compaction move files under a running job."""
@@ -187,10 +201,3 @@ class Execution:
             if (file := await self._data.blobs.find(blob)) is None:
                 raise Unavailable(f"the job's file {blob} is gone")
             self._files[name] = file
-
-    async def _release(self) -> None:
-        await asyncio.sleep(0.1)  # the result goes out first
-        peers = self._context.peers
-        await asyncio.gather(
-            *(peers.call(url, calls.RELEASE, self._work.id) for url in self._used), return_exceptions=True
-        )

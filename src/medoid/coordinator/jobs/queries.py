@@ -13,6 +13,7 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.admission import Admission
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
 from medoid.coordinator.jobs.frames import Frames
+from medoid.coordinator.jobs.sites import Sites
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Job, Kind, Output
 from medoid.rows.describe import Description
@@ -25,15 +26,15 @@ class Queries:
         self._context = context
         self._data = data
         self._admission = Admission()
+        self.sites = Sites(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM)).of
 
     @contextlib.asynccontextmanager
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
         """Wait for this coordinator to have room, then set the work up."""
-        pairs = sum(work.job.rows) * (work.job.request.k or work.job.attachments.get("ids", 0))
         async with (
-            self._admission.place(work.team, len(work.job.rows), pairs),
-            Execution(self._context, self._data, work) as execution,
+            self._admission.place(work.team, len(work.job.rows), work.big),
+            Execution(self._context, self._data, self.sites, work) as execution,
         ):
             yield execution
 

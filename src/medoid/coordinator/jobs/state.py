@@ -1,5 +1,7 @@
 """What a job's driver knows: of the cluster, and of each stage, task and attempt."""
 
+import statistics
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -8,7 +10,7 @@ from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.tasks import Source
+from medoid.protocol.tasks import Bytes, Done, Source
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,7 @@ MOVES = {
     (State.IDLE, State.UNPLACED): "its stage begins, or a wanted task needs its lost output",
     (State.UNPLACED, State.QUEUED): "it has its inputs and a node",
     (State.QUEUED, State.RUNNING): "the box has room",
-    (State.QUEUED, State.UNPLACED): "its node or an input went away meanwhile",
+    (State.QUEUED, State.UNPLACED): "its node or an input went away, or an idle box takes it over",
     (State.RUNNING, State.UNPLACED): "its last attempt failed",
     (State.RUNNING, State.IDLE): "an attempt succeeded, or its readers did without it",
     (State.QUEUED, State.IDLE): "its readers did without it",
@@ -60,6 +62,7 @@ class Attempt:
     box_seconds: float
     sources: list[Source]
     relays: list[str]
+    keeper: str | None
     spare: bool
     """It is only worth an idle core, since a live node has the task already."""
 
@@ -77,6 +80,7 @@ class Slot:
     task: Task
     state: State = State.IDLE
     report: bytes | None = None
+    encoded: Bytes | None = None
     holders: list[str] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     tries: int = 0
@@ -104,7 +108,38 @@ class StageRun:
     shared: set[Pull]
     slots: list[Slot] = field(default_factory=list)
     durations: list[float] = field(default_factory=list)
+    times: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     wanted: int = 0
+
+    def usual_duration(self) -> float | None:
+        """How long its tasks take, once half of them have shown it."""
+        if 2 * len(self.durations) < len(self.slots):
+            return None
+        self.durations.sort()
+        return self.durations[min(len(self.durations) - 1, len(self.slots) // 2)]
+
+    def record(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
+        trace = self.trace
+        trace.done += slot.report is None
+        trace.cached += done.cached
+        trace.cpu_seconds += done.cpu_seconds
+        trace.bytes_moved += done.bytes_moved
+        trace.peak_memory = max(trace.peak_memory, done.peak_memory)
+        if not done.cached and slot.report is None:
+            self.durations.append(now - attempt.started)
+            self.times["dispatch"].append(max(0, now - self.started - done.pull - done.wait - done.run))
+            self.times["pull"].append(done.pull)
+            self.times["wait"].append(done.wait)
+            self.times["run"].append(done.run)
+
+    def close(self, now: float) -> list[bytes]:
+        """Complete its trace, and give its reports."""
+        self.trace.seconds = now - self.started
+        self.trace.times = {
+            name: (round(statistics.median(times), 3), round(max(times), 3))
+            for name, times in self.times.items()
+        }
+        return [slot.report or b"" for slot in self.slots]
 
 
 class Wanted:

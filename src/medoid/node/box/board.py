@@ -15,7 +15,7 @@ import random
 import socket
 import time
 import zlib
-from collections.abc import AsyncIterator, Container
+from collections.abc import AsyncIterator, Callable, Container
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,11 +23,8 @@ import numpy as np
 
 from medoid.errors import Busy
 from medoid.node.box.memory import Heap
-from medoid.node.box.turns import FREE, ROW, RUNNING, WAITING, admit
+from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit
 from medoid.protocol.memory import KEPT_SHARE
-
-QUICK_SECONDS = 1.0
-"""Stages that need no longer than this on a box have their own lane, and never wait for long ones."""
 
 _NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
 """`held` is what a node holds beyond the memory of its running work. `kept` is the tables' part of that."""
@@ -49,12 +46,29 @@ class Need:
     threads: int = 0
     """Work with none waits only for memory."""
     team: str = ""
-    box_seconds: float = 0.0
-    """How long the box needs for this and the rest of its stage."""
+    quick: bool = True
+    due: float = 0.0
+    """Seconds from now."""
 
-    @property
-    def quick(self) -> bool:
-        return self.box_seconds <= QUICK_SECONDS
+
+class Turn:
+    def __init__(self, row: np.ndarray, dispatch: Callable[[], None]) -> None:
+        self._row = row
+        self._dispatch = dispatch
+        self.granted = asyncio.Event()
+        self.over = False
+
+    async def take_cores(self, threads: int) -> None:
+        """For work that began with none."""
+        self._row["threads"], self._row["state"] = threads, READY
+        self.granted.clear()
+        self._dispatch()
+        await self.granted.wait()
+
+    def give_up_cores(self) -> None:
+        if not self.over:
+            self._row["threads"] = 0
+            self._dispatch()
 
 
 class Board:
@@ -70,7 +84,7 @@ class Board:
         mapped = mmap.mmap(self._file, size)
         self._rows = np.frombuffer(mapped, ROW, _ROWS)
         self._nodes = np.frombuffer(mapped, _NODE, _ROWS, self._rows.nbytes)
-        self._mine: dict[int, tuple[Need, asyncio.Event]] = {}
+        self._mine: dict[int, Turn] = {}
         self._in_use = asyncio.Event()
         # An empty datagram tells a node that its turn may have come, or that memory is short.
         self._bell = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -84,18 +98,19 @@ class Board:
         self._shrink()
 
     @contextlib.asynccontextmanager
-    async def turn(self, need: Need) -> AsyncIterator[None]:
+    async def turn(self, need: Need) -> AsyncIterator[Turn]:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
         index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
-        due = now + need.box_seconds
+        due = now + need.due
         self._rows[index] = (now, due, need.memory, team, need.threads, self._port, need.quick, WAITING)
-        self._mine[index] = need, (started := asyncio.Event())
+        turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
         self._in_use.set()
         try:
             self._dispatch()
-            await started.wait()
-            yield
+            await turn.granted.wait()
+            yield turn
         finally:
+            turn.over = True
             del self._mine[index]
             self._declare()
             self._rows["state"][index] = FREE
@@ -104,11 +119,11 @@ class Board:
                 self._in_use.clear()
             self._dispatch()
 
-    def room(self, memory: int, quick: bool = True) -> contextlib.AbstractAsyncContextManager[None]:
+    def room(self, memory: int, quick: bool = True) -> contextlib.AbstractAsyncContextManager[object]:
         """A turn for work on files, which needs memory but is not worth a core."""
         if memory < _SPARE:
             return contextlib.nullcontext()
-        return self.turn(Need(memory, box_seconds=0 if quick else 2 * QUICK_SECONDS))
+        return self.turn(Need(memory, quick=quick))
 
     def is_full(self) -> bool:
         """Whether every core has work, or is about to."""
@@ -141,7 +156,7 @@ class Board:
             await asyncio.sleep(_BEAT)
             self._rows["beat"][list(self._mine)] = time.monotonic()
             self._declare()
-            if not all(started.is_set() for _, started in self._mine.values()):
+            if not all(turn.granted.is_set() for turn in self._mine.values()):
                 self._dispatch()
 
     async def _shrink_when_idle(self) -> None:
@@ -169,7 +184,7 @@ class Board:
         for index in live[admitted].tolist():
             if index in self._mine:
                 self._rows["state"][index] = RUNNING
-                self._mine[index][1].set()
+                self._mine[index].granted.set()
             else:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
@@ -183,7 +198,7 @@ class Board:
                 self._bell.sendto(b"", ("127.0.0.1", port))
 
     def _is_over(self, live: np.ndarray) -> bool:
-        running = live[self._rows["state"][live] == RUNNING]
+        running = live[self._rows["state"][live] != WAITING]
         return bool(self._nodes["held"].sum() + self._rows["memory"][running].sum() > _FULL * self._memory)
 
     def _answer_bell(self) -> None:
@@ -193,8 +208,8 @@ class Board:
         self._dispatch(ring=False)
 
     def _held(self) -> int:
-        running = sum(need.memory for need, started in self._mine.values() if started.is_set())
-        return max(self._heap.size() - running, self._kept)
+        mine = self._rows[list(self._mine)]
+        return max(self._heap.size() - int(mine["memory"][mine["state"] != WAITING].sum()), 0) + self._kept
 
     def _declare(self) -> None:
         held = self._held()

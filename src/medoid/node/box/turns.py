@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-FREE, WAITING, RUNNING = range(3)
+FREE, WAITING, RUNNING, READY = range(4)
+"""READY work has its memory, and waits only for cores."""
 ROW = np.dtype(
     [
         ("beat", "f8"),
@@ -52,10 +53,12 @@ class _Lane:
         self.tasks += 1
         self.cores[task.team] += task.threads
 
-    def head(self, cores: int) -> _Waiter | None:
+    def head(self, cores: int, blocked: bool) -> _Waiter | None:
         """The team with the fewest cores goes first, and then the work that is due soonest."""
         full = self.cores.total() >= cores
-        able = (task for task in self.waiting if not (full and task.threads))
+        able = (
+            task for task in self.waiting if not (full and task.threads) and not (blocked and task.memory)
+        )
         return min(able, key=lambda task: (task.threads and self.cores[task.team], task), default=None)
 
     def has_room(self, task: _Waiter, limit: float) -> bool:
@@ -74,13 +77,20 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     lanes = _Lane(long_share, most=long_share), _Lane(memory * _QUICK_SHARE, most=memory)
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
         task, lane = _Waiter(due, row, size, team, threads), lanes[quick]
-        lane.waiting.append(task) if state == WAITING else lane.add(task)
+        if state == READY:
+            lane.add(task._replace(threads=0))
+            lane.waiting.append(task._replace(memory=0))
+        elif state == WAITING:
+            lane.waiting.append(task)
+        else:
+            lane.add(task)
 
     admitted, set_aside, blocked = [], 0, set[_Lane]()
-    while heads := [(lane, head) for lane in lanes if lane not in blocked and (head := lane.head(cores))]:
+    while heads := [(lane, head) for lane in lanes if (head := lane.head(cores, lane in blocked))]:
         lane, task = min(heads, key=lambda pair: (not pair[0].has_room(pair[1], pair[0].share), pair[1]))
         fits = sum(each.memory for each in lanes) + set_aside + task.memory <= memory
-        if (fits and lane.has_room(task, lane.most)) or not any(each.tasks for each in lanes):
+        idle = not any(each.tasks for each in lanes)
+        if (fits and lane.has_room(task, lane.most)) or idle or not task.memory:
             lane.waiting.remove(task)
             lane.add(task)
             admitted.append(task.row)

@@ -1,15 +1,13 @@
-"""Runs a task: waits for room on the box, gathers the inputs, computes, and keeps the output."""
+"""Runs a task: gathers the inputs, waits for its cores, computes, and keeps the output."""
 
 import asyncio
 import contextlib
-import logging
 import os
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
-from functools import partial
+from dataclasses import replace
 
 import msgspec
 import psutil
@@ -18,178 +16,201 @@ from aiohttp import web
 
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
-from medoid.jobs.tasks import Inputs, Job, Output, Pull
-from medoid.net.loops import SingleFlight, every
+from medoid.jobs.tasks import Inputs, Job
+from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
-from medoid.node.box.board import Board, Need
+from medoid.node.box.board import Board, Need, Turn
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
-from medoid.node.tasks.cache import Cache
+from medoid.node.tasks.broadcast import Broadcast
+from medoid.node.tasks.cache import Cache, Kept
+from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
-from medoid.protocol import tasks as calls
+from medoid.node.tasks.inbox import Inbox
+from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
-from medoid.protocol.tasks import Done, Lost, Relayed, RunTask, Slices, Source, output_key
-from medoid.rows.ipc import decode_table, encode_table
-
-log = logging.getLogger(__name__)
+from medoid.protocol.nodes import site_of
+from medoid.protocol.outputs import Shared, Slice
+from medoid.protocol.tasks import Bytes, Copied, Done, Lost, Order, Start, output_key
 
 # Answering peers comes first. A quick task gets twice a long one's part of a core: any more would starve it.
 _QUICK_NICENESS, _LONG_NICENESS = 6, 9
-
-
-@dataclass
-class _Pulled:
-    """A task's inputs so far. They outlast a try that finds some lost, so the next pulls only those."""
-
-    tables: dict[tuple[Pull, str], pa.Table] = field(default_factory=dict)
-    copies: list[tuple[str, int, str]] = field(default_factory=list)
+_UNCLAIMED_SECONDS = 30  # for which an output, or a task's inputs, wait for a caller to come back
 
 
 class Runner:
     def __init__(self, config: NodeConfig, peers: Peers, files: Files, board: Board) -> None:
         self._config = config
+        self._site = site_of(config.box, config.machine)
+        self._peers = peers
         self._files = files
         self._board = board
-        self._cache = Cache(self._board, config.data_dir)
-        self._exchange = Exchange(config.url, peers, files, self._cache)
+        self._cache = Cache(board, config.data_dir)
+        self._exchange = Exchange(config.url, peers, self._cache)
+        self._broadcast = Broadcast(config.url, peers, files, self._cache)
         self._flights = SingleFlight[Done | Lost]()
-        self._computing: dict[str, asyncio.Task[Done]] = {}
-        self._pulled: dict[str, _Pulled] = {}
+        self._computing: dict[str, asyncio.Task[int]] = {}
+        self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
+        self.release = self._cache.release
 
     def add_routes(self, app: web.Application) -> None:
-        serve(app, calls.RUN, self._run)
-        serve(app, calls.PULL, self._exchange.serve_slices)
-        serve(app, calls.RELAY, self._exchange.serve_relay)
-        serve(app, calls.RELEASE, self._release)
+        serve(app, outputs.PULL, self._exchange.serve_slices)
+        serve(app, outputs.LEND, self._exchange.serve_loan)
+        serve(app, outputs.KEEP, self._broadcast.serve_keep)
+        serve(app, outputs.PIECE, self._broadcast.serve_piece)
 
     async def background(self) -> None:
         await every(10, self._cache.expire)
 
-    async def _release(self, job: str, _: memoryview) -> None:
-        self._cache.release(job)
-
-    async def _run(self, call: RunTask, _: memoryview) -> Done | Lost:
-        if call.algorithm != ALGORITHM_VERSION:
-            raise Unavailable(f"{self._config.name} runs algorithm {ALGORITHM_VERSION}, not {call.algorithm}")
-        if not fits(call.task.memory, self._config.memory):
-            raise never_fits(call.stage, call.task.memory, self._config.memory)
-        key = output_key(call.digest, call.stage, call.task.index)
+    async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
+        name, memory = self._config.name, self._config.memory
+        if order.algorithm != ALGORITHM_VERSION:
+            raise Unavailable(f"{name} runs algorithm {ALGORITHM_VERSION}, not {order.algorithm}")
+        if not fits(start.task.memory, memory):
+            raise never_fits(order.stage, start.task.memory, memory)
+        key = output_key(order.digest, order.stage, start.task.index)
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
-        if (report := self._cache.report(key, call.job)) is not None:
-            return Done(report=report, cached=True)
-        if call.spare and self._board.is_full():
-            raise Busy(f"the box of {self._config.name} has no core to spare")
-        outcome = await self._flights.run(key, lambda: self._take_turn(key, call))
-        self._cache.report(key, call.job)  # makes the output last
+        if output := self._cache.get(key, order.job):
+            return _done(output, cached=True)
+        if start.spare and self._board.is_full():
+            raise Busy(f"the box of {name} has no core to spare")
+        outcome = await self._flights.run(key, lambda: self._attempt(key, order, start, tell))
+        self._cache.get(key, order.job)  # makes the output last
         return outcome
 
-    async def _take_turn(self, key: str, call: RunTask) -> Done | Lost:
-        asked = time.monotonic()
-        async with contextlib.AsyncExitStack() as turn:
-            await turn.enter_async_context(self._board.turn(_need(call)))
-            cpu_start, started = time.process_time(), time.monotonic()
-            pulled = self._pulled.pop(key, _Pulled())
-            inputs = await self._gather(call, pulled)
-            if isinstance(inputs, Lost):
-                self._pulled[key] = pulled
-                asyncio.get_running_loop().call_later(30, self._pulled.pop, key, None)
-                return inputs
-            # A thread cannot be stopped, so from here on the task keeps its turn even if its caller leaves.
-            work = asyncio.create_task(self._compute(key, call, inputs, turn.pop_all()))
+    async def _attempt(
+        self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
+    ) -> Done | Lost:
+        task, began, cpu_start = start.task, time.monotonic(), time.process_time()
+        attachments = await all_of(self._attachment(order, name) for name in task.attachments)
+        slices, sites, shared = [], dict[Slice, int](), {}
+        for pull, source in zip(task.pulls, start.sources, strict=True):
+            keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
+            slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
+            if not source.shared:
+                sites.update(zip(slices[-1], source.sites, strict=True))
+                continue
+            (whole,) = slices[-1]
+            wanted = Shared(job=order.job, key=whole.key, holder=whole.holder, encoded=source.encoded)
+            try:
+                shared[whole], keeper = await self._broadcast.obtain(wanted, order.keeper, order.relays)
+            except (Unavailable, NotFound):
+                return Lost([(pull.stage, pull.tasks[0], whole.holder)])
+            if keeper == self._config.url:
+                tell(Copied((pull.stage, pull.tasks[0], keeper)))
+
+        pulling = time.monotonic() - began
+        async with contextlib.AsyncExitStack() as stack:
+            # Pulling takes memory but no core.
+            need = Need(task.memory, 0 if sites else start.threads, order.team, order.quick, order.due)
+            turn = await stack.enter_async_context(self._board.turn(need))
+            if sites:
+                pulling -= time.monotonic()
+                inbox = self._take_inbox(key)
+                if lacking := set(await self._fill(key, inbox, order.job, sites)):
+                    return Lost(
+                        [
+                            (pull.stage, index, each.holder)
+                            for pull, of_pull in zip(task.pulls, slices, strict=True)
+                            for index, each in enumerate(of_pull, pull.tasks[0])
+                            if each in lacking
+                        ]
+                    )
+                shared |= {each: inbox[each] for each in sites}
+                pulling += time.monotonic()
+                await turn.take_cores(start.threads)
+            started = time.monotonic()
+            pulled = [[shared[each] for each in of_pull] for of_pull in slices]
+            inputs = Inputs(
+                None, pulled, dict(zip(task.attachments, attachments, strict=True)), start.threads
+            )
+            # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
+            work = asyncio.create_task(self._compute(key, order, start, inputs, stack.pop_all()))
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
-        gathered = time.monotonic()
-        done = await asyncio.shield(work)
-        times = started - asked, gathered - started, time.monotonic() - gathered, call.threads
-        message = "%s task %d waited %.2f s, pulled for %.2f s and ran for %.2f s on %d threads"
-        log.debug(message, call.stage, call.task.index, *times, extra={"job": call.job})
-        return msgspec.structs.replace(
-            done,
+        peak = await _unless_abandoned(work, turn)
+        if not (output := self._cache.get(key, order.job, _UNCLAIMED_SECONDS)):
+            raise Unavailable("the task's job has ended")
+        return _done(
+            output,
             cpu_seconds=time.process_time() - cpu_start,
-            bytes_moved=sum(table.nbytes for table in pulled.tables.values()),
-            copies=pulled.copies,
+            peak_memory=peak,
+            bytes_moved=sum(table.nbytes for table in shared.values()),
+            pull=pulling,
+            wait=started - began - pulling,
+            run=time.monotonic() - started,
         )
 
-    async def _gather(self, call: RunTask, pulled: _Pulled) -> Inputs | Lost:
-        pulls = call.task.pulls
-        attachments, lost = await asyncio.gather(
-            asyncio.gather(*map(self._attachment, call.attachments.values())),
-            asyncio.gather(
-                *(self._pull(call, *pair, pulled) for pair in zip(pulls, call.sources, strict=True))
-            ),
-        )
-        if any(lost):
-            return Lost([output for outputs in lost for output in outputs])
-        return Inputs(
-            None,
-            [[pulled.tables[pull, key] for key in _keys(call, pull)] for pull in pulls],
-            dict(zip(call.attachments, attachments, strict=True)),
-            call.threads,
-        )
-
-    async def _attachment(self, source: Relayed) -> pa.Table:
+    async def _attachment(self, order: Order, name: str) -> pa.Table:
+        file = order.files[name]
+        wanted = Shared(job=order.job, key=f"file/{file.digest}", file=file)
         try:
-            return (await self._exchange.obtain(source))[0]
+            return (await self._broadcast.obtain(wanted, order.keeper, order.relays))[0]
         except NotFound as error:  # its copies have moved; the driver will look them up again
             raise Unavailable(str(error)) from None
 
-    async def _pull(
-        self, call: RunTask, pull: Pull, source: Source, pulled: _Pulled
-    ) -> list[tuple[str, int, str]]:
-        """Add one pull's tables to `pulled`, and return the outputs that could not be had."""
-        wanted = {
-            key: (pull.stage, index, url)
-            for key, index, url in zip(_keys(call, pull), range(*pull.tasks), source.holders, strict=True)
-            if (pull, key) not in pulled.tables
-        }
-        if source.via:
-            for key, (stage, index, url) in wanted.items():
-                with contextlib.suppress(NotFound):
-                    relayed = Relayed(job=call.job, key=key, via=source.via, holder=url)
-                    pulled.tables[pull, key], holder = await self._exchange.obtain(relayed)
-                    pulled.copies.append((stage, index, holder or url))
-        else:
-            holders = {key: url for key, (_, _, url) in wanted.items()}
-            found = await self._exchange.pull(Slices(call.job, holders, pull.buckets))
-            pulled.tables.update({(pull, key): table for key, table in found.items()})
-        return [output for key, output in wanted.items() if (pull, key) not in pulled.tables]
+    def _take_inbox(self, key: str) -> Inbox:
+        if key not in self._inboxes:
+            return Inbox(self._config.url, self._site, self._peers, self._exchange)
+        inbox, expiry = self._inboxes.pop(key)
+        expiry.cancel()
+        return inbox
+
+    async def _fill(self, key: str, inbox: Inbox, job: str, sites: dict[Slice, int]) -> list[Slice]:
+        lacking: list[Slice] = []
+        try:
+            return (lacking := await inbox.fill(job, sites))
+        finally:
+            if lacking:
+                loop = asyncio.get_running_loop()
+                self._inboxes[key] = (
+                    inbox,
+                    loop.call_later(_UNCLAIMED_SECONDS, lambda: self._take_inbox(key).close()),
+                )
+            else:
+                inbox.close()
 
     async def _compute(
-        self, key: str, call: RunTask, inputs: Inputs, turn: contextlib.AsyncExitStack
-    ) -> Done:
+        self, key: str, order: Order, start: Start, inputs: Inputs, turn: contextlib.AsyncExitStack
+    ) -> int:
         async with turn:
-            job = msgspec.msgpack.decode(call.plan, type=Job)
-            niceness = _QUICK_NICENESS if _need(call).quick else _LONG_NICENESS
-            loading = self._files.share(call.partition) if call.partition else contextlib.nullcontext()
+            job = msgspec.msgpack.decode(order.plan, type=Job)
+            loading = self._files.share(start.partition) if start.partition else contextlib.nullcontext()
             async with loading as share:
-                work = partial(_run, job, call, replace(inputs, share=share))
-                output, peak = await _in_thread(work, niceness)
+                # A copy: the table may point into a share's file, which is checked only while the task runs,
+                # or keep alive inputs that are far larger than itself.
+                output, peak = await _in_thread(
+                    lambda: self._cache.copy(
+                        run_task(job, order.stage, start.task, replace(inputs, share=share))
+                    ),
+                    _QUICK_NICENESS if order.quick else _LONG_NICENESS,
+                )
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
-            await self._cache.put(key, call.job, output, keep=30)
-        return Done(report=output.report, peak_memory=peak)
+            self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
+        return peak
 
 
-def _run(job: Job, call: RunTask, inputs: Inputs) -> Output:
-    output = run_task(job, call.stage, call.task, inputs)
-    # A copy: the table may point into a share's file, which is checked only while the task runs,
-    # or keep alive inputs that are far larger than itself.
-    return replace(output, table=decode_table(encode_table(output.table)))
+def _done(output: Kept, **figures: float) -> Done:
+    encoded = Bytes(len(output.data), output.digest) if isinstance(output, Encoded) else None
+    return Done(report=output.report, encoded=encoded, **figures)  # type: ignore[arg-type]
 
 
-def _need(call: RunTask) -> Need:
-    return Need(call.task.memory, call.threads, call.team, call.box_seconds)
+async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:
+    """A task that lost a race must not keep the next stage from its cores."""
+    try:
+        return await asyncio.shield(work)
+    except asyncio.CancelledError:
+        turn.give_up_cores()
+        work.add_done_callback(lambda _: work.cancelled() or work.exception())
+        raise
 
 
-def _keys(call: RunTask, pull: Pull) -> list[str]:
-    return [output_key(call.digest, pull.stage, index) for index in range(*pull.tasks)]
-
-
-async def _in_thread(work: Callable[[], Output], niceness: int) -> tuple[Output, int]:
+async def _in_thread(work: Callable[[], Kept], niceness: int) -> tuple[Kept, int]:
     """The work's result, and the most memory that this process was seen to hold meanwhile."""
 
-    def niced() -> Output:
+    def niced() -> Kept:
         os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), min(19, os.nice(0) + niceness))
         return work()
 

@@ -1,0 +1,66 @@
+"""A coordinator's way to the nodes that run its jobs: one line to each site."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+
+from medoid.coordinator.context import Context
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.net.loops import every
+from medoid.protocol.dispatch import Dispatcher, Ticket
+from medoid.protocol.nodes import NodeInfo
+
+
+class Sites:
+    def __init__(self, context: Context) -> None:
+        self._members = context.members
+        self._peers = context.peers
+        self._own = context.config.url
+        self._dispatcher = Dispatcher(context.peers)
+        self._known: dict[str, NodeInfo] | None = None
+        self._nodes: dict[str, NodeInfo] = {}
+        self._by_url: dict[str, NodeInfo] = {}
+        self._by_site: dict[int, list[str]] = {}
+        self.cancel = self._dispatcher.cancel
+
+    async def run(self) -> None:
+        await asyncio.gather(self._dispatcher.run(), every(1, self._connect))
+
+    def nodes(self) -> dict[str, NodeInfo]:
+        """Those that run this algorithm. It is the same object for as long as they are the same."""
+        if self._known is not self._members.nodes:
+            self._known = self._members.nodes
+            self._nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
+            self._by_url = {node.url: node for node in self._nodes.values()}
+            self._by_site = defaultdict(list)
+            # Each coordinator goes through another node of a site.
+            for node in sorted(self._nodes.values(), key=lambda node: hash((self._own, node.url))):
+                self._by_site[node.site].append(node.url)
+        return self._nodes
+
+    def silent(self) -> set[str]:
+        """The nodes that have just gone quiet, if all are on one machine. More than that looks like load."""
+        nodes = [self._by_url[url] for url in self._peers.silent if url in self._by_url]
+        return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
+
+    def answers(self, name: str) -> bool:
+        return self._members.is_up(name) and not (self._peers.silent and name in self.silent())
+
+    def start(self, site: int, tickets: list[Ticket]) -> None:
+        self._dispatcher.start(self._gateway(site) or tickets[0].start.node, tickets)
+
+    def release(self, job: str, nodes: Iterable[NodeInfo]) -> None:
+        urls = defaultdict[int, list[str]](list)
+        for node in nodes:
+            urls[node.site].append(node.url)
+        for site, of_site in urls.items():
+            self._dispatcher.release(self._gateway(site) or of_site[0], job, of_site)
+
+    def _gateway(self, site: int) -> str | None:
+        return next(filter(self._peers.answers, self._by_site.get(site, ())), None)
+
+    async def _connect(self) -> None:
+        """Before any job needs it."""
+        self.nodes()
+        for url in filter(None, map(self._gateway, self._by_site)):
+            self._dispatcher.connect(url)

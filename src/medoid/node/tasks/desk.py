@@ -1,0 +1,69 @@
+"""The receiving end of a line: runs this node's tasks, and passes the others on to its neighbours."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from medoid.errors import Error
+from medoid.net.lines import Line, Socket
+from medoid.node.tasks.runner import Runner
+from medoid.protocol.dispatch import Dispatcher, Ticket
+from medoid.protocol.tasks import Cancel, Command, Copied, Done, Failed, News, Order, Release, Run, Start
+
+log = logging.getLogger(__name__)
+
+_GATHER = 0.03  # seconds for which good news may wait for that of the order's other tasks
+
+
+class Desk:
+    def __init__(self, url: str, runner: Runner, dispatcher: Dispatcher) -> None:
+        self._url = url
+        self._runner = runner
+        self._dispatcher = dispatcher
+        self._open: dict[int, Callable[[], object]] = {}
+        """How to cancel each ticket that has not ended."""
+        self._line = Line(Command, lambda: bool(self._open))
+
+    async def serve(self, socket: Socket) -> None:
+        try:
+            await self._line.carry(socket, self._take)
+        finally:
+            for cancel in self._open.values():
+                cancel()
+
+    def _take(self, commands: list[Command]) -> None:
+        for command in commands:
+            match command:
+                case Run(order, starts):
+                    for number, start in starts.items():
+                        self._open[number] = self._start(order, start, partial(self._tell, command, number))
+                case Cancel(number):
+                    self._open.pop(number, lambda: None)()
+                case Release(job, nodes):
+                    for url in nodes:
+                        if url == self._url:
+                            self._runner.release(job)
+                        else:
+                            self._dispatcher.release(url, job, [url])
+
+    def _start(self, order: Order, start: Start, tell: Callable[[News], None]) -> Callable[[], object]:
+        if start.node == self._url:
+            return asyncio.create_task(self._run(order, start, tell)).cancel
+        self._dispatcher.start(start.node, [ticket := Ticket(order, start, tell)])
+        return partial(self._dispatcher.cancel, ticket)
+
+    async def _run(self, order: Order, start: Start, tell: Callable[[News], None]) -> None:
+        try:
+            tell(await self._runner.run(order, start, tell))
+        except Error as error:
+            tell(Failed(error.status, str(error)))
+        except Exception as fault:
+            log.exception("%s task %d failed", order.stage, start.task.index, extra={"job": order.job})
+            tell(Failed(Error.status, f"internal error: {fault!r}"))
+
+    def _tell(self, run: Run, number: int, news: News) -> None:
+        if not isinstance(news, Copied):
+            self._open.pop(number, None)
+        may_wait = isinstance(news, Done | Copied) and any(other in self._open for other in run.starts)
+        self._line.send((number, news), _GATHER if may_wait else 0)

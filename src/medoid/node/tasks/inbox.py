@@ -1,0 +1,81 @@
+"""The slices that one task pulls: one call to each site."""
+
+import asyncio
+import random
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping
+
+import pyarrow as pa
+
+from medoid.net.peers import Peers
+from medoid.node.tasks.exchange import Exchange
+from medoid.protocol.outputs import Slice, Slices
+
+_PULLS_AT_ONCE = 32
+_LOOK_EVERY = 0.05
+
+
+class Inbox:
+    """It outlasts a try that finds some slices lost or late, so that the next pulls only what it lacks."""
+
+    def __init__(self, url: str, site: int, peers: Peers, exchange: Exchange) -> None:
+        self._url = url
+        self._site = site
+        self._peers = peers
+        self._exchange = exchange
+        self._turns = asyncio.Semaphore(_PULLS_AT_ONCE)
+        self._pulls: dict[Slice, tuple[str, asyncio.Task[None]]] = {}
+        """The last call for each slice, and whom it asked."""
+        self._reported: set[asyncio.Task[None]] = set()
+        self._tables: dict[tuple[str, tuple[int, int] | None], pa.Table] = {}
+
+    def __getitem__(self, wanted: Slice) -> pa.Table:
+        return self._tables[wanted.key, wanted.buckets]
+
+    def close(self) -> None:
+        for _, pull in self._pulls.values():
+            pull.cancel()
+
+    async def fill(self, job: str, sites: Mapping[Slice, int]) -> list[Slice]:
+        """Pull slices from their sites, and return those that did not come.
+
+        The first time that only silent sites are left it returns, with their calls still under way: the
+        driver may know better, and if it does not, nothing is lost.
+        """
+        lacking = self._lacking(list(sites))
+        by_site = defaultdict[int, list[Slice]](list)
+        for each in lacking:
+            if each not in self._pulls or self._pulls[each][1].done():
+                by_site[sites[each]].append(each)
+        # If every merger went through the sites in one order, they would all wait on the same few.
+        for site, wanted in random.sample(list(by_site.items()), len(by_site)):
+            asked = self._url if site == self._site else self._gateway(wanted)
+            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
+            self._pulls |= dict.fromkeys(wanted, (asked, pull))
+
+        asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}
+        left = set(asked_by)
+        while left:
+            done, left = await asyncio.wait(left, timeout=_LOOK_EVERY)
+            for pull in done:
+                pull.result()
+            if left - self._reported and not any(self._peers.answers(asked_by[pull]) for pull in left):
+                self._reported |= left
+                break
+        return self._lacking(lacking)
+
+    def _lacking(self, wanted: list[Slice]) -> list[Slice]:
+        return [each for each in wanted if (each.key, each.buckets) not in self._tables]
+
+    def _gateway(self, wanted: list[Slice]) -> str:
+        """The same one each time, so that its connection is used again, but others for other nodes."""
+        holders = sorted({each.holder for each in wanted})
+        holders = list(filter(self._peers.answers, holders)) or holders
+        return holders[zlib.crc32(self._url.encode()) % len(holders)]
+
+    async def _pull(self, asked: str, slices: Slices) -> None:
+        async with self._turns:
+            near = asked == self._url
+            found = await (self._exchange.of_site(slices) if near else self._exchange.through(asked, slices))
+        self._tables.update({(each.key, each.buckets): table for each, table in found.items()})
