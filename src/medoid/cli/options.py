@@ -74,6 +74,12 @@ request = together(
         multiple=True,
         help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
     ),
+    click.option("--candidates", metavar="EXPR", help="Only these rows can be picked."),
+    click.option("--represent", metavar="EXPR", help="Only these rows count in the value."),
+    click.option("--balance", metavar="COLUMN", help="Give each of its values an equal part of k."),
+    click.option(
+        "--stratify", metavar="COLUMN", help="Give each of its values a part in proportion to its rows."
+    ),
     click.option("--weight", metavar="COLUMN", help="Count each point this many times."),
     click.option(
         "--given",

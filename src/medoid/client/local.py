@@ -27,7 +27,7 @@ from medoid.client.result import Result
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import local, parameter
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import Kind, resolve
+from medoid.jobs.request import Kind, filters, resolve
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
 from medoid.rows.attributes import attribute_type
@@ -158,8 +158,8 @@ class Points:
         self, kind: Kind, options: Mapping[str, Any], trace: "_Trace"
     ) -> tuple[Job, dict[str, pa.Array], Output]:
         request, lists = split_options(options, self.schema.id_type, self.id_column)
-        if request.where is not None:  # with the rows at hand, a refusal can name the value at fault
-            filter_mask(request.where, self._rows, self.schema)
+        for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
+            filter_mask(expression, self._rows, self.schema)
         rows = tuple(np.diff(self._offsets).tolist())
         job = Job(kind=kind, request=resolve(request, kind, self.schema), schema=self.schema, rows=rows)
 

@@ -49,6 +49,10 @@ class Options(TypedDict, total=False):
     allow_unmatched_exclude: bool
     allow_missing_given: bool
     min_gain: float | None
+    candidates: str | None
+    represent: str | None
+    balance: str | None
+    stratify: str | None
 
 
 class JobOptions(Options, total=False):

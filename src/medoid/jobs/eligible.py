@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.jobs import strata
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.filters import filter_mask
 from medoid.rows.schema import HASH, ID, VECTOR
@@ -19,12 +20,30 @@ def id_lists(job: Job) -> tuple[str, ...]:
 
 
 def counted(job: Job, inputs: Inputs) -> np.ndarray:
-    """Marks the rows that pass the filter and are not excluded."""
+    """Marks the rows that count in the value."""
+    return _passing(job, inputs, job.request.represent or None)
+
+
+def allowed(job: Job, inputs: Inputs) -> np.ndarray:
+    """Marks the rows that can be picked, unless they are given."""
+    return _passing(job, inputs, job.request.candidates or None)
+
+
+def _passing(job: Job, inputs: Inputs, also: str | None) -> np.ndarray:
     assert inputs.share is not None
     keep = ~excluded(inputs)
-    if job.request.where is not None:
-        keep &= filter_mask(job.request.where, inputs.share, job.schema)
+    for expression in filter(None, (job.request.where, also)):
+        keep &= filter_mask(expression, inputs.share, job.schema)
     return keep
+
+
+def check_matched(job: Job, points: int, allowed: int | None = None) -> None:
+    """Refuses filters that leave no row to count, or none to pick."""
+    request = job.request
+    for count, also in ((points, request.represent), (allowed, request.candidates)):
+        if count == 0 and (filters := [repr(each) for each in (request.where, also) if each]):
+            besides = " that is not excluded" if job.attachments.get("exclude") else ""
+            raise BadRequest(f"the filter {' together with '.join(filters)} matches no row{besides}")
 
 
 def excluded(inputs: Inputs) -> np.ndarray:
@@ -48,7 +67,7 @@ def given(inputs: Inputs) -> np.ndarray:
 
 def points(share: pa.Table, keep: np.ndarray) -> pa.Table:
     """The marked rows, without their attributes."""
-    table = share.select([ID, HASH, VECTOR])
+    table = strata.columns(share, ID, HASH, VECTOR)
     return table if keep.all() else table.take(np.flatnonzero(keep))
 
 

@@ -6,8 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
+from medoid.jobs import strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import Request, objective_of
+from medoid.jobs.request import Request, has_target, objective_of, quota_column
+from medoid.kernels.codes import spread
 from medoid.kernels.exact import cover, gains_over
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
@@ -39,7 +41,9 @@ def sample_share(
         "given_weight": [_total(weights[given])],
         "open_weight": [_total(weights[rows])],
     }
-    sample = points.select([HASH, VECTOR]).take(sampled).append_column("weight", pa.array(weights[sampled]))
+    sample = (
+        strata.columns(points, HASH, VECTOR).take(sampled).append_column("weight", pa.array(weights[sampled]))
+    )
     return {"totals": pa.table(totals), "sample": sample}
 
 
@@ -60,7 +64,7 @@ class Sample:
     @classmethod
     def of(cls, parts: Parts) -> "Sample":
         totals, sample = parts["totals"], parts["sample"]
-        order = np.argsort(sample[HASH].to_numpy() * _SHUFFLE, kind="stable")
+        order = _shuffled(sample)
         return cls(
             points=sum(totals["points"].to_pylist()),
             candidates=sum(totals["candidates"].to_pylist()),
@@ -76,8 +80,7 @@ def random_value(request: Request, drawn: Sample, given: np.ndarray, picks: int,
     size = len(drawn.vectors)
     if size == 0:
         return drawn.given_weight
-    # Small subsets differ a lot from one another, so several share the probes.
-    draws = min(max(PROBES // (8 * max(picks + len(given), 1)), 1), _MOST_DRAWS)
+    draws = _draws(picks + len(given))
     drawn_weight = probe_weight = probe_value = 0.0
     for draw in range(draws):
         rows = (np.arange(min(size, picks + PROBES // draws)) + draw * size // draws) % size
@@ -92,18 +95,55 @@ def random_value(request: Request, drawn: Sample, given: np.ndarray, picks: int,
     return drawn.given_weight + drawn_weight + others
 
 
+def is_plain(request: Request) -> bool:
+    """Whether any point could be picked, and would then serve any other."""
+    return not (has_target(request) or quota_column(request))
+
+
+def random_picks(share: pa.Table, candidates: np.ndarray, picks: int, in_all: int) -> pa.Table:
+    """If not `is_plain`: a share's part of some random subsets. `candidates` marks its part of `in_all`."""
+    rows = np.flatnonzero(candidates)
+    # Evenly spaced, so that the probes, which are the first rows, hold their fair part of them.
+    rows = spread(rows, max(-(-len(rows) * picks * _draws(picks) // max(in_all, 1)), 1))
+    return strata.columns(share, HASH, VECTOR).take(rows)
+
+
+def random_value_apart(
+    request: Request, drawn: Sample, parts: Parts, given: pa.Table, picks: int, threads: int
+) -> float:
+    """As `random_value`, from the `random_picks` of every share."""
+    probes, pool = (parts[name].take(_shuffled(parts[name])) for name in ("sample", "random"))
+    probes, picks, draws = probes[:PROBES], min(picks, len(pool)), _draws(picks)
+    weights, value = probes["weight"].to_numpy(), 0.0
+    for draw in range(draws):
+        subset = pool.take((np.arange(picks) + draw * len(pool) // draws) % max(len(pool), 1))
+        centres = pa.concat_tables(strata.columns(each, VECTOR) for each in (given, subset))
+        value += _total(strata.cover(objective_of(request), probes, centres, weights, threads).gains) / draws
+    return drawn.given_weight + drawn.open_weight * value / (_total(weights) or 1)
+
+
 def certified_share(
     request: Request, drawn: Sample, value: float, given: np.ndarray, picks: np.ndarray, threads: int
 ) -> float:
     """The value over a proven upper bound on the best value of as many picks."""
     bound = drawn.given_weight + drawn.open_weight  # no point scores more than 1
     points, weights = drawn.vectors, drawn.weights
-    if value < bound and len(points) == drawn.candidates and len(points) * points.size <= ALL_PAIRS_WORK:
+    is_whole = is_plain(request) and len(points) == drawn.candidates
+    if value < bound and is_whole and len(points) * points.size <= ALL_PAIRS_WORK:
         # By submodularity, other picks add no more to these than the sum of what each would add alone.
         base = cover(objective_of(request), points, np.concatenate([given, picks]), weights, threads)
         gains = np.sort(gains_over(objective_of(request), base, points, points, weights, threads))[::-1]
         bound = min(bound, value + _total(gains[: len(picks)]))
     return 1.0 if value >= bound else value / bound
+
+
+def _shuffled(table: pa.Table) -> np.ndarray:
+    return np.argsort(table[HASH].to_numpy() * _SHUFFLE, kind="stable")
+
+
+def _draws(centres: int) -> int:
+    """Small subsets differ a lot from one another, so several are tried."""
+    return min(max(PROBES // (8 * max(centres, 1)), 1), _MOST_DRAWS)
 
 
 def _total(values: np.ndarray) -> float:

@@ -10,8 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
-from medoid.jobs import eligible
+from medoid.jobs import eligible, strata
 from medoid.jobs.parts import Parts, pack
+from medoid.jobs.request import has_target
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR
@@ -23,7 +24,7 @@ class Found(msgspec.Struct, frozen=True):
     points: int
     """Eligible rows."""
     candidates: int
-    """Those of them that are not given."""
+    """Rows that could be picked."""
     ids: int
     """Distinct IDs in the list "ids"."""
     problem: str | None = None
@@ -72,10 +73,12 @@ def _lists(job: Job) -> tuple[str, ...]:
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
-    table = inputs.share.select([ID, VECTOR])
+    table = strata.columns(inputs.share, ID, VECTOR)
     parts = {name: rows_with_ids(table, inputs.attachments[name].column(0)) for name in _lists(job)}
     points = eligible.counted(job, inputs)
-    candidates = points & ~eligible.given(inputs)
+    candidates = (eligible.allowed(job, inputs) if has_target(job.request) else points) & ~eligible.given(
+        inputs
+    )
     return {**parts, "counts": pa.table({"points": [points.sum()], "candidates": [candidates.sum()]})}
 
 

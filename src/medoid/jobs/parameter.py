@@ -62,13 +62,21 @@ def covered_points(request: Request, result: Cover) -> float:
 
 
 def check_default(
-    request: Request, frame: pa.Table, *, points: int, chosen: int, covered: float, first_share: float
+    request: Request,
+    frame: pa.Table,
+    *,
+    points: int,
+    chosen: int,
+    own: int,
+    covered: float,
+    first_share: float,
 ) -> None:
     """Refuse a subset that the default made meaningless.
 
-    `chosen` of the `points` are given or picked. The first of those earns `first_share` of all the weight.
+    `chosen` rows are given or picked, and `own` of them are among the `points`. The first of those rows earns
+    `first_share` of all the weight.
     """
-    if covered - chosen < _ALONE * min(chosen, points - chosen) and chosen < points:
+    if covered - own < _ALONE * min(chosen, points - own) and own < points:
         fault = "each pick covers only itself"
     elif 1 < chosen < points and first_share >= _EVERYTHING and covered >= _EVERYTHING * points:
         fault = "one pick covers everything"

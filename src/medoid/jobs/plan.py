@@ -3,13 +3,29 @@
 frame      draw, frame
 frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
 select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, rescore ... rescore.end]
+           with a target or quotas, the stages up to root are those of `for_target` or `by_quota`
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
 """
 
+from dataclasses import replace
+from types import ModuleType
+
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs import describe, framing, lookup, picking, score
+from medoid.jobs import (
+    by_quota,
+    census,
+    describe,
+    eligible,
+    for_target,
+    framing,
+    lookup,
+    picking,
+    score,
+    strata,
+)
+from medoid.jobs.request import has_target, quota_column
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 
 ALGORITHM_VERSION = 2
@@ -21,7 +37,9 @@ TASK_MEMORY = 16 * 2**30
 CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
-_SWEEPS = {sweep.name: sweep for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP)}
+_SWEEPS = {
+    sweep.name: sweep for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP, census.SWEEP)
+}
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -38,11 +56,12 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if job.kind in framing.KINDS:
         return framing.run_task(job, stage_name, task, inputs)
+    inputs = replace(inputs, share=strata.labelled(job.request, inputs.share))
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
-    return picking.run_task(job, stage_name, task, inputs)
+    return _route(job).run_task(job, stage_name, task, inputs)
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -57,30 +76,31 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
     if stage := lookup.next_stage(job, reports, round=1):
         return stage
     found = lookup.found(reports)
-    _check_filter_matched(job, found.points)
+    eligible.check_matched(job, found.points)
     if job.kind == "assign":
         return None if "assign" in reports else score.assign_stage(job, round=2)
-    round = score.Round(candidates=found.candidates, picks=found.ids)
+    round = score.Round(candidates=found.candidates, picks=found.ids, points=found.points)
     return score.next_stage(job, reports, round, (lookup.OUTPUT,))
 
 
 def _select(job: Job, reports: Reports) -> Stage | None:
-    if not reports:
+    route, given = _route(job), picking.given_pulls(job)
+    if not reports and route is picking:
         picking.check_capacity(job)
-    given = picking.given_pulls(job)
     if given:
         if stage := lookup.next_stage(job, reports, round=0):
             return stage
-        _check_filter_matched(job, lookup.found(reports).points)
+        eligible.check_matched(job, lookup.found(reports).points)
     if picking.OUTPUT.stage not in reports:
-        return picking.next_stage(job, reports)
-    round = picking.scoring_round(reports)
-    if not given:
-        _check_filter_matched(job, round.candidates)
-    return score.next_stage(job, reports, round, (picking.OUTPUT, *given))
+        return route.next_stage(job, reports)
+    round, finalists = (
+        by_quota.finalists(reports) if route is by_quota else (picking.scoring_round(reports), picking.OUTPUT)
+    )
+    if not given and route is picking:
+        eligible.check_matched(job, round.candidates)
+    return score.next_stage(job, reports, round, (finalists, *given))
 
 
-def _check_filter_matched(job: Job, points: int) -> None:
-    if points == 0 and job.request.where is not None:
-        besides = " that is not excluded" if job.attachments.get("exclude") else ""
-        raise BadRequest(f"the filter {job.request.where!r} matches no row{besides}")
+def _route(job: Job) -> ModuleType:
+    """The module with a select's `next_stage` and `run_task`, up to its stage "root"."""
+    return by_quota if quota_column(job.request) else for_target if has_target(job.request) else picking

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from medoid.errors import BadRequest, TooLarge
+from medoid.jobs.groups import can_group
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
@@ -20,6 +21,7 @@ PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}
 DEFAULTS: dict[str, Any] = {"gamma": 1.0, "threshold": 0.9}
 DEFAULT_ROUTING: Routing = "region"
 DEFAULT_CAPACITY = 1_000_000
+_UNSET_IF_UNUSED = ("allow_missing_given", "candidates", "represent", "balance", "stratify")
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -44,6 +46,27 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """Go ahead although some IDs of the list "given" are not in the snapshot."""
     min_gain: float | UnsetType | None = UNSET
     """Leave out picks that gain less."""
+    candidates: str | UnsetType | None = UNSET
+    """A filter: only these rows can be picked."""
+    represent: str | UnsetType | None = UNSET
+    """A filter: only these rows count in the value."""
+    balance: str | UnsetType | None = UNSET
+    """A column, each of whose values gets an equal part of k."""
+    stratify: str | UnsetType | None = UNSET
+    """A column, each of whose values gets a part of k in proportion to its rows."""
+
+
+def has_target(request: Request) -> bool:
+    """Whether the rows that count may differ from those that can be picked."""
+    return bool(request.candidates or request.represent)
+
+
+def quota_column(request: Request) -> str | None:
+    return request.balance or request.stratify or None
+
+
+def filters(request: Request) -> list[str]:
+    return [each for each in (request.where, request.candidates, request.represent) if isinstance(each, str)]
 
 
 def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
@@ -54,8 +77,9 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     resolved request changes nothing.
     """
     request = _check_types(request)
-    if request.where is not None:
-        check_filter(request.where, schema)
+    for expression in filters(request):
+        check_filter(expression, schema)
+    _check_quotas(request, kind, schema)
     for column in request.columns:
         _check_attribute(column, schema)
     if request.weight is not None:
@@ -68,7 +92,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     request = msgspec.structs.replace(
         request,
         columns=tuple(dict.fromkeys(request.columns)),
-        allow_missing_given=request.allow_missing_given or UNSET,
+        **{name: getattr(request, name) or UNSET for name in _UNSET_IF_UNUSED},
     )
     if kind == "select":
         return _resolve_picking(request)
@@ -116,6 +140,22 @@ def _check_attribute(name: str, schema: Schema) -> None:
     if name not in schema.attributes:
         known = ", ".join(map(repr, sorted(schema.attributes))) or "none"
         raise BadRequest(f"unknown column {name!r}; the columns are: {known}")
+
+
+def _check_quotas(request: Request, kind: Kind, schema: Schema) -> None:
+    columns = [each for each in (request.balance, request.stratify) if isinstance(each, str)]
+    if len(columns) > 1:
+        raise BadRequest("balance and stratify each share out all of k, so give only one of them")
+    for column in columns:
+        _check_attribute(column, schema)
+        if not can_group(found := schema.attributes[column]):
+            raise BadRequest(
+                f"quotas need a column of text, integers, dates or booleans, but {column!r} is {found}"
+            )
+        if request.min_gain and kind == "select":
+            raise BadRequest(
+                "a least gain would take picks away from the groups, so it does not go with quotas"
+            )
 
 
 def _check_parameters(request: Request) -> None:

@@ -15,14 +15,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible, estimates, examples, groups, lookup, parameter, prefixes
+from medoid.jobs import eligible, estimates, examples, groups, lookup, parameter, prefixes, strata
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
-from medoid.jobs.request import objective_of
+from medoid.jobs.request import has_target, objective_of, quota_column
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.kernels.exact import Cover, cover, cover_bytes, cover_seconds
+from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _MOST_ROUNDS = 3
@@ -39,6 +39,11 @@ class Round(msgspec.Struct, frozen=True):
     number: int = 2
     thinned: bool = False
     """The picks that gain too little have gone."""
+    points: int = 0
+    """Rows that count, if the job has a target."""
+
+    def counted(self, job: Job) -> int:
+        return self.points if has_target(job.request) else self.candidates
 
 
 class _Verdict(msgspec.Struct, frozen=True):
@@ -63,7 +68,7 @@ def _next_stage(
     centres = round.picks + job.attachments.get("given", 0)
     sample = estimates.sample_size(round.picks) + len(job.rows)
 
-    share_counted = min((round.candidates + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
+    share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
 
     @cache  # partitions are nearly equal, so there are few sizes
@@ -118,9 +123,7 @@ def assign(job: Job, inputs: Inputs) -> Output:
     points = eligible.points(inputs.share, eligible.counted(job, inputs))
     given, finalists = _subsets(inputs.pulled)
     centres = _after(given, finalists["ids"])
-    result = cover(
-        objective_of(job.request), to_matrix(points[VECTOR]), to_matrix(centres[VECTOR]), None, inputs.threads
-    )
+    result = strata.cover(objective_of(job.request), points, centres, None, inputs.threads)
     alone = result.nearest < 0
     columns = {
         ID: points[ID],
@@ -136,7 +139,8 @@ def _memory(job: Job, rows: int, centres: int) -> int:
 
 def _subsets(pulled: Sequence[Sequence[pa.Table]]) -> tuple[pa.Table, Parts]:
     """The given points, perhaps none, and the finalists."""
-    parts = {name: part for (table,) in pulled for name, part in unpack(table).items()}
+    joined = (concatenate([unpack(table) for table in pull]) for pull in pulled)
+    parts = {name: strata.in_order(part) for each in joined for name, part in each.items()}
     given = parts.pop("given", None)
     return next(iter(parts.values())).slice(0, 0) if given is None else given, parts
 
@@ -160,22 +164,29 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
     given, finalists = _subsets(inputs.pulled)
     reply = estimates.sample_share(
-        points, weights, eligible.given(inputs)[keep], round.picks, round.candidates
+        points, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
     )
+    if not estimates.is_plain(job.request):
+        candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
+        reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
     reply["excluded"] = pa.table({"rows": [eligible.excluded(inputs).sum()]})
-    objective, vectors = objective_of(job.request), to_matrix(points[VECTOR])
+    objective = objective_of(job.request)
 
     def note(name: str, result: Cover) -> None:
         reply[f"sums.{name}"] = _sums(result, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), job.request.columns)
 
     for place, (name, picks) in enumerate(finalists.items()):
-        centres = to_matrix(_after(given, picks)[VECTOR])
-        note(name, whole := cover(objective, vectors, centres, weights, inputs.threads))
+        chosen = _after(given, picks)
+        note(name, whole := strata.cover(objective, points, chosen, weights, inputs.threads))
         if place == 0 and _tries_default(job, round):
             covered = parameter.covered_points(job.request, whole)
-            reply["sums.$default"] = pa.table({"covered": [covered], "first_gain": [whole.gains[:1].sum()]})
+            own, first_gain = eligible.has_id(points, chosen[ID]).sum(), whole.gains[:1].sum()
+            reply["sums.$default"] = pa.table(
+                {"covered": [covered], "own": [own], "first_gain": [first_gain]}
+            )
         if place == 0 and _scores_prefixes(job, round):
+            vectors, centres = to_matrix(points[VECTOR]), to_matrix(chosen[VECTOR])
             for length, part in prefixes.covers(
                 objective, vectors, centres, len(given), whole, inputs.threads
             ):
@@ -189,7 +200,8 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
 
 
 def _grouped(job: Job) -> list[str]:
-    return [column for column in job.request.columns if groups.can_group(job.schema.attributes[column])]
+    columns = dict.fromkeys(filter(None, (*job.request.columns, quota_column(job.request))))
+    return [column for column in columns if groups.can_group(job.schema.attributes[column])]
 
 
 def _sums(result: Cover, given: int) -> pa.Table:
@@ -225,6 +237,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             inputs.attachments["frame"],
             points=drawn.points,
             chosen=drawn.points - drawn.candidates + len(first_picks),
+            own=tried["own"],
             covered=tried["covered"],
             first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
         )
@@ -239,7 +252,9 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     winner = max(values, key=values.__getitem__)  # the first, in a tie
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
     if request.min_gain and not round.thinned and not (enough := gains_enough(winner)).all():
-        again = Round(round.candidates, picks=int(enough.sum()), number=round.number + 1, thinned=True)
+        again = msgspec.structs.replace(
+            round, picks=int(enough.sum()), finalists=1, number=round.number + 1, thinned=True
+        )
         return Output(pack({winner: picks.filter(enough)}), msgspec.msgpack.encode(_Verdict(again)))
 
     table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
@@ -251,6 +266,13 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     excluded = sum(replies["excluded"]["rows"].to_pylist())
     eligible.check_exclude_matched(job, excluded, picks[ID])
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
+    if estimates.is_plain(request):
+        random_value = estimates.random_value(request, drawn, given_vectors, len(picks), inputs.threads)
+    else:
+        random_value = estimates.random_value_apart(
+            request, drawn, replies, given, len(picks), inputs.threads
+        )
+    labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -261,16 +283,14 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         certified_share=estimates.certified_share(
             request, drawn, values[winner], given_vectors, pick_vectors, inputs.threads
         ),
-        random_value_estimate=estimates.random_value(
-            request, drawn, given_vectors, len(picks), inputs.threads
-        ),
+        random_value_estimate=random_value,
         finalist=winner,
         map=draw_map(drawn.vectors, pick_vectors, on_sphere=request.objective != "rbf"),
         examples=examples.choose(replies[f"examples.{winner}"], _after(given, picks)[ID]),
         groups={
             column: found
-            for column in _grouped(job)
-            if (found := groups.listed(replies[f"groups.{column}"], table[column].to_pylist())) is not None
+            for column, of_picks in labels.items()
+            if (found := groups.listed(replies[f"groups.{column}"], of_picks.to_pylist())) is not None
         },
     )
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))

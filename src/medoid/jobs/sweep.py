@@ -71,11 +71,11 @@ class Sweep:
         scanned = pa.concat_tables([reply.pop(_SCANNED) for reply in replies])
         if stage_name != self.end:
             return Output(pack({**self.combine(replies), _SCANNED: scanned}))
-        _check_whole(job, scanned)
+        check_whole(job, scanned)
         return self.finish(job, task, inputs, self.combine(replies))
 
 
-def _check_whole(job: Job, scanned: pa.Table) -> None:
+def check_whole(job: Job, scanned: pa.Table) -> None:
     partitions, rows = scanned["partition"].to_numpy(), scanned["rows"].to_numpy()
     times = np.bincount(partitions, minlength=len(job.rows))
     if len(wrong := np.flatnonzero(times != (np.arange(len(times)) < len(job.rows)))):

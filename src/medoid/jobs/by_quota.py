@@ -1,0 +1,197 @@
+"""The plan and the tasks of a select with `balance` or `stratify`. Each group is a selection of its own.
+
+census ... census.end   fixes each group's quota
+leaf                    a core-set of each large group, and every row of the others
+root                    several tasks, each of which picks for some of the groups
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import Error
+from medoid.jobs import census, eligible, strata
+from medoid.jobs.census import Group
+from medoid.jobs.parts import Parts, pack, unpack
+from medoid.jobs.picking import given_pulls
+from medoid.jobs.request import has_target
+from medoid.jobs.score import Round
+from medoid.jobs.strata import GROUP, RANK
+from medoid.jobs.sweep import check_whole, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tree_tasks import _problem as problem_of
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import ID, VECTOR
+from medoid.tree import finalists as ranking
+from medoid.tree import root, target, wire
+from medoid.tree.coreset import Candidates, Sample
+from medoid.tree.costs import Costs
+from medoid.tree.frame import Frame
+from medoid.tree.leaf import coreset
+from medoid.tree.problem import Problem
+
+_WHOLE = "whole"
+"""The part of a bucket with the rows of small groups. A large group's part is named by its number."""
+
+
+class _Sent(msgspec.Struct, frozen=True, array_like=True):
+    """A leaf's report. Each list has a count for each task of the root."""
+
+    partition: int
+    scanned: int
+    picks: list[int]
+    rows: list[int]
+
+
+def finalists(reports: Reports) -> tuple[Round, Pull]:
+    found = census.taken(reports)
+    round = Round(candidates=found.candidates, picks=found.picks, number=3, points=found.points)
+    return round, Pull("root", (0, len(found.seconds)))
+
+
+def next_stage(job: Job, reports: Reports) -> Stage:
+    if stage := census.next_stage(job, reports):
+        return stage
+    found, costs = census.taken(reports), Costs(job.schema.dim, job.attachments.get("given", 0))
+    eligible.check_matched(job, found.points, found.allowed)
+    shared, frame = (census.OUTPUT, *given_pulls(job)), ("frame",) if found.sampled else ()
+    if "leaf" not in reports:
+        tasks = tuple(
+            Task(
+                index=partition,
+                partition=partition,
+                pulls=shared,
+                attachments=(*frame, *eligible.id_lists(job)),
+                params=msgspec.msgpack.encode(len(found.seconds)),
+                memory=costs.leaf(rows, found.picks)[0],
+                seconds=(costs.leaf(rows, found.picks) if found.sampled else costs.sending(rows))[1],
+            )
+            for partition, rows in enumerate(job.rows)
+        )
+        reason = (
+            f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
+            f"{found.sampled:,} of them, and its rows of the others"
+        )
+        return Stage(name="leaf", round=2, tasks=tasks, reason=reason)
+
+    sent = [msgspec.msgpack.decode(report, type=_Sent) for report in reports["leaf"]]
+    check_whole(job, pa.table({"partition": [s.partition for s in sent], "rows": [s.scanned for s in sent]}))
+    picks, rows = (
+        np.sum([getattr(each, name) for each in sent], axis=0).tolist() for name in ("picks", "rows")
+    )
+    tasks = tuple(
+        Task(
+            index=index,
+            pulls=(Pull("leaf", (0, len(sent)), (index, index + 1)), *shared),
+            attachments=frame,
+            memory=costs.picking(picks[index], rows[index], 1.5)[0] + share_bytes(job, picks[index]),
+            seconds=seconds,
+        )
+        for index, seconds in enumerate(found.seconds)
+    )
+    reason = "each task picks for some of the groups, and for all of each"
+    return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
+
+
+def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
+
+
+def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
+    share, (groups,) = inputs.share, inputs.pulled[0]
+    assert share is not None and task.partition is not None
+    tasks, is_open = msgspec.msgpack.decode(task.params, type=int), ~eligible.given(inputs)
+    counted, weight = eligible.counted(job, inputs) & is_open, np.zeros(len(share))
+    weights = eligible.weights(job, share, counted)
+    weight[counted] = 1 if weights is None else weights
+    allowed = eligible.allowed(job, inputs) & is_open
+    number = np.where(counted | allowed, strata.numbers(share, groups[GROUP]), len(groups))
+    rows = pa.table(
+        {ID: share[ID], VECTOR: share[VECTOR], "number": number, "weight": weight, "allowed": allowed}
+    )
+
+    is_whole = groups["is_whole"].to_numpy()
+    task_of = np.append(np.where(is_whole, groups["task"].to_numpy(), tasks), tasks)
+    buckets: list[Parts] = [{_WHOLE: rows.take(own)} for own in strata.members(task_of[number], tasks)]
+    picks = [len(bucket[_WHOLE]) for bucket in buckets]
+    demand = picks.copy()
+    for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
+        quota, own = group.quota(job.schema.dim), np.flatnonzero(number == place)
+        assert quota is not None
+        candidates = Candidates.of(rows.take(own))
+        space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space
+        core = coreset(problem, candidates.vectors, None if weights is None else weight[own], quota, space)
+        packer = wire.Packer(candidates, core.sample, core.bits)
+        buckets[group.task][str(place)] = packer.buckets([core.picks], sample_at=0)
+        picks[group.task] += len(core.picks)
+        demand[group.task] += len(core.sample)
+    table = pa.table(
+        {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
+    )
+    report = _Sent(task.partition, len(share), picks, demand)
+    return Output(table, msgspec.msgpack.encode(report), np.arange(tasks + 1))
+
+
+def _root(job: Job, task: Task, inputs: Inputs) -> Output:
+    buckets = [unpack(decode_table(table["parts"][0].as_buffer())) for table in inputs.pulled[0]]
+    (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
+    own = np.flatnonzero(groups["task"].to_numpy() == task.index)
+    rows, weight, allowed = Candidates.of(whole), whole["weight"].to_numpy(), whole["allowed"].to_numpy()
+    members = strata.members(np.searchsorted(own, whole["number"].to_numpy()), len(own))
+    tables, turns = [whole.select([ID, VECTOR])[:0]], [np.empty(0)]
+    for (place, group, problem), some in zip(_groups(job, inputs, groups, own), members, strict=True):
+        if not group.is_whole:
+            picks = _of_coresets(job, inputs, problem, pa.concat_tables(each[str(place)] for each in buckets))
+        elif len(some) != group.rows:
+            raise Error(f"a group came with {len(some):,} rows where the census counted {group.rows:,}")
+        elif has_target(job.request):
+            points = some[weight[some] > 0]
+            demand = target.Target(rows.vectors[points], weight[points])
+            picks = next(iter(target.choose(problem, rows[some[allowed[some]]], demand)[0].values()))
+        else:
+            picks = _of_rows(problem, rows[some], weight[some])
+        if len(picks) != group.picks:
+            raise Error(f"a group got {len(picks):,} picks where its quota is {group.picks:,}")
+        tables.append(picks.to_table())
+        # The groups take turns, so that the head of the list keeps the proportions.
+        turns.append((np.arange(group.picks) + 0.5) / (1 if job.request.balance else group.picks))
+    number = np.repeat(own, groups["picks"].to_numpy()[own])
+    table = pa.concat_tables(tables).append_column(GROUP, groups[GROUP].take(number))
+    table = table.append_column(RANK[0], [np.concatenate(turns)]).append_column(RANK[1], [number])
+    return Output(pack({"root": table}))
+
+
+def _groups(
+    job: Job, inputs: Inputs, groups: pa.Table, numbers: np.ndarray
+) -> Iterator[tuple[int, Group, Problem]]:
+    """Each of these groups, with a problem that has its quota and its given points."""
+    problem, some = problem_of(job, inputs), groups.take(numbers)
+    given: Sequence[np.ndarray | None] = [None] * len(some)
+    if problem.given is not None:
+        places = strata.numbers(unpack(inputs.pulled[-1][0])["given"], some[GROUP])
+        given = [problem.given[rows] for rows in strata.members(places, len(some))]
+    listed = map(Group, *(some[name].to_pylist() for name in Group._fields))
+    for number, group, own in zip(numbers.tolist(), listed, given, strict=True):
+        yield number, group, replace(problem, k=group.picks, given=own)
+
+
+def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
+    sample = root.with_own_demand(
+        problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])
+    )
+    picks = root.choose(problem, None, sample)
+    return rows[picks.index] if picks.is_exact else _ranked(problem, rows[picks.index], sample)
+
+
+def _of_coresets(job: Job, inputs: Inputs, problem: Problem, received: pa.Table) -> Candidates:
+    space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space
+    candidates = wire.candidates_in(received, job.schema)
+    sample = wire.sample_in(received, space, job.schema.dim).beside(candidates, problem, problem.k)
+    return _ranked(problem, candidates[root.choose(problem, candidates, sample).index], sample)
+
+
+def _ranked(problem: Problem, picks: Candidates, sample: Sample) -> Candidates:
+    return picks if len(picks) < 2 else ranking.ranked(problem, picks, root.judges_of(problem, sample))

@@ -1,0 +1,153 @@
+"""The first round of a select with quotas: count each group, fix its quota, and deal the groups to tasks."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import TooLarge
+from medoid.jobs import eligible
+from medoid.jobs.parts import Parts
+from medoid.jobs.request import has_target, quota_column
+from medoid.jobs.strata import GROUP
+from medoid.jobs.sweep import Sweep, concatenate, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.tree import apportion
+from medoid.tree.costs import Costs
+from medoid.tree.flat import Flat
+from medoid.tree.leaf import Quota
+
+MAX_GROUPS = 100_000
+
+_SUMS = ("points", "allowed", "candidates", "rows")
+_TASK_SECONDS = 0.1  # less is not worth a task
+_USUAL_TASKS = 32  # every partition pulls from each, so there are more only if memory calls for them
+_TASK_NUMBERS = 1 << 28
+
+
+class Group(NamedTuple):
+    """A row of the last task's table, which lists the groups that get picks, largest first."""
+
+    picks: int
+    rows: int
+    """Candidates, and points that are not given."""
+    largest: int
+    """The most of them in one share."""
+    is_whole: bool
+    """Whether the leaves send all its rows."""
+    task: int
+
+    def quota(self, dim: int) -> Quota | None:
+        return None if self.is_whole else Flat(self.picks, dim, self.rows, self.largest).quota()
+
+
+class Census(msgspec.Struct, frozen=True):
+    """The report of the last task."""
+
+    points: int
+    allowed: int
+    candidates: int
+    picks: int
+    groups: int
+    served: int
+    """Groups that get picks."""
+    sampled: int
+    """Those of them that travel as core-sets."""
+    seconds: list[float]
+    """For each task of the root."""
+
+
+def next_stage(job: Job, reports: Reports) -> Stage | None:
+    lists = eligible.id_lists(job)
+    list_bytes = 64 * sum(job.attachments[name] for name in lists)
+
+    def scan_task(partition: int) -> Task:
+        rows = job.rows[partition]
+        memory = share_bytes(job, rows) + list_bytes
+        return Task(
+            index=partition, partition=partition, attachments=lists, memory=memory, seconds=rows * 5e-8
+        )
+
+    last_task = Task(index=0, memory=(16 << 20) + min(sum(job.rows), 32 * MAX_GROUPS) * 128, seconds=0.01)
+    return SWEEP.next_stage(job, reports, 1, scan_task, last_task)
+
+
+def taken(reports: Reports) -> Census:
+    return msgspec.msgpack.decode(reports[SWEEP.end][0], type=Census)
+
+
+def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
+    assert inputs.share is not None
+    counted, allowed, is_open = (
+        eligible.counted(job, inputs),
+        eligible.allowed(job, inputs),
+        ~eligible.given(inputs),
+    )
+    marks = (counted, allowed, allowed & is_open, (counted | allowed) & is_open)
+    table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
+    counts = _by_group(table.filter(counted | allowed), dict.fromkeys(_SUMS, "sum"))
+    _check_count(job, counts)
+    return {"counts": counts.append_column("largest", counts["rows"])}
+
+
+def _combine(replies: Sequence[Parts]) -> Parts:
+    counts = _by_group(concatenate(replies)["counts"], dict.fromkeys(_SUMS, "sum") | {"largest": "max"})
+    return {"counts": counts}
+
+
+def _by_group(table: pa.Table, functions: dict[str, str]) -> pa.Table:
+    found = table.group_by(GROUP, use_threads=False).aggregate(list(functions.items()))
+    columns = {name: found[f"{name}_{function}"] for name, function in functions.items()}
+    return pa.table({GROUP: found[GROUP], **columns}).sort_by(
+        [("points", "descending"), (GROUP, "ascending")]
+    )
+
+
+def _check_count(job: Job, counts: pa.Table) -> None:
+    if len(counts) > MAX_GROUPS:
+        raise TooLarge(
+            f"the column {quota_column(job.request)!r} has more than {MAX_GROUPS:,} values, "
+            "which is the limit for quotas"
+        )
+
+
+def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
+    counts, dim = replies["counts"], job.schema.dim
+    _check_count(job, counts)
+    points, allowed, candidates = (counts[name].to_numpy() for name in _SUMS[:3])
+    picks = apportion.quotas(job.request.k, points > 0 if job.request.balance else points, candidates)
+    served = counts.append_column("picks", pa.array(picks)).filter(picks > 0)
+
+    is_whole, sent, seconds, costs = [], 0, np.empty(len(served)), Costs(dim, 0)
+    sizes = zip(*(served[name].to_pylist() for name in ("picks", "rows", "largest")), strict=True)
+    for number, (k, rows, largest) in enumerate(sizes):
+        flat = Flat(k, dim, rows, largest)
+        # A leaf has not seen a group's target, so it cannot drop any of the group's candidates.
+        quota = None if has_target(job.request) else flat.quota()
+        pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
+        is_whole.append(quota is None)
+        sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001
+
+    wanted = max(
+        min(int(seconds.cumsum()[-1:].sum() / _TASK_SECONDS), _USUAL_TASKS), sent * dim // _TASK_NUMBERS
+    )
+    tasks = max(min(wanted, len(served)), 1)
+    task_of = apportion.dealt(seconds, tasks)
+    served = served.append_column("is_whole", pa.array(is_whole, pa.bool_())).append_column("task", [task_of])
+    report = Census(
+        points=int(points.sum()),
+        allowed=int(allowed.sum()),
+        candidates=int(candidates.sum()),
+        picks=int(picks.sum()),
+        groups=len(counts),
+        served=len(served),
+        sampled=is_whole.count(False),
+        seconds=np.bincount(task_of, seconds, tasks).tolist(),
+    )
+    return Output(served.select([GROUP, *Group._fields]).combine_chunks(), msgspec.msgpack.encode(report))
+
+
+SWEEP = Sweep("census", _scan, _finish, _combine)
+OUTPUT = Pull(SWEEP.end, (0, 1))

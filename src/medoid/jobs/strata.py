@@ -1,0 +1,69 @@
+"""A job with quotas scores each point only against the picks of its own group.
+
+Its tables of points and of picks carry the quota's column under the name GROUP. Null is a group too.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.jobs.request import Request, quota_column
+from medoid.kernels import exact
+from medoid.kernels.exact import Cover
+from medoid.kernels.objectives import Objective
+from medoid.kernels.search import sort_by_cell
+from medoid.rows.schema import VECTOR, to_matrix
+
+GROUP = "$group"
+RANK = ("$turn", "$number")
+"""Picks that come from several tasks are listed in the order of these columns."""
+
+
+def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
+    column = quota_column(request)
+    return share if share is None or column is None else share.append_column(GROUP, share[column])
+
+
+def columns(table: pa.Table, *names: str) -> pa.Table:
+    """Those columns, and the group if there is one."""
+    return table.select([*names, GROUP] if GROUP in table.column_names else names)
+
+
+def in_order(picks: pa.Table) -> pa.Table:
+    if RANK[0] not in picks.column_names:
+        return picks
+    return picks.sort_by([(name, "ascending") for name in RANK]).drop_columns(RANK)
+
+
+def numbers(table: pa.Table, values: pa.ChunkedArray) -> np.ndarray:
+    """The place of each row's group among the values; their count if it is not there."""
+    return pc.index_in(table[GROUP], values.combine_chunks()).fill_null(len(values)).to_numpy()
+
+
+def members(numbers: np.ndarray, count: int) -> Iterator[np.ndarray]:
+    """The rows of each number below `count`, in order."""
+    order, ends = sort_by_cell(numbers, count), np.bincount(numbers, minlength=count).cumsum().tolist()
+    return (order[start:stop] for start, stop in zip([0, *ends], ends[:count], strict=False))
+
+
+def cover(
+    objective: Objective, points: pa.Table, picks: pa.Table, weights: np.ndarray | None, threads: int
+) -> Cover:
+    """A point whose group has no pick is like one of a job with no picks."""
+    vectors, centres = to_matrix(points[VECTOR]), to_matrix(picks[VECTOR])
+    if GROUP not in points.column_names:
+        return exact.cover(objective, vectors, centres, weights, threads)
+    values = pa.chunked_array([picks[GROUP].unique()])
+    gains, nearest = np.zeros(len(picks)), np.full(len(points), -1, np.int32)
+    closeness = np.full(len(points), -np.inf)
+    similarity = closeness.copy() if objective.unit else np.zeros(len(points))
+    groups = (members(numbers(table, values), len(values)) for table in (points, picks))
+    for rows, own in zip(*groups, strict=True):
+        if len(rows):
+            weight = None if weights is None else weights[rows]
+            part = exact.cover(objective, vectors.take(rows, axis=0), centres[own], weight, threads)
+            gains[own], nearest[rows] = part.gains, own[part.nearest]
+            similarity[rows], closeness[rows] = part.similarity, part.closeness
+    return Cover(gains, nearest, similarity, closeness)

@@ -1,0 +1,71 @@
+"""Sizes for a tree with no middle level, because the job spent that round on learning what to pick for."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from medoid.tree.leaf import Quota
+from medoid.tree.sizes import Sizes
+from medoid.tree.tuning import TUNING
+
+_POOL_PER_PICK = 32
+_SHARED_ROWS_PER_PICK = 128
+_LEAST_SHARED_ROWS = 65_536
+_MOST_SHARED_NUMBERS = 1 << 27
+_MOST_SAMPLED_NUMBERS = 1 << 29
+
+
+@dataclass(frozen=True)
+class Flat:
+    k: int
+    dim: int
+    rows: int
+    largest: int
+    """The most of those rows in one share."""
+
+    @property
+    def leaves(self) -> int:
+        """As if all had the most. So they send enough even if a filter leaves the rows in few of them."""
+        return max(self.rows // max(self.largest, 1), 1)
+
+    @property
+    def pool(self) -> int:
+        """The candidates that the root takes."""
+        wanted = max(TUNING.whole_rows, _POOL_PER_PICK * self.k)
+        return max(min(wanted, self._sizes.most_capacity), 2 * self.k)
+
+    @property
+    def sampled(self) -> int:
+        """The demand that the root takes, unless hubs call for more."""
+        return min(self._sizes.rows, TUNING.root_rows, self.most_sampled)
+
+    @property
+    def most_sampled(self) -> int:
+        return _MOST_SAMPLED_NUMBERS // max(self.dim, 64)
+
+    def shared(self, for_hubs: int) -> int:
+        """The rows of a target that every leaf receives."""
+        wanted = max(_SHARED_ROWS_PER_PICK * self.k, _LEAST_SHARED_ROWS, for_hubs)
+        return min(wanted, _MOST_SHARED_NUMBERS // max(self.dim, 64))
+
+    @property
+    def target_picks(self) -> int:
+        """For each leaf's greedy. As many again may be near the anchors."""
+        wanted = max(self.leaves * self.k, TUNING.shortlist_per_pick * self.k + TUNING.shortlist_extra)
+        return self._each(min(wanted, self.pool // 2))
+
+    def quota(self) -> Quota | None:
+        """For each leaf's core-set of a group. None if the root takes the group whole."""
+        if self.rows <= TUNING.whole_rows and self.rows <= self.pool:
+            return None
+        usual = self._sizes.quota(self.leaves)
+        picks, rows = min(usual.picks, self._each(self.pool)), self._each(self.sampled)
+        return msgspec.structs.replace(usual, whole=0, picks=picks, rows=rows)
+
+    @property
+    def _sizes(self) -> Sizes:
+        return Sizes(self.k, True, TUNING.whole_rows, np.full(self.leaves, self.largest), self.dim)
+
+    def _each(self, count: int) -> int:
+        return -(-count // self.leaves)

@@ -1,0 +1,148 @@
+"""Picking from one set of rows, the candidates, to represent another, the target.
+
+A share of the candidates says nothing about the demand. So every leaf runs greedy for one shared sample of
+the target. *Anchors* are greedy's picks inside the target: their nearest candidates are a finalist.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from medoid.greedy.demand import Demand, Residual, Urn
+from medoid.greedy.greedy import greedy
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, Space, spread
+from medoid.kernels.resolution import resolves
+from medoid.tree import finalists, root
+from medoid.tree.coreset import ROW, Candidates, Sample
+from medoid.tree.evidence import Evidence
+from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
+
+_FLOAT_WORK = 1 << 31  # pairs times dimensions
+_TRIAL_ROWS = 8192
+_SEEDS = 256
+_NEIGHBOURS = 8
+
+
+@dataclass(frozen=True)
+class Target:
+    """Rows of the target, or a sample whose weighted sums estimate theirs without bias."""
+
+    vectors: np.ndarray
+    weight: np.ndarray
+
+    def __len__(self) -> int:
+        return len(self.vectors)
+
+    def space(self, problem: Problem, sites: int) -> Space:
+        """Centred on the target, since only candidates near it matter."""
+        exact, trial = Space(problem.objective.unit, None), spread(self.vectors, _TRIAL_ROWS)
+        if self.vectors.size * sites <= _FLOAT_WORK:
+            return exact
+        rounded = Space.around(trial, exact.unit)
+        return rounded if resolves(rounded, trial, problem.objective, problem.k, problem.threads) else exact
+
+    def opening(self, problem: Problem, space: Space) -> tuple[Residual, float]:
+        return problem.opening(space.encode(self.vectors, problem.threads), self.weight, space)
+
+    def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
+        """About `count` rows, or all. Those that random picks serve well, as in a huge cluster, get fewer."""
+        if len(self) <= count:
+            return self
+        opening, _ = self.opening(problem, self.space(problem, len(self)))
+        urn = opening.urn
+        if urn.count > count:
+            seeds = opening.codes[urn.draw(min(problem.k, _SEEDS), problem.salt(1))[0]]
+            before, after = opening.at_stake, opening.served(seeds, problem.threads)[0].at_stake
+            urn = Urn(after + before.astype(np.float64) * (_total(after) / _total(before) or 1))
+        rows, times = urn.draw(count, problem.salt(purpose))
+        return Target(self.vectors.take(rows, axis=0), self.weight[rows] * times)
+
+
+def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray) -> tuple[float, float]:
+    """The weight that is left to gain, and how much of it the picks earn on other rows than their own."""
+    rows, times = Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4))
+    some = Target(target.vectors[rows], target.weight[rows] * times)
+    if not len(some):
+        return 0.0, 0.0
+    space = some.space(problem, len(picks) + (0 if problem.given is None else len(problem.given)))
+    opening, unit = some.opening(problem, space)
+    after = (
+        opening.served(space.encode(picks, problem.threads), problem.threads)[0] if len(picks) else opening
+    )
+    return _total(opening.at_stake) * unit, _total(opening.at_stake - after.at_stake) * unit
+
+
+def anchors(problem: Problem, target: Target) -> np.ndarray:
+    """The vectors of up to k rows."""
+    if not len(target):
+        return target.vectors
+    sample = _sample(problem, target, target.space(problem, len(target)))
+    return target.vectors[root.choose(problem, None, sample).index]
+
+
+def leaf_picks(
+    problem: Problem, vectors: np.ndarray, target: Target, anchors: np.ndarray, count: int, evidence: Evidence
+) -> np.ndarray:
+    """`count` rows by greedy, and up to as many that are nearest to an anchor."""
+    everything, threads = np.arange(len(vectors)), problem.threads
+    if len(vectors) <= 2 * count or not len(target):
+        return everything[: 2 * count]
+    space = target.space(problem, len(vectors))
+    codes, (demand, _) = space.encode(vectors, threads), target.opening(problem, space)
+    found, distance = search.top(space.encode(anchors, threads), codes, _NEIGHBOURS, threads)
+    nearest = found[:, 0]
+    if count < problem.k:
+        # All leaves would pick near the same few centres. So these stand in for the other leaves' picks.
+        demand, _ = demand.served(codes[np.unique(nearest)], threads)
+        # One that is far nearer than the next is the likeliest to be the nearest of all.
+        lead = (distance[:, 0] + 1e-30) / (distance[:, min(_NEIGHBOURS, len(vectors)) - 1] + 1e-30)
+        nearest = nearest[np.argsort(lead, kind="stable")[:count]]
+    picks = greedy(
+        codes,
+        Demand(demand.codes, demand.weight, demand.loss),
+        problem.objective,
+        count,
+        effort=TUNING.merger_effort,
+        care=evidence.care(),
+        threads=threads,
+    )
+    return np.union1d(picks.index, nearest)
+
+
+def choose(
+    problem: Problem, candidates: Candidates, target: Target, known_anchors: np.ndarray | None = None
+) -> tuple[dict[str, Candidates], Evidence]:
+    """The finalists, ranked, and what greedy's set earns."""
+    if not len(candidates) or not len(target):
+        first = np.arange(min(problem.k, len(candidates)))
+        return {"root": candidates[first]}, Evidence(problem.objective, problem.k, 1.0)
+    sample = _sample(problem, target, space := target.space(problem, len(candidates)))
+    picks, judges = root.choose(problem, candidates, sample), root.judges_of(problem, sample)
+    places = anchors(problem, target) if known_anchors is None else known_anchors
+    nearest = _nearest(space.encode(places, problem.threads), candidates, space, problem.threads)
+    sets = finalists.contenders(
+        problem, {"root": candidates[picks.index], "nearest": candidates[nearest]}, judges
+    )
+    for name in sets.keys() - ({"root"} if picks.is_exact else set()):
+        sets[name] = finalists.ranked(problem, sets[name], judges)
+    opening, _ = Residual.of(sample.demand(), problem.objective)
+    left, before = _total(replace(opening, loss=picks.loss).at_stake), _total(opening.at_stake)
+    return sets, Evidence(problem.objective, problem.k, 1 - left / before if before else 1.0)
+
+
+def _nearest(places: Codes, candidates: Candidates, space: Space, threads: int) -> np.ndarray:
+    rows = search.nearest(places, space.encode(candidates.vectors, threads), threads)[0]
+    return rows[np.sort(np.unique(rows, return_index=True)[1])]
+
+
+def _sample(problem: Problem, target: Target, space: Space) -> Sample:
+    opening, _ = problem.opening(space.encode(target.vectors, problem.threads), None, space)
+    rows = np.zeros(len(target), ROW)
+    rows["weight"], rows["opening"] = target.weight, opening.loss
+    return Sample(opening.codes, space, rows)
+
+
+def _total(values: np.ndarray) -> float:
+    return float(values.cumsum(dtype=np.float64)[-1]) if len(values) else 0.0
