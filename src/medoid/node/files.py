@@ -23,6 +23,7 @@ from medoid.protocol import files as calls
 from medoid.protocol.fetching import fetch, lay_out
 from medoid.protocol.files import FileRef, Inventory
 from medoid.storage.container import pack
+from medoid.storage.preparing import ArrowRows, prepare
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class Files:
         segments = Segments(self._shelf, self._board)
         serve(app, calls.PUT, self._shelf.put)
         serve(app, calls.SPREAD, self._shelf.spread)
+        serve(app, calls.TAKE_IN, self._take_in)
         serve(app, calls.READ, self._read)
         serve(app, calls.COPY, self._copy)
         serve(app, calls.REMOVE, self._remove)
@@ -81,6 +83,15 @@ class Files:
         """The bytes of a blob."""
         ((data,),) = await self._shelf.read([file])
         return pa.py_buffer(data)
+
+    async def _take_in(self, order: calls.TakeIn, body: memoryview) -> calls.Taken | None:
+        rows = ArrowRows(body, order.id_column, order.vector_column)
+        prepared, file = await self._shelf.work(prepare, rows, order.shape)
+        if file is None or len(file.data) > order.most:
+            return None
+        put = calls.Put(order.name, file.digest, order.stamp, use_reserve=False)
+        holders = await self._shelf.spread(calls.Spread(put, order.targets), file.data)
+        return calls.Taken(prepared, put.name, len(file.data), file.digest, tuple(holders))
 
     async def _read(self, read: calls.Read, _: memoryview) -> WithBulk[list[list[int]]]:
         files = await self._shelf.work(lambda: [self._disk.read(*file, read.sections) for file in read.files])

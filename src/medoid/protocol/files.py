@@ -5,6 +5,7 @@ import msgspec
 from medoid.net.wire import Rpc
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
+from medoid.storage.preparing import Prepared, Shape
 
 
 class FileRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,6 +80,27 @@ class Spread(msgspec.Struct, frozen=True):
 
     put: Put
     targets: list[Target]
+
+
+class TakeIn(msgspec.Struct, frozen=True, kw_only=True):
+    """Check the Arrow stream in the bulk, make a batch file of it, and write that to three of the targets."""
+
+    shape: Shape
+    id_column: str | None
+    vector_column: str | None
+    name: str
+    stamp: int
+    targets: list[Target]
+    most: int
+    """The reply is None, and nothing is written, if the file would be empty or larger than this."""
+
+
+class Taken(msgspec.Struct, frozen=True):
+    prepared: Prepared
+    name: str
+    size: int
+    digest: str
+    holders: tuple[str, ...]
 
 
 class Read(msgspec.Struct, frozen=True):
@@ -205,6 +227,7 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
 
 PUT = Rpc("put", Put, type(None))
 SPREAD = Rpc("spread", Spread, list[str])
+TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
 READ = Rpc("read", Read, list[list[int]])
 COPY = Rpc("copy", Copy, type(None))
 REMOVE = Rpc("remove", Remove, type(None))

@@ -3,11 +3,10 @@
 import asyncio
 import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
-import pyarrow as pa
 
 from medoid.api.collections import Write
 from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
@@ -22,7 +21,6 @@ from medoid.catalog.data import (
     Batch,
     Collection,
     File,
-    Head,
     Receipt,
 )
 from medoid.catalog.etcd import Compare, Op
@@ -34,32 +32,17 @@ from medoid.coordinator.data.imports import import_number, no_such_import
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
-from medoid.rows.attributes import attributes_of, merge_attributes
-from medoid.rows.origins import after_write, origins_in
-from medoid.rows.placement import arrange
-from medoid.rows.schema import VECTOR, AttributeType, Origin, Schema
-from medoid.storage.batch import is_bulk, pack_batch
+from medoid.rows.attributes import merge_attributes
+from medoid.rows.origins import after_write
+from medoid.rows.schema import Schema
 from medoid.storage.container import Packed
+from medoid.storage.preparing import ArrowRows, Check, Prepared, Shape, prepare
 from medoid.storage.writes import origin_of
 
-Check = Callable[[Schema], pa.Table]
-"""Gives a request's rows, checked against a schema; or only its IDs, to delete them."""
-
 _CHECKED_INLINE = 16 << 10
+_HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
-
-
-class _Prepared(NamedTuple):
-    rows: int
-    repeated: int
-    attributes: dict[str, AttributeType]
-    origins: dict[str, Origin]
-    bulk: bool
-    splits: int
-    """How often the partitions had doubled, as far as is known, when the rows were cut."""
-    file: Packed | None
-    adds_rows: bool
 
 
 class _Once(NamedTuple):
@@ -113,17 +96,25 @@ class Intake:
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
         for attempt in range(_ATTEMPTS):
             collection = stored.record
-            if size <= _CHECKED_INLINE:
-                prepared = _prepare(collection, check, None)
-            else:
-                # Cutting by an earlier count is right too, but makes each partition pull more than its own.
-                head = await HEADS.get(self._etcd, uid) if collection.split_at else None
-                prepared = await asyncio.to_thread(_prepare, collection, check, head.record if head else None)
-            receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
-            if not attempt:
-                once = await self._admit(collection, write, once, prepared)
+            # Cutting by an earlier count is right too, but makes each partition pull more than its own.
+            may_split = collection.split_at and size > _CHECKED_INLINE
+            head = await HEADS.get(self._etcd, uid) if may_split else None
+            splits = head.record.splits if head else 0
+            shape = Shape(collection.schema, collection.partitions, splits, collection.placement_key)
             async with self._clock.stamp() as stamp:
-                file = prepared.file and await self._replicas.write_batch(uid, prepared.file, stamp)
+                taken = None
+                if isinstance(check, ArrowRows) and size in _HANDED_OVER:
+                    once = once if attempt else await self._admit(collection, write, once, size)
+                    taken = await self._replicas.hand_over(uid, check, shape, stamp)
+                if taken:
+                    prepared = taken.prepared
+                    file: File | None = File(taken.name, taken.size, taken.digest, taken.holders)
+                else:
+                    prepared, packed = await _prepare_here(check, shape, size)
+                    added = len(packed.data) if packed and prepared.adds_rows else 0
+                    once = once if attempt else await self._admit(collection, write, once, added)
+                    file = packed and await self._replicas.write_batch(uid, packed, stamp)
+                receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
                 while True:
                     earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
                     if earlier and earlier.body != body and write.import_id is None:
@@ -141,13 +132,11 @@ class Intake:
                 raise Unavailable("the write was held up for too long, and was not made")
         raise Unavailable("the write could not be committed")
 
-    async def _admit(self, collection: Collection, write: Write, once: _Once, prepared: _Prepared) -> _Once:
+    async def _admit(self, collection: Collection, write: Write, once: _Once, added: int) -> _Once:
         """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""
         sizes = {"catalog": _RECEIPT_BYTES * (2 if once.by_name else 1)}
-        if (
-            prepared.file and prepared.adds_rows
-        ):  # a team with too many rows must still be able to delete some
-            sizes["rows"] = len(prepared.file.data)
+        if added:  # a team with too many rows must still be able to delete some
+            sizes["rows"] = added
         try:
             self._quota.admit(collection.owner, **sizes)
         except TooLarge:
@@ -166,7 +155,7 @@ class Intake:
         stored: Stored[Collection],
         once: _Once,
         receipt: Receipt,
-        prepared: _Prepared,
+        prepared: Prepared,
         file: File | None,
         stamp: int,
     ) -> tuple[Receipt | None, Stored[Collection] | None]:
@@ -245,31 +234,12 @@ class Intake:
             )
 
 
-def _prepare(collection: Collection, check: Check, head: Head | None) -> _Prepared:
-    rows = check(collection.schema)
-    attributes = attributes_of(rows.schema)
-    merge_attributes(collection.schema.attributes, attributes)
-    if not rows.num_rows:
-        return _Prepared(0, 0, {}, {}, False, 0, None, False)
-    untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
-    splits = head.splits if head else 0
-    arranged, offsets = arrange(
-        rows.drop_columns(untyped), collection.partitions << splits, collection.placement_key
-    )
-    bulk = is_bulk(arranged, collection.partitions << splits)
-    file = pack_batch(arranged, offsets if bulk else None)
-    return _Prepared(
-        rows.num_rows,
-        rows.num_rows - arranged.num_rows,
-        attributes,
-        origins_in(rows),
-        bulk,
-        splits,
-        file,
-        VECTOR in rows.column_names,
-    )
+async def _prepare_here(check: Check, shape: Shape, size: int) -> tuple[Prepared, Packed | None]:
+    if size <= _CHECKED_INLINE:
+        return prepare(check, shape)
+    return await asyncio.to_thread(prepare, check, shape)
 
 
-def _fits(prepared: _Prepared, schema: Schema) -> bool:
+def _fits(prepared: Prepared, schema: Schema) -> bool:
     """False if another write has just given one of the new attributes another type."""
     return all(schema.attributes.get(name, kind) == kind for name, kind in prepared.attributes.items())

@@ -4,8 +4,9 @@ import asyncio
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
+from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -13,13 +14,18 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import COPIES, send_copy, write_copies
 from medoid.protocol.fetching import deadline, fetch, patience
-from medoid.protocol.files import SPREAD, FileRef, Put, Spread, Target
+from medoid.protocol.files import SPREAD, TAKE_IN, FileRef, Put, Spread, TakeIn, Taken, Target
 from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import Bytes, Packed, pack
+from medoid.storage.preparing import ArrowRows, Shape
 
+T = TypeVar("T")
+
+_GROWTH = 2  # of a batch over its request. One that unfolds further must first pass its quota
 _INTAKE_NODES = 33
 _BULK_INTAKE_NODES = 120  # but only one on each box: past a few dozen, more nodes help only with more links
 _SPARES = 8
@@ -81,15 +87,30 @@ class Replicas:
 
     async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
         put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
-        count = _INTAKE_NODES
-        if len(file.data) > _RELAYED:
-            boxes = len({node.box for node in self._members.nodes.values()})
-            count = max(count, min(boxes, _BULK_INTAKE_NODES))
-        targets = self.targets(key=uid, count=count)
-        # The intake nodes form fixed threes, so that at a seal each partition pulls from one of each three.
-        start = COPIES * random.randrange(max(1, sum(map(self._works, targets)) // COPIES))
-        rotated = sorted(targets[start:] + targets[:start], key=lambda target: not self._works(target))
-        return await self._write(put, file.data, rotated)
+        return await self._write(put, file.data, self._intake(uid, len(file.data)))
+
+    async def hand_over(self, uid: str, rows: ArrowRows, shape: Shape, stamp: int) -> Taken | None:
+        """Have a node check the rows and write their batch. None if that is left to the caller after all."""
+        size, nodes = len(rows.body), self._members.nodes
+        targets = self._intake(uid, size)
+        if any(nodes[target.name].algorithm != ALGORITHM_VERSION for target in targets[:COPIES]):
+            return None  # an earlier release may not know the call
+
+        def ask(target: Target) -> Awaitable[Taken | None]:
+            order = TakeIn(
+                shape=shape,
+                id_column=rows.id_column,
+                vector_column=rows.vector_column,
+                name=self._clock.new_name("batch"),
+                stamp=stamp,
+                targets=targets,
+                most=_GROWTH * size,
+            )
+            return self._peers.call(target.url, TAKE_IN, order, [rows.body], 2 * deadline(size))
+
+        if taken := await self._through_one(ask, size, targets):
+            self._shun_missing(targets, taken.holders)
+        return taken
 
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""
@@ -117,16 +138,36 @@ class Replicas:
 
     async def _relay(self, put: Put, data: memoryview, targets: list[Target]) -> tuple[str, ...]:
         """Send a large file once, and let that node send the other copies: a coordinator has one link."""
-        order, first = Spread(put, targets), targets[:COPIES]
-        attempts = (
-            partial(self._peers.call, target.url, SPREAD, order, [data], 2 * deadline(len(data)))
-            for target in sorted(random.sample(first, len(first)), key=lambda target: not self._works(target))
-        )
-        holders = await self._relays.first_answer(attempts, 2 * patience(len(data)), "the write failed")
-        for target in first:
+
+        def ask(target: Target) -> Awaitable[list[str]]:
+            return self._peers.call(target.url, SPREAD, Spread(put, targets), [data], 2 * deadline(len(data)))
+
+        holders = await self._through_one(ask, len(data), targets)
+        self._shun_missing(targets, holders)
+        return tuple(holders)
+
+    async def _through_one(
+        self, ask: Callable[[Target], Awaitable[T]], size: int, targets: list[Target]
+    ) -> T:
+        first = random.sample(targets[:COPIES], len(targets[:COPIES]))
+        first.sort(key=lambda target: not self._works(target))
+        attempts = (partial(ask, target) for target in first)
+        return await self._relays.first_answer(attempts, 2 * patience(size), "the write failed")
+
+    def _intake(self, uid: str, size: int) -> list[Target]:
+        count = _INTAKE_NODES
+        if size > _RELAYED:
+            boxes = len({node.box for node in self._members.nodes.values()})
+            count = max(count, min(boxes, _BULK_INTAKE_NODES))
+        targets = self.targets(key=uid, count=count)
+        # The intake nodes form fixed threes, so that at a seal each partition pulls from one of each three.
+        start = COPIES * random.randrange(max(1, sum(map(self._works, targets)) // COPIES))
+        return sorted(targets[start:] + targets[:start], key=lambda target: not self._works(target))
+
+    def _shun_missing(self, targets: list[Target], holders: Sequence[str]) -> None:
+        for target in targets[:COPIES]:
             if target.name not in holders:
                 self._shun(target)
-        return tuple(holders)
 
     def _shun(self, target: Target) -> None:
         self._shunned[target.name] = time.monotonic() + _SHUNNED_FOR

@@ -25,10 +25,11 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_parquet, stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
-from medoid.rows.batches import from_ipc, from_json_rows, from_table
+from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import ID, Schema
+from medoid.storage.preparing import ArrowRows, Check
 
 log = logging.getLogger(__name__)
 
@@ -129,9 +130,7 @@ class _Handlers:
                 f"JSON rows may take {MAX_JSON_ROWS:,} bytes: send fewer at a time, or send {ARROW}"
             )
 
-        def check(schema: Schema) -> pa.Table:
-            if is_arrow:
-                return check_rows(from_table(from_ipc(body), write.id_column, write.vector_column), schema)
+        def check_json(schema: Schema) -> pa.Table:
             try:
                 rows = read_json(body, api.Rows).rows
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -139,6 +138,8 @@ class _Handlers:
                     f"the body is not valid JSON rows (nor marked as {ARROW}): {error}"
                 ) from None
             return check_rows(from_json_rows(rows), schema)
+
+        check: Check = ArrowRows(body, write.id_column, write.vector_column) if is_arrow else check_json
 
         async def insert(stored: Stored[Collection]) -> api.Written:
             rows = await self._data.intake.write(

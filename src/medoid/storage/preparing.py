@@ -1,0 +1,73 @@
+"""Turning a request's rows into a batch file. A node does it for large writes, else a coordinator."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+import pyarrow as pa
+
+from medoid.rows.attributes import attributes_of, merge_attributes
+from medoid.rows.batches import from_ipc, from_table
+from medoid.rows.checks import check_rows
+from medoid.rows.origins import origins_in
+from medoid.rows.placement import arrange
+from medoid.rows.schema import VECTOR, AttributeType, Origin, Schema
+from medoid.storage.batch import is_bulk, pack_batch
+from medoid.storage.container import Packed
+
+Check = Callable[[Schema], pa.Table]
+"""Gives a request's rows, checked against a schema; or only its IDs, to delete them."""
+
+
+@dataclass(frozen=True)
+class ArrowRows:
+    """A `Check` of an Arrow stream, which can be sent to a node as it came."""
+
+    body: memoryview
+    id_column: str | None
+    vector_column: str | None
+
+    def __call__(self, schema: Schema) -> pa.Table:
+        return check_rows(from_table(from_ipc(self.body), self.id_column, self.vector_column), schema)
+
+
+class Shape(msgspec.Struct, frozen=True):
+    """What the rows must fit, and how they are cut."""
+
+    schema: Schema
+    partitions: int
+    splits: int
+    """How often the partitions have doubled, as far as is known."""
+    placement_key: int
+
+
+class Prepared(msgspec.Struct, frozen=True, kw_only=True):
+    rows: int = 0
+    repeated: int = 0
+    attributes: dict[str, AttributeType] = {}
+    origins: dict[str, Origin] = {}
+    bulk: bool = False
+    splits: int = 0
+    adds_rows: bool = False
+
+
+def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
+    """There is no file if there are no rows."""
+    rows = check(shape.schema)
+    attributes = attributes_of(rows.schema)
+    merge_attributes(shape.schema.attributes, attributes)
+    if not rows.num_rows:
+        return Prepared(), None
+    untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
+    partitions = shape.partitions << shape.splits
+    arranged, offsets = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
+    prepared = Prepared(
+        rows=rows.num_rows,
+        repeated=rows.num_rows - arranged.num_rows,
+        attributes=attributes,
+        origins=origins_in(rows),
+        bulk=is_bulk(arranged, partitions),
+        splits=shape.splits,
+        adds_rows=VECTOR in rows.column_names,
+    )
+    return prepared, pack_batch(arranged, offsets if prepared.bulk else None)
