@@ -18,12 +18,12 @@ At 05bc88b a `read` token added 200 MB to the catalog in 30 s, with long filters
 
 | Option | Why not |
 |---|---|
-| A fixed amount for each team | A week of ordinary jobs needs 0.5 GiB, and 40 teams' worth of that is more than twice etcd's 8 GiB. On the nodes no number suits both a laptop and 800 machines |
+| A fixed amount for each team | A week of ordinary jobs needs 0.4 GB, and 40 teams' worth of that is nearly twice etcd's 8 GiB. On the nodes no number suits both a laptop and 800 machines |
 | Room divided by the number of teams | One team may well run most of the jobs or hold most of the rows, and making a token would shrink everyone's share |
 | **A multiple of what is still free** | chosen |
 
 This is the rule that network switches use for shared buffers. With a multiple a, n greedy teams leave 1 / (1 + a n) of the room, so a small team
-always fits. Its price is that a quota moves: a team at 0.5 GiB of the catalog is refused once three others are at their quotas too.
+always fits. Its price is that a quota moves: a team at 0.4 GB of the catalog is refused once three others hold about 1 GiB each.
 A team that was over the bound before the upgrade counts against the others as only 1 GiB, or it would have shut them all out.
 
 ## The count

@@ -21,12 +21,12 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.steward.garbage import GRACE
+from medoid.coordinator.steward.garbage import grace
 from medoid.errors import Conflict, Error, NotFound, Unavailable
 from medoid.protocol.files import INVENTORY
 from medoid.protocol.nodes import NodeInfo
 
-_HOLD_WITHIN = GRACE * 2 / 3
+_HOLD_WITHIN = 2 / 3  # of the grace
 _ATTEMPTS = 3
 
 
@@ -60,7 +60,7 @@ class Backups:
             )
             files = await self._names(backup.collections)
             await self._hold(HeldBackup(id=backup.id, left=asked.keep), files)
-            if time.monotonic() - began < _HOLD_WITHIN:
+            if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
                 if (await self._holders()).keys() >= set().union(*files.values()):
                     await self._holds.mark_whole(backup.id)
                 return backups.encode(backup)

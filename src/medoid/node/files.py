@@ -113,7 +113,7 @@ class Files:
             if time.monotonic() >= self._next_rescan:
                 start = time.thread_time()
                 self._disk.rescan()
-                self._next_rescan = time.monotonic() + min(_RESCAN_REST * (time.thread_time() - start), 10)
+                self._next_rescan = time.monotonic() + min(_RESCAN_REST * (time.thread_time() - start), 60)
             return self._disk.is_full()
 
         full = await self._shelf.work(look)

@@ -19,8 +19,14 @@ from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.files import REMOVE, Remove
 
-GRACE = 30.0  # seconds in which running jobs and backups can still use a file that has been replaced
+_GRACE = 30.0
+_BACKED_UP_A_SECOND = 5_000  # files' records, on a busy machine
 _ANY_STAMP = 1 << 62  # another catalog's clock says nothing about ours
+
+
+def grace(files: int) -> float:
+    """Seconds in which running jobs and backups can still use a replaced file, in a catalog of so many."""
+    return _GRACE + files / _BACKED_UP_A_SECOND
 
 
 class Held(NamedTuple):
@@ -63,7 +69,7 @@ class Garbage:
         self._unlisted_since = {}
 
     async def collect(self, listing: Listing) -> None:
-        survey, now = self._survey, time.monotonic()
+        survey, now, wait = self._survey, time.monotonic(), grace(len(listing.files))
         listed, weak, expected = set(), set(), defaultdict(set)
         async for item in breathing(listing.files):
             listed.add(name := item.file.name)
@@ -83,7 +89,7 @@ class Garbage:
                 for name in stray
                 if name.startswith((ours, *abandoned)) and not name.startswith(unknown)
             }
-            if held.answers and (names := [name for name, first in since.items() if now - first >= GRACE]):
+            if held.answers and (names := [name for name, first in since.items() if now - first >= wait]):
                 due[node] = names
             await asyncio.sleep(0)
         if due:
