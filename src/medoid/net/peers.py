@@ -78,8 +78,9 @@ class Peers:
         self._awaited: set[str] = set()
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
+        self._overdue: set[str] = set()
         self.silent: set[str] = set()
-        """Peers whose answer to a ping is overdue, though they are not yet given up."""
+        """Peers whose answer to a ping is long overdue, though they are not yet given up."""
         self.kin: Mapping[str, Sequence[str]] = {}
         """The peers that may fail along with each. They are pinged too when it stops answering."""
 
@@ -201,8 +202,11 @@ class Peers:
         return peer.probe
 
     def _probe_kin(self, url: str) -> None:
-        for other in self.kin.get(url, ()):
-            self._start_probe(other)
+        """Not while pings to others are overdue too: that looks like load, to which pings would add."""
+        kin = self.kin.get(url, ())
+        if self._overdue.issubset(kin):
+            for other in kin:
+                self._start_probe(other)
 
     def _patience(self) -> float:
         """When live peers are slow to answer, the machines are overloaded: retries would make it worse."""
@@ -221,6 +225,7 @@ class Peers:
             waited += _TICK
             if peer.up and peer.answers == answers:
                 if waited == _TICK:
+                    self._overdue.add(url)
                     self._probe_kin(url)
                 if waited >= _SILENT_AFTER * self._patience():
                     self.silent.add(url)
@@ -230,6 +235,7 @@ class Peers:
         peer.quiet_since = time.monotonic()
         peer.up = peer.answers > answers
         self.silent.discard(url)
+        self._overdue.discard(url)
         if not peer.up:
             for deadline in peer.calls:
                 if not deadline.expired():

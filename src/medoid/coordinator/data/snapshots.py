@@ -40,7 +40,7 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.loops import breathing
-from medoid.node.file_calls import PartitionRef, Piece
+from medoid.protocol.files import PartitionRef, Piece
 from medoid.rows.digest import rows_digest
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema

@@ -4,12 +4,13 @@ A task is *wanted* while its stage is the current one, or while a wanted task ne
 pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
-import itertools
-from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
 
 from medoid.api.jobs import StageTrace
+from medoid.coordinator.jobs.locations import Locations
 from medoid.coordinator.jobs.placement import Placement, with_room
+from medoid.coordinator.jobs.queues import Queues
 from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, State, Stop, Wanted, World
 from medoid.coordinator.jobs.stragglers import late_slots
 from medoid.errors import BadRequest, Busy, Error, Unavailable
@@ -21,11 +22,9 @@ STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
 _INTERNAL_ERRORS = 3
 _LAST_TRIES = 3
-_IN_FLIGHT_PER_CORE = 2
 _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
 _WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
 _RELAY_FROM = 5  # tasks that pull one whole output
-_STEALING_DEPTH = 16  # of each queue's last tasks
 
 _Inputs = dict[tuple[str, tuple[int, int]], Source | None]
 """One step's memo of where each span of outputs is."""
@@ -43,12 +42,10 @@ class Driver:
         self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
         self._wanted = Wanted()
-        self._queues = defaultdict[str, deque[tuple[Slot, NodeInfo]]](deque)
-        self._in_flight = Counter[str]()
+        self._queues = Queues()
+        self._locations = Locations(world)
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
-        self._indexed: Mapping[str, NodeInfo] | None = None
-        self._by_url: dict[str, NodeInfo] = {}
         self._next_review = self._last_success = 0.0
         self._plan_ended = False
 
@@ -105,7 +102,7 @@ class Driver:
         if url in slot.holders:
             slot.holders.remove(url)
             # It may be cut off from its readers alone, and would gladly answer the driver again.
-            if node := self._node_at(url):
+            if node := self._locations.node_at(url):
                 slot.resting[node.name] = now + 1
         if self._plan_ended and slot.stage is self._current and not slot.holders:
             self._want(slot)
@@ -113,7 +110,7 @@ class Driver:
     def lose_silent(self, first: int, now: float) -> None:
         """Make again each result, from the `first` on, whose holder is down."""
         for slot in self._current.slots[first:]:
-            for url in [url for url in slot.holders if not self._live(url)]:
+            for url in [url for url in slot.holders if not self._locations.live(url)]:
                 self.lose(slot.stage.trace.name, slot.task.index, url, now)
 
     def step(self, now: float, silent: Collection[str] = ()) -> list[Attempt | Stop]:
@@ -126,7 +123,8 @@ class Driver:
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + 0.1
-            self._steal()
+            for stolen in self._queues.steal(self._world.holders):
+                self._wanted.move(stolen, State.UNPLACED)
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
         seen: set[Slot] = set()
         while True:
@@ -150,15 +148,6 @@ class Driver:
         """That of the earliest stage, for it is the cause of any in later ones."""
         troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted.slots() if slot.trouble)
         return min(troubles, default=(0, None))[1]
-
-    def _node_at(self, url: str) -> NodeInfo | None:
-        if (nodes := self._world.nodes()) is not self._indexed:
-            self._indexed, self._by_url = nodes, {node.url: node for node in nodes.values()}
-        return self._by_url.get(url)
-
-    def _live(self, url: str) -> NodeInfo | None:
-        node = self._node_at(url)
-        return node if node and self._world.is_up(node.name) else None
 
     def _advance(self, now: float) -> None:
         for name, done in self._stages.items():
@@ -190,15 +179,10 @@ class Driver:
 
     def _holders(self, stage: str, span: tuple[int, int]) -> Source | None:
         """A live holder of each of these outputs, or None: those without one are then wanted again."""
-        nodes = []
-        for slot in self._stages[stage].slots[slice(*span)]:
-            if node := next(filter(None, map(self._live, slot.holders)), None):
-                nodes.append(node)
-            else:
-                self._want(slot)
-        if len(nodes) < span[1] - span[0]:
-            return None
-        return Source([node.url for node in nodes], [node.site for node in nodes])
+        source, lost = self._locations.find(self._stages[stage].slots[slice(*span)])
+        for slot in lost:
+            self._want(slot)
+        return None if lost else source
 
     def _sources(self, slot: Slot, inputs: _Inputs) -> list[Source] | None:
         """The holders for each of a task's pulls, or None if it must wait."""
@@ -226,29 +210,18 @@ class Driver:
         if node:
             slot.node = node
             self._wanted.move(slot, State.QUEUED)
-            queue = self._queues[node.box]
-            queue.insert(0 if slot.tries else len(queue), (slot, node))
+            self._queues.add(slot, node)
         elif not slot.trouble:
             self._note_trouble(slot, "no node that can run it is up", now)
 
     def _start_queued(self, inputs: _Inputs, now: float) -> Iterator[Attempt]:
-        """A box gets only a little more than it can run, so that the rest can still go elsewhere."""
-        for box, queue in list(self._queues.items()):
-            while queue:
-                slot, node = queue[0]
-                if not slot.moved and self._in_flight[box] >= _IN_FLIGHT_PER_CORE * node.cores:
-                    break
-                queue.popleft()
-                if slot.state is not State.QUEUED or slot.node is not node:
-                    continue
-                sources = self._sources(slot, inputs)
-                if sources is not None and self._world.is_up(node.name):
-                    self._wanted.move(slot, State.RUNNING)
-                    yield self._start(slot, node, sources, now)
-                else:
-                    self._wanted.move(slot, State.UNPLACED)
-            if not queue:
-                del self._queues[box]
+        for slot, node in self._queues.take():
+            sources = self._sources(slot, inputs)
+            if sources is not None and self._world.is_up(node.name):
+                self._wanted.move(slot, State.RUNNING)
+                yield self._start(slot, node, sources, now)
+            else:
+                self._wanted.move(slot, State.UNPLACED)
 
     def _start(self, slot: Slot, node: NodeInfo, sources: list[Source], now: float) -> Attempt:
         stage, task = slot.stage, slot.task
@@ -271,7 +244,7 @@ class Driver:
         stage.trace.retries += slot.tries > 0
         slot.tries += 1
         slot.attempts.append(attempt)
-        self._in_flight[node.box] += 1
+        self._queues.in_flight[node.box] += 1
         return attempt
 
     def _for(self, node: NodeInfo, stage: StageRun, pull: Pull, source: Source) -> Source:
@@ -281,27 +254,7 @@ class Driver:
         slot = self._stages[pull.stage].slots[pull.tasks[0]]
         if pull in stage.shared:
             return Source(source.holders, source.sites, shared=True, encoded=slot.encoded)
-        near = (other for url in slot.holders if (other := self._live(url)) and other.site == node.site)
-        return Source([holder.url], [node.site]) if (holder := next(near, None)) else source
-
-    def _steal(self) -> None:
-        """Move queued tasks to other holders of their partitions, on boxes that have run out of work."""
-        taken = Counter[str]()
-
-        def is_idle(node: NodeInfo) -> bool:
-            return node.box not in self._queues and self._in_flight[node.box] + taken[node.box] < node.cores
-
-        for queue in self._queues.values():
-            for slot, node in itertools.islice(reversed(queue), _STEALING_DEPTH):
-                if slot.state is State.QUEUED and slot.node is node and slot.task.partition is not None:
-                    placement, holders = slot.stage.placement, self._world.holders(slot.task.partition)
-                    if not slot.tries and (thief := placement.idle_holder(holders, is_idle)):
-                        placement.assign(slot.task, thief)
-                        taken[thief.box] += 1
-                        slot.node = thief
-                        self._wanted.move(slot, State.UNPLACED)
-            while queue and queue[-1][0].node is not queue[-1][1]:
-                queue.pop()
+        return self._locations.on_site(slot, node.site) or source
 
     def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""
@@ -336,7 +289,11 @@ class Driver:
 
     def _believed(self, slot: Slot, lost: Lost) -> Lost:
         """A holder that is up may only have been busy, and asking again is cheaper than running again."""
-        sure = [place for place in lost.outputs if place[2] in slot.unreached or not self._live(place[2])]
+        sure = [
+            place
+            for place in lost.outputs
+            if place[2] in slot.unreached or not self._locations.live(place[2])
+        ]
         slot.unreached.update(url for *_, url in lost.outputs)
         return Lost(sure)
 
@@ -373,7 +330,7 @@ class Driver:
 
     def _forget(self, slot: Slot, attempt: Attempt) -> None:
         slot.attempts.remove(attempt)
-        self._in_flight[attempt.node.box] -= 1
+        self._queues.in_flight[attempt.node.box] -= 1
 
     def _note_trouble(self, slot: Slot, reason: str, now: float) -> tuple[float, str]:
         task = slot.task

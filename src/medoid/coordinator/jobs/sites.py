@@ -44,7 +44,9 @@ class Sites:
         return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
 
     def answers(self, name: str) -> bool:
-        return self._members.is_up(name) and not (self._peers.silent and name in self.silent())
+        if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
+            return False
+        return node.url not in self._peers.silent or name not in self.silent()
 
     def start(self, site: int, tickets: list[Ticket]) -> None:
         self._dispatcher.start(self._gateway(site) or tickets[0].start.node, tickets)

@@ -4,7 +4,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from enum import Enum, auto
+from enum import IntEnum, auto
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Placement
@@ -24,7 +24,7 @@ class World:
     """The nodes that have a partition, first choice first."""
 
 
-class State(Enum):
+class State(IntEnum):
     """Where a task stands. In every state but IDLE it is *wanted*."""
 
     IDLE = auto()
@@ -155,7 +155,7 @@ class Wanted:
         return [slot for state in states or self._in for slot in self._in[state]]
 
     def move(self, slot: Slot, state: State) -> None:
-        assert (slot.state, state) in MOVES, f"a task cannot go from {slot.state} to {state}"
+        assert (slot.state, state) in MOVES, f"a task cannot go from {slot.state.name} to {state.name}"
         if slot.state is State.IDLE:
             slot.stage.wanted += 1
         else:

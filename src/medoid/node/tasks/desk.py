@@ -13,7 +13,7 @@ from medoid.protocol.tasks import Cancel, Command, Copied, Done, Failed, News, O
 
 log = logging.getLogger(__name__)
 
-_GATHER = 0.03  # seconds for which good news may wait for that of the order's other tasks
+_GATHER = 0.05  # seconds for which good news may wait for that of the order's other tasks
 
 
 class Desk:

@@ -1,0 +1,38 @@
+"""Where a job's outputs can be had now."""
+
+from collections.abc import Mapping, Sequence
+
+from medoid.coordinator.jobs.state import Slot, World
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Source
+
+
+class Locations:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._indexed: Mapping[str, NodeInfo] | None = None
+        self._by_url: dict[str, NodeInfo] = {}
+
+    def node_at(self, url: str) -> NodeInfo | None:
+        if (nodes := self._world.nodes()) is not self._indexed:
+            self._indexed, self._by_url = nodes, {node.url: node for node in nodes.values()}
+        return self._by_url.get(url)
+
+    def live(self, url: str) -> NodeInfo | None:
+        node = self.node_at(url)
+        return node if node and self._world.is_up(node.name) else None
+
+    def find(self, slots: Sequence[Slot]) -> tuple[Source, list[Slot]]:
+        """A live holder of each output that has one, and the tasks of those that have none."""
+        nodes, lost = [], []
+        for slot in slots:
+            if node := next(filter(None, map(self.live, slot.holders)), None):
+                nodes.append(node)
+            else:
+                lost.append(slot)
+        return Source([node.url for node in nodes], [node.site for node in nodes]), lost
+
+    def on_site(self, slot: Slot, site: int) -> Source | None:
+        """A copy of the whole output that a node of this site can read from memory."""
+        near = (node for url in slot.holders if (node := self.live(url)) and node.site == site)
+        return Source([holder.url], [site]) if (holder := next(near, None)) else None

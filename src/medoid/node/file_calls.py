@@ -1,3 +1,0 @@
-"""Moved to `medoid.protocol.files`."""
-
-from medoid.protocol.files import *  # noqa: F403
