@@ -33,6 +33,10 @@ of the commit "Let a node check and cut each large write", as it was before it w
 At 6.2 s a GB three loops are full at 484 MB/s, against 124 before. That is a bound and not a rate that was reached: this box also ran the importers, etcd
 and all nodes, which took 48 to 130 CPU s a GB. The loops' figure includes their idle rounds during the run, so a faster run should cost a little less.
 
+What is left in the loop is TLS in, TLS out and a copy. We guessed that fresh pages were much of it, and had glibc keep freed memory (`mallopt`). With 4 GB, 24 nodes,
+96 partitions and the data in memory, that gave 6.5 s a GB (5.4 to 6.5) against 7.3 (5.7 to 12.8): within the noise, so it was left out. The box then reached 170 to 215 MB/s
+in five runs of six. For a clear margin over 500 MB/s the bytes must bypass the loop, by one of the options not built.
+
 ## What had to be kept
 
 - The quota is charged before the node writes, by the body's size. A body that unfolds to more than twice that comes back to the coordinator, which
