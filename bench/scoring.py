@@ -11,15 +11,17 @@ from collections.abc import Callable
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+import medoid
 from bench import check
 from bench.corpus import Corpus
 from bench.generators.stream import unit
 from bench.harness.blas import faiss
-from medoid.jobs.request import Request
 from medoid.kernels._native import KERNELS
 from medoid.kernels.exact import cover
+from medoid.kernels.objectives import Cosine
 
 CHECKED_POINTS = 512
+ROWS_A_PICK = 10
 
 
 def noise(rng: np.random.Generator, rows: int, dim: int) -> np.ndarray:
@@ -81,7 +83,7 @@ def measure(points: np.ndarray, picks: np.ndarray, kernels: list[str], peer_poin
     expected = check.scores(points[:CHECKED_POINTS], picks)
     for kernel in kernels:
         os.environ["MEDOID_KERNEL"] = kernel
-        seconds[kernel], result = timed(cover, Request(), points, picks, None)
+        seconds[kernel], result = timed(cover, Cosine(), points, picks, None)
         np.testing.assert_allclose(result.similarity[:CHECKED_POINTS].clip(0), expected, rtol=1e-12)
         np.testing.assert_allclose(result.gains.sum(), result.similarity.clip(0).sum(), rtol=1e-12)
     return seconds
@@ -95,17 +97,21 @@ def main() -> None:
     parser.add_argument("-k", type=int, default=50_000)
     parser.add_argument("--kernels", default=",".join(name for name in KERNELS if name in ("vnni", "avx2")))
     parser.add_argument("--peer-points", type=int, default=20_480)
+    parser.add_argument("--type", default="float32", choices=["float32", "float16"])
     options = parser.parse_args()
-    kernels, rows = options.kernels.split(","), options.points + options.k
+    kernels, rows = options.kernels.split(","), options.points + ROWS_A_PICK * options.k
 
     print(f"{'seconds':20}{'dim':>5}", *(f"{name:>8}" for name in ("numpy", "faiss", *kernels)), "   ratio")
     for name in options.data.split(","):
         for dim in map(int, options.dims.split(",")) if name in DATA else [None]:
             rng = np.random.default_rng(0)
             vectors = DATA[name](rng, rows, dim) if name in DATA else np.load(name, mmap_mode="r")
-            vectors = vectors[rng.permutation(len(vectors))[:rows]]
+            vectors = vectors[rng.permutation(len(vectors))[:rows]].astype(options.type)
+            # Real picks are central and come in rank order, so points are nearer to them than to random rows.
+            points, others = vectors[: options.points], vectors[options.points :]
+            picks = others[medoid.select(others, k=options.k).ids]
             with threadpool_limits(1):
-                seconds = measure(vectors[options.k :], vectors[: options.k], kernels, options.peer_points)
+                seconds = measure(points, picks, kernels, options.peer_points)
             ratio = min(seconds["numpy"], seconds["faiss"]) / seconds[kernels[0]]
             cells = (f"{value:8.2f}" for value in (*seconds.values(), ratio))
             print(f"{os.path.basename(name):20}{vectors.shape[1]:5}", *cells, flush=True)

@@ -82,18 +82,46 @@ def test_long_vectors(dim):
     assert_exact(Request(objective="rbf", gamma=1 / dim), *draw("outliers", 1, 300, 200, dim))
 
 
-@pytest.mark.parametrize(("rank", "noise"), [(12, 0), (24, 0.3), (24, 1.5)])
-def test_long_vectors_near_a_subspace_and_enough_of_them_to_be_sketched(rank, noise, monkeypatch):
-    rng = np.random.default_rng(rank)
-    vectors = rng.normal(size=(24_000, rank)) @ rng.normal(size=(rank, 130))
-    vectors = (vectors + noise * rng.random((24_000, 1)) * rng.normal(size=vectors.shape)).astype(np.float32)
-    points, picks = vectors[:16_000], vectors[16_000:]
-    expected = sum(plain.gains(COSINE, block, picks) for block in np.split(points, 16))
-    for kernel in KERNELS[:-1]:
+def near_a_subspace(rank, noise, dim):
+    def make(rng, rows):
+        flat = rng.normal(size=(rows, rank)) @ rng.normal(size=(rank, dim))
+        return flat + noise * rng.random((rows, 1)) * rng.normal(size=flat.shape)
+
+    return make
+
+
+def some_off_the_main_axes(rng, rows):
+    """A few points, and the last picks, differ only where no narrow screen looks. It gives up on them."""
+    vectors = rng.normal(size=(rows, 128)) * 0.9 ** np.arange(128)
+    odd = np.r_[0:rows:100, rows - 1500 : rows]
+    vectors[odd] = 0
+    vectors[odd, -40:] = rng.normal(size=(len(odd), 40)) / 8
+    return vectors
+
+
+@pytest.mark.parametrize(
+    ("make", "request_"),
+    [
+        (near_a_subspace(12, 0, 130), COSINE),
+        (near_a_subspace(24, 1.5, 130), COSINE),
+        (near_a_subspace(12, 0.3, 100), Request(objective="rbf", gamma=0.01)),
+        (some_off_the_main_axes, Request(objective="rbf", gamma=0.5)),
+    ],
+    ids=["flat", "noisy", "rbf", "off the axes"],
+)
+def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
+    rng = np.random.default_rng(8)
+    points, picks = np.split(make(rng, 24_000).astype(np.float32), [16_000])
+    weights = rng.random(len(points))
+    blocks = zip(np.split(points, 16), np.split(weights, 16), strict=True)
+    expected = sum(plain.gains(request_, block, picks, its_weights) for block, its_weights in blocks)
+    seen = set()
+    for threads, kernel in enumerate(KERNELS[:-1], 1):
         monkeypatch.setenv("MEDOID_KERNEL", kernel)
-        np.testing.assert_allclose(
-            cover(objective_of(COSINE), points, picks, None, 2).gains, expected, 1e-9, 1e-12
-        )
+        result = cover(objective_of(request_), points, picks, weights, threads)
+        np.testing.assert_allclose(result.gains, expected, 1e-9, 1e-12)
+        seen.add(result.gains.tobytes() + result.nearest.tobytes())
+    assert len(seen) == 1
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -5,7 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from medoid.kernels._native import _loops, loops
+from medoid.kernels.codes import spread
 from medoid.kernels.objectives import Coverage, Objective, Rbf
+
+_AXES_SAMPLE = 4096
 
 
 @dataclass(frozen=True)
@@ -39,11 +42,13 @@ def gains_over(
 
 
 def cover_bytes(points: int, picks: int, dim: int) -> int:
-    return points * (2 * dim + 128) + picks * (8 * dim + 128)
+    axes = dim * (24 * _AXES_SAMPLE + 48 * dim) * _pays_for_axes(points, picks, dim)
+    return points * (2 * dim + 320) + picks * (8 * dim + 320) + axes
 
 
 def cover_seconds(points: int, picks: int, dim: int) -> float:
-    return (points * picks / 3e11 + points * 1.5e-8 + picks * 4e-9) * dim
+    share = 0.65 if dim >= 128 and _pays_for_axes(points, picks, dim) else 1
+    return (share * points * picks / 3.6e11 + points * min(picks + 1, 30) * 2e-10 + picks * 4e-9) * dim
 
 
 def _pass(
@@ -55,6 +60,7 @@ def _pass(
     in_turn: bool,
     threads: int,
 ) -> Cover:
+    axes = _main_axes(points, picks, objective.unit)
     half = points.dtype == picks.dtype == np.float16
     points, picks = (
         np.ascontiguousarray(rows).view(np.uint16) if half else np.ascontiguousarray(rows, np.float32)
@@ -64,10 +70,34 @@ def _pass(
     nearest, scores, gains = np.empty(len(points), np.int32), np.empty(len(points)), np.empty(len(picks))
     # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
     loop = loops(_loops.portable).cover
-    loop(
-        points, picks, weights, *_native_form(objective), in_turn, closeness, nearest, scores, gains, threads
-    )
+    form = _native_form(objective)
+    loop(points, picks, axes, weights, *form, in_turn, closeness, nearest, scores, gains, threads)
     return Cover(gains, nearest, closeness if objective.unit else scores, closeness)
+
+
+def _main_axes(points: np.ndarray, picks: np.ndarray, unit: bool) -> np.ndarray:
+    """As columns: where points and picks differ most. None if the pass is too short to pay for them.
+
+    No result depends on them, so their bits may differ between CPUs.
+    """
+    dim = points.shape[1]
+    if not _pays_for_axes(len(points), len(picks), dim):
+        return np.empty((dim, 0), np.float32)
+    rows = np.concatenate([spread(points, _AXES_SAMPLE), spread(picks, _AXES_SAMPLE)], dtype=np.float32)
+    rows /= max(rows.max(), -rows.min(), np.float32(1e-30))
+    if unit:
+        _normalise(rows)
+    rows -= rows.mean(axis=0)
+    _normalise(rows)  # so that no outlier takes over
+    return np.ascontiguousarray(np.linalg.eigh(rows.T @ rows)[1][:, ::-1][:, : dim * 3 // 4])
+
+
+def _pays_for_axes(points: int, picks: int, dim: int) -> bool:
+    return dim >= 32 and picks >= 4096 and points * picks >= max(1000 * dim**2, 1e8)
+
+
+def _normalise(rows: np.ndarray) -> None:
+    rows /= np.sqrt(np.einsum("ij,ij->i", rows, rows)).clip(1e-15)[:, None]
 
 
 def _native_form(objective: Objective) -> tuple[int, float]:

@@ -1,12 +1,12 @@
-// The main axes of some codes, roughly, and codes projected on them.
+// Vectors projected on some axes, as codes of which each of several prefixes bounds distances from below.
 #pragma once
 #include "grid.h"
 
 MEDOID_BEGIN
 
-// Its shape is padded with zeros to whole tiles of `multiply`.
+// Its shape is padded with zeros to whole tiles of `Axes::project`.
 struct Matrix {
-  static constexpr int kTileRows = kLanes == 16 ? 8 : 4, kTileColumns = 2 * kLanes, kPadding = 32;
+  static constexpr int kPadding = 32;
   int64_t rows, columns;
   std::vector<float> values;
 
@@ -15,113 +15,128 @@ struct Matrix {
         values(this->rows * this->columns) {}
   float* row(int64_t index) { return values.data() + index * columns; }
   const float* row(int64_t index) const { return values.data() + index * columns; }
-
-  Matrix transposed() const {
-    Matrix out(columns, rows);
-    for (int64_t i = 0; i < rows; i++)
-      for (int64_t j = 0; j < columns; j++) out.row(j)[i] = row(i)[j];
-    return out;
-  }
 };
 
-// The last bits may differ between CPUs, which a screen can afford.
-Matrix multiply(const Matrix& a, const Matrix& b) {
-  Matrix out(a.rows, b.columns);
-  std::vector<float> panel(b.rows * Matrix::kTileColumns);
-  for (int64_t column = 0; column < b.columns; column += Matrix::kTileColumns) {
-    for (int64_t i = 0; i < b.rows; i++)
-      std::copy_n(b.row(i) + column, Matrix::kTileColumns, &panel[i * Matrix::kTileColumns]);
-    for (int64_t first = 0; first < a.rows; first += Matrix::kTileRows) {
-      Floats sums[Matrix::kTileRows][2] = {};
-      for (int64_t i = 0; i < b.rows; i++)
-        MEDOID_UNROLL for (int r = 0; r < Matrix::kTileRows; r++)
-          MEDOID_UNROLL for (int half = 0; half < 2; half++) {
-            const Floats x = splat(a.row(first + r)[i]), y = load(&panel[(2 * i + half) * kLanes]);
-#if defined(MEDOID_VNNI)
-            sums[r][half] = _mm512_fmadd_ps(x, y, sums[r][half]);
-#else
-            sums[r][half] += x * y;
-#endif
-          }
-      MEDOID_UNROLL for (int r = 0; r < Matrix::kTileRows; r++)
-        MEDOID_UNROLL for (int half = 0; half < 2; half++)
-          store(out.row(first + r) + column + half * kLanes, sums[r][half]);
-    }
-  }
-  return out;
-}
-
-// The codes at `place_of(0)` up to `place_of(count - 1)`.
-template <class PlaceOf>
-Matrix matrix_of(const Gridded& gridded, int64_t count, PlaceOf place_of) {
-  Matrix out(count, gridded.width);
-  for (int64_t i = 0; i < count; i++) std::copy_n(gridded.code(place_of(i)), gridded.width, out.row(i));
-  return out;
-}
-
-// Gram-Schmidt. A row that adds nothing to those before it becomes zeros.
-void orthonormalise(Matrix& axes) {
-  const int64_t width = axes.columns;
-  for (int64_t i = 0; i < axes.rows; i++) {
-    float* __restrict axis = axes.row(i);
-    const double before = accumulate<true>(axis, axis, width);
-    for (int64_t j = 0; j < i; j++) {
-      const float* __restrict other = axes.row(j);
-      const float along = accumulate<true, float>(axis, other, width);
-      for (int64_t x = 0; x < width; x++) axis[x] -= along * other[x];
-    }
-    const double after = accumulate<true>(axis, axis, width);
-    const float factor = after > 1e-7 * before ? 1 / std::sqrt(after) : 0;
-    for (int64_t x = 0; x < width; x++) axis[x] *= factor;
-  }
-}
-
-// Two steps of subspace iteration. The first rows of the result span about the main axes of the sample.
-Matrix main_axes(const Matrix& sample, int64_t count) {
-  const Matrix columns = sample.transposed();
-  Matrix axes(count, sample.columns);
-  std::copy_n(sample.row(0), axes.values.size(), axes.row(0));
-  for (int step = 0; step < 2; step++) {
-    axes = multiply(multiply(axes, columns), sample);
-    orthonormalise(axes);
-  }
-  return axes;
-}
-
-// The most that projecting on the axes can stretch a vector, by Gershgorin's theorem. It is 1 but for rounding.
-double stretch(const Matrix& axes) {
-  double most = 1;
-  for (int64_t i = 0; i < axes.rows; i++) {
-    double sum = 0;
-    for (int64_t j = 0; j < axes.rows; j++) sum += std::abs(accumulate<true>(axes.row(i), axes.row(j), axes.columns));
-    most = std::max(most, sum);
-  }
-  return std::sqrt(most) * (1 + 1e-6);
-}
-
-// The codes on the axes, on a grid for which the same bound on distances holds. A row's index is its place.
-Gridded project(const Gridded& wide, const Matrix& axes, double stretch, int threads) {
-  constexpr int64_t kRows = 128;
-  const int64_t count = wide.rows.size(), width = axes.rows;
-  const double coarser = std::sqrt(double(wide.width) / width);  // the same length over fewer axes
-  const float factor = 1 / (coarser * stretch);
-  const double float_error = std::sqrt(double(width)) * (wide.width + 4) * 0x1.1p-24;
-  const Matrix columns = axes.transposed();
-  const Rounder rounder(width);
-  Gridded out(count, width, wide.step * coarser);
-  parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
+// Up to `width` axes at right angles, the most telling first. Whatever they are, `project` never lengthens a vector.
+class Axes {
+ public:
+  // `columns` has a row for each dimension. The first `mixed` axes are rotated to hold equal shares.
+  Axes(const In<float, 2>& columns, int64_t width, int64_t mixed)
+      : dim(columns.shape(0)), width(width), columns_(0, 0) {
+    Matrix axes(width, dim);
     std::vector<float> row(2 * width);
-    for (int64_t task; tasks.next(task);) {
-      const int64_t first = task * kRows, size = std::min(kRows, count - first);
-      const Matrix projected = multiply(matrix_of(wide, size, [&](int64_t i) { return first + i; }), columns);
-      for (int64_t place = first; place < first + size; place++) {
-        for (int64_t i = 0; i < width; i++) row[i] = projected.row(place - first)[i] * factor;
-        out.rows[place] = rounder.round(place, row.data(), out.code(place));
-        out.rows[place].error += (wide.rows[place].error + float_error * std::sqrt(wide.rows[place].square)) / coarser;
+    const Mixer mixer(mixed);
+    for (int64_t i = 0; i < dim; i++) {
+      std::copy_n(&columns(i, 0), width, row.data());
+      mixer.mix(row.data(), row.data() + width);
+      for (int64_t axis = 0; axis < width; axis++) axes.row(axis)[i] = row[axis];
+    }
+    const float factor = 1 / stretch(axes);
+    columns_ = Matrix(dim * divide_up(width, kPanel), kPanel);
+    for (int64_t axis = 0; axis < width; axis++)
+      for (int64_t i = 0; i < dim; i++)
+        columns_.values[(axis / kPanel * dim + i) * kPanel + axis % kPanel] = axes.row(axis)[i] * factor;
+  }
+
+  // The first `count` rows of `rows`, on the axes. The last bits may differ between CPUs, which a screen can afford.
+  void project(const Matrix& rows, int64_t count, Matrix& out) const {
+    for (int64_t column = 0; column < width; column += kPanel) {
+      const float* panel = columns_.values.data() + column * dim;
+      for (int64_t first = 0; first < count; first += kTileRows) {
+        Floats sums[kTileRows][2] = {};
+        for (int64_t i = 0; i < dim; i++) {
+          const Floats halves[2] = {load(panel + i * kPanel), load(panel + i * kPanel + kLanes)};
+          MEDOID_UNROLL for (int r = 0; r < kTileRows; r++)
+            MEDOID_UNROLL for (int half = 0; half < 2; half++)
+              sums[r][half] = fused(sums[r][half], splat(rows.row(first + r)[i]), halves[half]);
+        }
+        MEDOID_UNROLL for (int r = 0; r < kTileRows; r++)
+          MEDOID_UNROLL for (int half = 0; half < 2; half++)
+            store(out.row(first + r) + column + half * kLanes, sums[r][half]);
       }
     }
-  });
-  return out;
-}
+  }
+
+  // The most that float32 moves a projection on the first `axes` axes, as a share of the vector's length.
+  float error(int64_t axes) const { return std::sqrt(float(axes)) * (dim + 8) * 0x1.1p-24f; }
+
+  const int64_t dim, width;
+
+ private:
+  static constexpr int kTileRows = kLanes == 16 ? 8 : 4, kPanel = 2 * kLanes;
+
+  // The most that projecting can stretch a vector, by Gershgorin's theorem. It is 1 but for rounding.
+  static double stretch(const Matrix& axes) {
+    std::vector<double> sums(axes.rows);
+    for (int64_t i = 0; i < axes.rows; i++)
+      for (int64_t j = 0; j <= i; j++) {
+        const double overlap = std::abs(accumulate<true>(axes.row(i), axes.row(j), axes.columns));
+        sums[i] += overlap;
+        if (j < i) sums[j] += overlap;
+      }
+    return std::sqrt(std::max(*std::max_element(sums.begin(), sums.end()), 1.0)) * (1 + 1e-6);
+  }
+
+  Matrix columns_;  // in panels of kPanel axes
+};
+
+// Some vectors as a grid reads them.
+template <class Stored>
+struct Source {
+  const Grid& grid;
+  const Vectors<Stored>& vectors;
+  const Gridded& gridded;
+
+  // The rows at `count` places, on the axes and in the grid's steps.
+  void project(const Axes& axes, const int32_t* places, int64_t count, Matrix& spare, Matrix& out) const {
+    for (int64_t i = 0; i < count; i++) grid.read(vectors, gridded.index[places[i]], spare.row(i));
+    axes.project(spare, count, out);
+  }
+
+  Matrix project(const Axes& axes, const Rows& places) const {
+    Matrix spare(places.size(), axes.dim), out(places.size(), axes.width);
+    project(axes, places.data(), places.size(), spare, out);
+    return out;
+  }
+
+  // The rows at `places` as codes of each of the rising `widths`, with a step that is `coarser` than the grid's.
+  std::vector<Codes> ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser,
+                            int threads) const {
+    constexpr int64_t kRows = 64;
+    const int64_t count = places.size(), widest = widths.back();
+    std::vector<Codes> rungs(widths.size(), Codes(gridded.count(), widest, widest, gridded.step * coarser));
+    for (size_t rung = 0; rung < widths.size(); rung++) rungs[rung].width = widths[rung];
+    parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
+      Matrix spare(kRows, axes.dim), projected(kRows, axes.width);
+      for (int64_t task; tasks.next(task);) {
+        const int64_t first = task * kRows, size = std::min(kRows, count - first);
+        project(axes, &places[first], size, spare, projected);
+        for (float& value : projected.values) value /= coarser;
+        for (int64_t i = 0; i < size; i++) round(axes, projected.row(i), places[first + i], coarser, rungs);
+      }
+    });
+    return rungs;
+  }
+
+ private:
+  MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser,
+                           std::vector<Codes>& rungs) const {
+    int8_t* code = rungs[0].code(place);
+    round_row(row, code, rungs.back().width);
+    int32_t squares[8] = {};
+    float errors[8] = {};
+    int64_t i = 0;
+    for (Codes& rung : rungs) {
+      for (; i < rung.width; i += 8)
+        MEDOID_PRAGMA(GCC unroll 1) for (int j = 0; j < 8; j++) {
+          squares[j] += int32_t(code[i + j]) * code[i + j];
+          errors[j] += row[i + j] * row[i + j];
+        }
+      const float error = std::sqrt(std::accumulate(errors, errors + 8, 0.f));
+      rung.sizes[place] = {std::accumulate(squares, squares + 8, 0),
+                           error * 1.001f + gridded.lengths[place] / coarser * axes.error(rung.width) + 1e-3f};
+    }
+  }
+};
 
 MEDOID_END

@@ -2,7 +2,6 @@
 //
 // A point adds to the gain of every pick that is nearer than all before it: about ln k of them. The screen finds
 // those picks, with a few more, and float64 decides. Grids, groups and threads change only the time.
-#include <numeric>
 #include <string_view>
 #include <unordered_set>
 
@@ -12,15 +11,10 @@ MEDOID_BEGIN
 
 enum class Score { kCosine, kRbf, kCoverage };
 
-Rows all_rows(int64_t count) {
-  Rows rows(count);
-  std::iota(rows.begin(), rows.end(), 0);
-  return rows;
-}
-
 template <class Stored>
 struct Pass {
   const Vectors<Stored> points, picks;
+  const In<float, 2>& axes;
   const Score kind;
   const double parameter;
   const double* weights;
@@ -31,7 +25,9 @@ struct Pass {
   std::vector<Sum> gains = std::vector<Sum>(picks.count);
   std::mutex gains_mutex{};
 
+  static constexpr size_t kFewPicks = 8;        // that float64 decides faster than the points are put on a grid
   static constexpr int64_t kFirstStop = 64;     // picks before points are first regrouped; then 4 times as many
+  static constexpr int64_t kSketchFrom = 1024;  // picks after which reaches are short enough for fewer axes
   static constexpr double kTight = 0.4;         // of the grid's radius: a reach that a finer grid would serve better
   static constexpr double kBlurred = 0.08;      // of the grid's radius: a reach that the screen cannot see into
   static constexpr double kFar = 1.5;           // of the grid's radius: a place that a coarser grid would serve better
@@ -49,36 +45,39 @@ struct Pass {
   }
 
   // Decides in float64 about each pair that passed the screen.
-  struct Judge {
+  struct Judge : Visitor {
     Pass& pass;
-    const Gridded& gridded;
+    const int32_t *points, *picks;  // the row at each place
     struct Step {
       int32_t pick;
       double gain;
     } steps[512];
     int waiting = 0;
 
-    Judge(Pass& pass, const Gridded& gridded) : pass(pass), gridded(gridded) {}
+    Judge(Pass& pass, const Rows& points, const Rows& picks) : pass(pass), points(points.data()), picks(picks.data()) {}
     ~Judge() { flush(); }
 
-    MEDOID_INLINE double reach(int32_t place) const { return pass.reach(gridded.rows[place].index); }
+    MEDOID_INLINE double reach(int32_t place) const { return pass.reach(points[place]); }
 
-    MEDOID_INLINE void expect(int32_t pick) const { prefetch(pass.picks.row(pick), pass.picks.dim * sizeof(Stored)); }
+    MEDOID_INLINE void expect(int32_t place, int32_t pick) const {
+      prefetch(pass.points.row(points[place]), pass.points.dim * sizeof(Stored));
+      prefetch(pass.picks.row(picks[pick]), pass.picks.dim * sizeof(Stored));
+    }
     MEDOID_INLINE double measure(int32_t place, int32_t pick) const {
-      return pass.points.closeness(gridded.rows[place].index, pass.picks, pick);
+      return pass.points.closeness(points[place], pass.picks, picks[pick]);
     }
 
     MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
-      const int32_t point = gridded.rows[place].index;
+      const int32_t point = points[place];
       if (!(close > pass.closeness[point])) return false;
       const double rise = pass.score(close), before = pass.scores[point];
       if (rise > before) {
         if (waiting == std::size(steps)) flush();
-        steps[waiting++] = {pick, (rise - before) * (pass.weights ? pass.weights[point] : 1)};
+        steps[waiting++] = {picks[pick], (rise - before) * (pass.weights ? pass.weights[point] : 1)};
       }
       if (!pass.in_turn) return false;
       pass.closeness[point] = close;
-      pass.nearest[point] = pick;
+      pass.nearest[point] = picks[pick];
       pass.scores[point] = std::max(rise, before);
       return true;
     }
@@ -99,18 +98,34 @@ struct Pass {
 
   struct Collector : Visitor {
     std::vector<Group>& groups;
+    const Rows& picks;
     double reach(int32_t place) const { return groups[place].reach; }
     bool visit(int32_t place, int32_t pick, double) {
       Group& group = groups[place];
-      group.picks.push_back(pick);
+      group.picks.push_back(picks[pick]);
       if (group.picks.size() <= group.most_picks) return false;
       group.reach = -1;
       return true;
     }
   };
 
+  void judge_all(const Rows& point_rows, const Rows& pick_rows, int threads) {
+    constexpr int32_t kRows = 64;
+    parallel(divide_up(point_rows.size(), kRows), threads, [&](Tasks& tasks) {
+      Judge judge(*this, point_rows, pick_rows);
+      for (int64_t task; tasks.next(task);) {
+        const int32_t first = task * kRows, count = std::min<int64_t>(kRows, point_rows.size() - first);
+        for (size_t pick = 0; pick < pick_rows.size(); pick++) {
+          double measured[kRows];
+          for (int32_t i = 0; i < count; i++) measured[i] = judge.measure(first + i, pick);
+          for (int32_t i = 0; i < count; i++) judge.visit(first + i, pick, measured[i]);
+        }
+      }
+    });
+  }
+
   void scan(const Rows& point_rows, const Rows& pick_rows, int threads) {
-    if (point_rows.empty() || pick_rows.empty()) return;
+    if (point_rows.empty() || pick_rows.size() <= kFewPicks) return judge_all(point_rows, pick_rows, threads);
     Rows nearby(pick_rows.begin(), pick_rows.begin() + std::min<size_t>(pick_rows.size(), 16));
     if (nearest[point_rows[0]] >= 0) nearby.push_back(nearest[point_rows[0]]);
     const Grid grid(points, point_rows, picks, nearby);
@@ -118,35 +133,37 @@ struct Pass {
 
     Rows open, far;
     for (size_t place = 0; place < point_rows.size(); place++)
-      (gridded.rows[place].length * gridded.step > kFar * grid.radius() ? far : open).push_back(place);
+      (gridded.lengths[place] * gridded.step > kFar * grid.radius() ? far : open).push_back(place);
     if (int64_t(far.size()) < kSmallestGroup || open.size() < far.size() / 4)
-      open = all_rows(point_rows.size());
+      open = rows_between(0, point_rows.size());
     else
       scan(rows_at(gridded, far), pick_rows, threads);
 
     const Gridded gridded_picks = grid.encode(picks, pick_rows, threads);
-    const Strips strips(gridded_picks);
-    const auto judge = [&] { return Judge(*this, gridded); };
+    const int64_t count = pick_rows.size();
+    const auto judge = [&] { return Judge(*this, point_rows, pick_rows); };
     std::unique_ptr<Sketch> sketch;
-    for (int64_t first = 0, last = kFirstStop / kTilePicks; first < strips.count; first = last, last *= 4) {
-      if (2 * last > strips.count) last = strips.count;
-      // Once, when reaches are near their final size but most of the work is still ahead.
-      if (16 * first >= strips.count && 4 * first < strips.count)
-        sketch = Sketch::if_worthwhile(gridded, open, gridded_picks, first * kTilePicks, judge(), threads);
-      const Rows unsketched = sketch ? sketch->screen_some(open, first, last, threads, judge) : open;
-      screen(gridded, unsketched, strips, first, last, threads, judge);
-      if (last < strips.count) open = split_off(grid, gridded, open, strips, last, threads);
+    for (int64_t first = 0, last = kFirstStop; first < count && !open.empty(); first = last, last *= 4) {
+      if (2 * last > count) last = count;
+      if (first == kSketchFrom && in_turn)
+        sketch = Sketch::if_worthwhile<Stored>(axes, {grid, points, gridded}, open, {grid, picks, gridded_picks}, first,
+                                               threads, judge);
+      if (sketch)
+        sketch->screen_all(open, first, last, threads, judge);
+      else
+        screen(gridded, open, gridded_picks, first, last, threads, judge);
+      if (last < count) open = split_off(grid, gridded, open, gridded_picks, last, threads);
     }
   }
 
   // Finishes the points that crowd around one pick, each crowd on a grid of its own, and returns the others.
   // Without this, every pair inside a tight cluster would pass the screen.
-  Rows split_off(const Grid& grid, const Gridded& gridded, const Rows& open, const Strips& strips, int64_t first,
-                 int threads) {
+  Rows split_off(const Grid& grid, const Gridded& gridded, const Rows& open, const Gridded& later,
+                 int64_t first, int threads) {
     Rows rest, centres;
     std::vector<std::pair<std::pair<int32_t, bool>, int32_t>> tight;  // nearest pick, whether blurred; place
     for (int32_t place : open) {
-      const int32_t point = gridded.rows[place].index;
+      const int32_t point = gridded.index[place];
       const double distance = reach(point);
       if (distance < 0) continue;
       if (nearest[point] >= 0 && distance < kTight * grid.radius())
@@ -165,10 +182,10 @@ struct Pass {
       for (; i < tight.size() && tight[i].first == key && group.places.size() < kLargestGroup; i++) {
         group.places.push_back(tight[i].second);
         // A pick nearer to the point than the centre is lies within twice that distance of the centre.
-        group.reach = std::max(group.reach, 2 * reach(gridded.rows[tight[i].second].index));
+        group.reach = std::max(group.reach, 2 * reach(gridded.index[tight[i].second]));
       }
       // Moving costs an encoding of each pick. Staying costs the screen or, in a blur, float64 for every pair.
-      group.most_picks = blurred ? SIZE_MAX : group.places.size() * (strips.count - first) * kTilePicks / kEncodingCost;
+      group.most_picks = blurred ? SIZE_MAX : group.places.size() * (later.count() - first) / kEncodingCost;
       if (group.places.size() < kSmallestGroup || group.most_picks < kSmallestGroup) {
         rest.insert(rest.end(), group.places.begin(), group.places.end());
         continue;
@@ -176,8 +193,8 @@ struct Pass {
       centres.push_back(centre);
       groups.push_back(std::move(group));
     }
-    screen(grid.encode(picks, centres, threads), all_rows(centres.size()), strips, first, strips.count, threads,
-           [&] { return Collector{{}, groups}; });
+    screen(grid.encode(picks, centres, threads), rows_between(0, centres.size()), later, first, later.count(), threads,
+           [&] { return Collector{{}, groups, later.index}; });
 
     parallel(groups.size(), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
@@ -201,31 +218,34 @@ struct Pass {
   }
 
   static Rows rows_at(const Gridded& gridded, Rows places) {
-    for (int32_t& place : places) place = gridded.rows[place].index;
+    for (int32_t& place : places) place = gridded.index[place];
     return places;
   }
 };
 
 // `closeness` is each point's cover so far: a cosine, minus a squared distance, or minus infinity for none.
 // If `in_turn`, it and `nearest` follow the picks; if not, every pick's gain is over that same cover.
-// `weights` may be empty. `scores` gets each point's final score.
+// The columns of `axes` are finite, and best the data's main axes. They and `weights` may be empty.
+// `scores` gets each point's final score.
 template <class Stored>
-void cover(In<Stored, 2> points, In<Stored, 2> picks, In<double> weights, int kind, double parameter, bool in_turn,
-           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<double> gains, int threads) {
+void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights, int kind, double parameter,
+           bool in_turn, Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<double> gains,
+           int threads) {
   const size_t count = points.shape(0);
   require(points.shape(1) == picks.shape(1) && points.shape(1) >= 1 && points.shape(1) <= 4096, "wrong dimension");
   require(std::max(count, picks.shape(0)) < INT32_MAX - kTilePicks, "too many rows");
+  require(axes.shape(0) == points.shape(1), "one row of the axes for each dimension");
   require(weights.size() == 0 || weights.size() == count, "one weight for each point");
   require(closeness.size() == count && nearest.size() == count && scores.size() == count, "wrong output shape");
   require(gains.size() == picks.shape(0) && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
   const bool unit = Score(kind) != Score::kRbf;
-  Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, Score(kind), parameter,
+  Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, axes, Score(kind), parameter,
                     weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data()};
   for (size_t point = 0; point < count; point++) {
     nearest(point) = -1;
     pass.scores[point] = pass.score(closeness(point));
   }
-  pass.scan(all_rows(count), all_rows(picks.shape(0)), threads);
+  pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
   std::copy(pass.scores.begin(), pass.scores.end(), scores.data());
   for (size_t pick = 0; pick < gains.size(); pick++) gains(pick) = pass.gains[pick].value();
 }

@@ -7,24 +7,49 @@ MEDOID_BEGIN
 typedef double Doubles __attribute__((vector_size(4 * kLanes), aligned(8)));
 constexpr int kDoubleLanes = kLanes / 2;
 
-MEDOID_INLINE Doubles to_doubles(const float* from) {
+// The lower or the upper half.
+MEDOID_INLINE Doubles to_doubles(Floats from, int half) {
 #if defined(MEDOID_VNNI)
-  return _mm512_cvtps_pd(_mm256_loadu_ps(from));
+  return _mm512_cvtps_pd(half ? _mm512_extractf32x8_ps(from, 1) : _mm512_castps512_ps256(from));
 #elif defined(MEDOID_AVX2)
-  return _mm256_cvtps_pd(_mm_loadu_ps(from));
+  return _mm256_cvtps_pd(half ? _mm256_extractf128_ps(from, 1) : _mm256_castps256_ps128(from));
 #else
-  return Doubles{from[0], from[1]};
+  return Doubles{from[2 * half], from[2 * half + 1]};
 #endif
 }
 
-MEDOID_INLINE const float* sixteen_floats(const float* from, float*) { return from; }
-MEDOID_INLINE const float* sixteen_floats(const uint16_t* from, float* spare) {
+MEDOID_INLINE Floats to_floats(const float* from) { return load(from); }
+MEDOID_INLINE Floats to_floats(const uint16_t* from) {
 #if defined(MEDOID_VNNI)
-  store(spare, _mm512_cvtph_ps(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from))));
+  return _mm512_cvtph_ps(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from)));
+#elif defined(MEDOID_AVX2)
+  return _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
 #else
-  for (int i = 0; i < 16; i++) spare[i] = widen(from[i]);
+  return Floats{widen(from[0]), widen(from[1]), widen(from[2]), widen(from[3])};
 #endif
+}
+
+// Stored numbers as float32, in `spare` if they must be widened.
+MEDOID_INLINE const float* floats(const float* from, int64_t, float*) { return from; }
+MEDOID_INLINE const float* floats(const uint16_t* from, int64_t count, float* spare) {
+  int64_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) store(spare + i, to_floats(from + i));
+  for (; i < count; i++) spare[i] = widen(from[i]);
   return spare;
+}
+
+// sum + a * b, where that product is exact or its last bit does not matter.
+template <class Vector>
+MEDOID_INLINE Vector fused(Vector sum, Vector a, Vector b) {
+#if defined(MEDOID_VNNI) || defined(MEDOID_AVX2)
+  if constexpr (sizeof(a[0]) == 8)
+    __asm__("vfmadd231pd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  else
+    __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  return sum;
+#else
+  return sum + a * b;
+#endif
 }
 
 // The dot product, or else the squared distance: sixteen running sums, folded in halves.
@@ -33,11 +58,16 @@ MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
   constexpr int kParts = 16 / kDoubleLanes;
   Doubles sums[kParts] = {};
   auto add = [&](const Stored* from_a, const Stored* from_b) __attribute__((always_inline)) {
-    float spare_a[16], spare_b[16];
-    const float *x = sixteen_floats(from_a, spare_a), *y = sixteen_floats(from_b, spare_b);
     MEDOID_UNROLL for (int part = 0; part < kParts; part++) {
-      const Doubles u = to_doubles(x + part * kDoubleLanes), v = to_doubles(y + part * kDoubleLanes);
-      sums[part] += Dot ? u * v : (u - v) * (u - v);
+      const Floats x = to_floats(from_a + part / 2 * kLanes), y = to_floats(from_b + part / 2 * kLanes);
+      const Doubles u = to_doubles(x, part % 2), v = to_doubles(y, part % 2);
+      // A product of two float16 is exact in float32, and one of two float32 in float64.
+      if (!Dot)
+        sums[part] += (u - v) * (u - v);
+      else if (sizeof(Stored) == 2)
+        sums[part] += to_doubles(x * y, part % 2);
+      else
+        sums[part] = fused(sums[part], u, v);
     }
   };
   int64_t i = 0;
@@ -115,12 +145,13 @@ class Sum {
     const int exponent = bits >> 52 & 0x7ff, shift = std::max(exponent, 1) % 32, place = exponent / 32;
     const uint64_t mantissa = (bits & ((1ull << 52) - 1)) | uint64_t(exponent > 0) << 52;
     const uint64_t high = mantissa >> (32 - shift);
-    const uint64_t digits[3] = {uint32_t(mantissa << shift), uint32_t(high), high >> 32};
+    const uint64_t digits[6] = {uint32_t(mantissa << shift), uint32_t(high), high >> 32};
     if (place > place_) {
       for (int i = 0; i < 3; i++) digits_[i] = i + place - place_ < 3 ? digits_[i + place - place_] : 0;
       place_ = place;
     }
-    for (int i = place_ - place; i < 3; i++) digits_[i - (place_ - place)] += digits[i];
+    const int lower = std::min(place_ - place, 3);
+    for (int i = 0; i < 3; i++) digits_[i] += digits[i + lower];
   }
 
   double value() const {

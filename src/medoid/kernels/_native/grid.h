@@ -6,7 +6,11 @@
 //
 // holds for every centre and step, and for outliers too. A poor grid costs time, never a right answer.
 #pragma once
+#include <sys/mman.h>
+
+#include <cstdlib>
 #include <memory>
+#include <numeric>
 
 #include "exact.h"
 
@@ -23,96 +27,127 @@ constexpr int kBox = 127, kPointShift = kShift, kStepsAtOnce = 1;
 
 using Rows = std::vector<int32_t>;
 
-// Some of a matrix's rows on a grid.
-struct Gridded {
-  struct Row {
-    int32_t index;   // in the matrix
-    int32_t square;  // of the code's length
-    int32_t sum;     // of the code's coordinates
-    float error;     // in steps
-    float length;    // from the centre, in steps
-  };
-  int64_t width;
-  double step;
-  std::vector<Row> rows;
-  std::unique_ptr<int8_t[]> codes;
+inline Rows rows_between(int64_t first, int64_t last) {
+  Rows rows(last - first);
+  std::iota(rows.begin(), rows.end(), first);
+  return rows;
+}
 
-  Gridded(int64_t count, int64_t width, double step)
-      : width(width), step(step), rows(count), codes(new int8_t[count * width]) {}
-  int8_t* code(int64_t place) const { return codes.get() + place * width; }
+inline double quantile(std::vector<double> values, double share) {
+  const auto place = values.begin() + int64_t(share * values.size());
+  std::nth_element(values.begin(), place, values.end());
+  return *place;
+}
+
+// Memory that begins on a cache line. Hits read codes at random, so large blocks ask for large pages.
+inline std::shared_ptr<int8_t> allocate(int64_t bytes) {
+  const int64_t unit = bytes < 4 << 20 ? 64 : 2 << 20, size = (bytes / unit + 1) * unit;
+  void* start = std::aligned_alloc(unit, size);
+  if (!start) throw std::bad_alloc();
+#if defined(MADV_HUGEPAGE)
+  if (unit > 64) madvise(start, size, MADV_HUGEPAGE);
+#endif
+  return {static_cast<int8_t*>(start), std::free};
+}
+
+// Rows on a grid. They may be the first coordinates of longer codes.
+struct Codes {
+  struct Size {
+    int32_t square;  // of the code's length
+    float error;     // in steps
+  };
+  int64_t width, stride;
+  double step;
+  std::shared_ptr<int8_t> values;
+  std::vector<Size> sizes;
+
+  Codes(int64_t count, int64_t width, int64_t stride, double step)
+      : width(width), stride(stride), step(step), values(allocate(count * stride)), sizes(count) {}
+  int64_t count() const { return sizes.size(); }
+  int8_t* code(int64_t place) const { return values.get() + place * stride; }
 };
 
-// Rotates a row that is measured in steps, so that no axis holds much of it, then clips and rounds it.
-class Rounder {
+// Some of a matrix's rows, whole, and padded with zeros to whole registers.
+struct Gridded : Codes {
+  Rows index;                  // in the matrix
+  std::vector<float> lengths;  // from the centre, in steps
+
+  Gridded(const Rows& rows, int64_t width, double step)
+      : Codes(rows.size(), width, divide_up(width, sizeof(Ints)) * sizeof(Ints), step), index(rows),
+        lengths(rows.size()) {}
+};
+
+MEDOID_INLINE float length(const float* row, int64_t size) {
+  Floats sums{};
+  int64_t i = 0;
+  for (; i + kLanes <= size; i += kLanes) sums += load(row + i) * load(row + i);
+  float lanes[kLanes];
+  store(lanes, sums);
+  MEDOID_UNROLL for (int half = kLanes / 2; half; half /= 2)
+    MEDOID_UNROLL for (int lane = 0; lane < half; lane++) lanes[lane] += lanes[lane + half];
+  for (; i < size; i++) lanes[0] += row[i] * row[i];
+  return std::sqrt(lanes[0]);
+}
+
+// Clips and rounds a row that is measured in steps, leaves in it what rounding moved, and returns the code's square.
+MEDOID_INLINE int32_t round_row(float* __restrict row, int8_t* __restrict code, int64_t width) {
+  int32_t square = 0;
+  for (int64_t i = 0; i < width; i++) {
+    const float clipped = row[i] > kBox ? kBox : row[i] < -kBox ? -kBox : row[i];
+    const float rounded = (clipped + 0x1.8p23f) - 0x1.8p23f;
+    const int32_t whole = int32_t(rounded);
+    code[i] = whole;
+    square += whole * whole;
+    row[i] = clipped - rounded;
+  }
+  return square;
+}
+
+// Rotates rows so that no axis holds much of them.
+class Mixer {
  public:
-  explicit Rounder(int64_t width) : width_(width) {
+  explicit Mixer(int64_t width) : width_(width) {
     while (2 * turned_ <= width_) turned_ *= 2;
     uint64_t bits = 1;
     for (int64_t i = 0; i < 2 * turned_; i++) signs_.push_back((bits = bits * 6364136223846793005 + 1) >> 63 ? 1 : -1);
   }
 
-  // `row` has room for twice the width, and is overwritten.
-  MEDOID_INLINE Gridded::Row round(int32_t index, float* __restrict row, int8_t* __restrict code) const {
-    const int64_t width = width_;
-    const float size = length(row, width);
-    rotate(row, signs_.data(), turned_, row + width);
-    if (turned_ < width) rotate(row + width - turned_, signs_.data() + turned_, turned_, row + width);
+  // Two transforms of up to 12 levels round each coordinate at most 32 times, by 2^-24 each.
+  static constexpr float kError = 4e-6f;
 
-    int32_t square = 0, sum = 0;
-    for (int64_t i = 0; i < width; i++) {
-      const float clipped = row[i] > kBox ? kBox : row[i] < -kBox ? -kBox : row[i];
-      const float rounded = (clipped + 0x1.8p23f) - 0x1.8p23f;
-      const int32_t whole = int32_t(rounded);
-      code[i] = whole;
-      square += whole * whole;
-      sum += whole;
-      row[i] = clipped - rounded;
-    }
-    // Two transforms of up to 12 levels round each coordinate at most 32 times, by 2^-24 each.
-    return {index, square, sum, length(row, width) * 1.001f + size * 4e-6f + 1e-3f, size};
+  MEDOID_INLINE void mix(float* row, float* spare) const {
+    rotate(row, signs_.data(), turned_, spare);
+    if (turned_ < width_) rotate(row + width_ - turned_, signs_.data() + turned_, turned_, spare);
   }
 
  private:
-  static MEDOID_INLINE float length(const float* row, int64_t size) {
-    Floats sums{};
-    int64_t i = 0;
-    for (; i + kLanes <= size; i += kLanes) sums += load(row + i) * load(row + i);
-    float lanes[kLanes];
-    store(lanes, sums);
-    MEDOID_UNROLL for (int half = kLanes / 2; half; half /= 2)
-      MEDOID_UNROLL for (int lane = 0; lane < half; lane++) lanes[lane] += lanes[lane + half];
-    for (; i < size; i++) lanes[0] += row[i] * row[i];
-    return std::sqrt(lanes[0]);
-  }
-
   int64_t width_, turned_ = 1;
   std::vector<float> signs_;
 };
+
+// The step at which the box holds nearly every coordinate of mixed rows of this length.
+inline double step_for(double length, int64_t width) { return 3 * length / std::sqrt(double(width)) / kBox; }
 
 class Grid {
  public:
   // Fits the grid to `rows` of the points. It is wide enough to reach the nearest of the picks `nearby`.
   template <class Stored>
   Grid(const Vectors<Stored>& points, const Rows& rows, const Vectors<Stored>& picks, const Rows& nearby)
-      : dim_(points.dim), width_(divide_up(dim_, 4 * kStepsAtOnce) * 4 * kStepsAtOnce), rounder_(width_),
+      : dim_(points.dim), width_(divide_up(dim_, 4 * kStepsAtOnce) * 4 * kStepsAtOnce), mixer_(width_),
         centre_(dim_) {
     const int64_t count = std::min<int64_t>({int64_t(rows.size()), 15 + int64_t(rows.size()) / 64, 255});
     auto sampled = [&](int64_t i) { return rows[i * rows.size() / count]; };
     std::vector<double> values(count), factors(count);
-    auto quantile = [&](double share) {
-      std::nth_element(values.begin(), values.begin() + int64_t(share * count), values.end());
-      return values[share * count];
-    };
     for (int64_t i = 0; i < count; i++) factors[i] = points.factor(sampled(i));
     for (int64_t axis = 0; axis < dim_; axis++) {
       for (int64_t i = 0; i < count; i++) values[i] = widen(points.row(sampled(i))[axis]) * factors[i];
-      centre_[axis] = quantile(0.5);
+      centre_[axis] = quantile(values, 0.5);
     }
     for (int64_t i = 0; i < count; i++) values[i] = from_centre(points, sampled(i));
     double to_pick = kInfinity;
     for (int32_t pick : nearby) to_pick = std::min(to_pick, from_centre(picks, pick));
-    radius_ = std::max({quantile(0.9), to_pick, 1e-100});
-    step_ = kBoxInDeviations * radius_ / std::sqrt(double(width_)) / kBox;
+    radius_ = std::max({quantile(values, 0.9), to_pick, 1e-100});
+    step_ = step_for(radius_, width_);
   }
 
   // About nine in ten of the points lie within this distance of the centre.
@@ -122,19 +157,40 @@ class Grid {
   Gridded encode(const Vectors<Stored>& vectors, const Rows& rows, int threads) const {
     constexpr int64_t kRows = 1024;
     const int64_t count = rows.size();
-    Gridded out(count, width_, step_);
+    Gridded out(rows, width_, step_);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
       std::vector<float> buffer(2 * width_);
+      float* row = buffer.data();
       for (int64_t task; tasks.next(task);)
-        for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++)
-          out.rows[place] = encode_row(vectors, rows[place], buffer.data(), out.code(place));
+        for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++) {
+          read(vectors, rows[place], row);
+          std::fill(row + dim_, row + width_, 0);
+          const float size = out.lengths[place] = length(row, width_);
+          mixer_.mix(row, row + width_);
+          const int32_t square = round_row(row, out.code(place), width_);
+          std::fill(out.code(place) + width_, out.code(place) + out.stride, 0);
+          out.sizes[place] = {square, length(row, width_) * 1.001f + size * Mixer::kError + 1e-3f};
+        }
     });
     return out;
   }
 
- private:
-  static constexpr double kBoxInDeviations = 3;
+  // A vector's offset from the centre, in steps.
+  template <class Stored>
+  MEDOID_INLINE void read(const Vectors<Stored>& vectors, int32_t index, float* row) const {
+    const int64_t dim = dim_;
+    const float* from = floats(vectors.row(index), dim, row);
+    const double* __restrict centre = centre_.data();
+    const double factor = vectors.factor(index), per_step = 1 / step_;
+    // This first, wider box keeps an outlier's float32 rounding small.
+    const float outer = 128 * std::sqrt(float(width_));
+    MEDOID_PRAGMA(GCC ivdep) for (int64_t i = 0; i < dim; i++) {
+      const float offset = float((from[i] * factor - centre[i]) * per_step);
+      row[i] = offset > outer ? outer : offset < -outer ? -outer : offset;
+    }
+  }
 
+ private:
   template <class Stored>
   double from_centre(const Vectors<Stored>& vectors, int32_t index) const {
     double square = 0, factor = vectors.factor(index);
@@ -145,25 +201,8 @@ class Grid {
     return std::sqrt(square);
   }
 
-  template <class Stored>
-  MEDOID_INLINE Gridded::Row encode_row(const Vectors<Stored>& vectors, int32_t index, float* __restrict row,
-                                        int8_t* __restrict code) const {
-    const int64_t dim = dim_, width = width_;
-    const Stored* __restrict from = vectors.row(index);
-    const double* __restrict centre = centre_.data();
-    const double factor = vectors.factor(index), per_step = 1 / step_;
-    // This first, wider box keeps an outlier's float32 rounding small.
-    const float outer = 128 * std::sqrt(float(width));
-    for (int64_t i = 0; i < dim; i++) {
-      const float offset = float((widen(from[i]) * factor - centre[i]) * per_step);
-      row[i] = offset > outer ? outer : offset < -outer ? -outer : offset;
-    }
-    for (int64_t i = dim; i < width; i++) row[i] = 0;
-    return rounder_.round(index, row, code);
-  }
-
   int64_t dim_, width_;
-  Rounder rounder_;
+  Mixer mixer_;
   std::vector<double> centre_;
   double radius_, step_;
 };

@@ -13,7 +13,8 @@ auto& bindings() {
 nb::list supported() {
   nb::list names;
 #ifdef MEDOID_X86
-  if (__builtin_cpu_supports("avx2")) {
+  // Every CPU with these has F16C too, which not every compiler can ask for.
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("fma")) {
     if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512bw") &&
         __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
       names.append("vnni");

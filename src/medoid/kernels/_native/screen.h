@@ -1,7 +1,7 @@
 // The screen: in rank order, every pick that may lie within a point's reach. It works in integers alone.
 //
 // With both sides on one grid, |x - s| <= reach implies  x.s - |s|^2 / 2 >= (|x|^2 - (reach + errors)^2) / 2.
-// The sums start from the picks' term, so all that follows a dot product is one maximum.
+// The sums start from the two squares' terms and subtract the dot product, so all that follows is to read a sign.
 #pragma once
 #include "grid.h"
 
@@ -11,61 +11,75 @@ MEDOID_BEGIN
 constexpr int kTilePicks = kLanes == 16 ? 8 : 4;
 constexpr int kTileVectors = kLanes == 16 ? 3 : 2;
 constexpr int kTilePoints = kTileVectors * kLanes;
+constexpr int64_t kHitsAtOnce = 1024;
+constexpr int64_t kAhead = 6;  // pairs or points between a prefetch and its use
 constexpr int kWordParts = 4 / sizeof(ScreenPart);
 
 MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step, int shift) {
+  int32_t word;
+  if constexpr (kWordParts == 4) {
+    std::memcpy(&word, code + 4 * step, 4);
+    return shift == 128 ? word ^ 0x80808080 : shift == 64 ? (word ^ 0x40404040) & 0x7f7f7f7f : word;
+  }
   ScreenPart parts[kWordParts];
   for (int i = 0; i < kWordParts; i++) parts[i] = code[step * kWordParts + i] + shift;
-  int32_t word;
   std::memcpy(&word, parts, 4);
   return word;
 }
 
-MEDOID_INLINE unsigned above(Ints a, Ints b) {
+// The sign bits of four registers. That of `lane` in register i is at 16 * (lane / 4) + 4 * i + lane % 4.
+MEDOID_INLINE uint64_t signs(const Ints* four) {
 #if defined(MEDOID_VNNI)
-  return _mm512_cmpgt_epi32_mask((__m512i)a, (__m512i)b);
+  const __m512i* v = reinterpret_cast<const __m512i*>(four);
+  return _mm512_movepi8_mask(_mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3])));
 #elif defined(MEDOID_AVX2)
-  return _mm256_movemask_ps((__m256)(a > b));
+  const __m256i* v = reinterpret_cast<const __m256i*>(four);
+  const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
+  return uint32_t(_mm256_movemask_epi8(bytes));
 #else
-  const Ints bits = (a > b) & Ints{1, 2, 4, 8};
+  Ints bits{};
+  MEDOID_UNROLL for (int i = 0; i < 4; i++) bits |= (four[i] < 0) & (Ints{1, 2, 4, 8} << 4 * i);
   return bits[0] | bits[1] | bits[2] | bits[3];
 #endif
 }
 
-// The picks, in strips of one tile: a word of bias for each pick, and then their codes, word by word.
+// The picks from `first` up to `last`, in strips of one tile: a word of bias for each, then their negated codes,
+// word by word.
 struct Strips {
-  const int64_t count, steps;
-  Rows index;
+  const int64_t first, last, steps;
   std::vector<int32_t> words;
   double error = 0;
 
-  explicit Strips(const Gridded& picks)
-      : count(divide_up(picks.rows.size(), kTilePicks)), steps(picks.width / kWordParts),
-        words(count * (steps + 1) * kTilePicks) {
-    for (int64_t place = 0; place < count * kTilePicks; place++) {
-      int32_t* to = words.data() + place / kTilePicks * (steps + 1) * kTilePicks + place % kTilePicks;
-      if (place >= int64_t(picks.rows.size())) {
-        *to = INT32_MIN;  // above no bar
-        continue;
-      }
-      const Gridded::Row& row = picks.rows[place];
-      *to = -(row.square / 2) - kPointShift * row.sum;
-      for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(picks.code(place), step, 0);
-      index.push_back(row.index);
-      error = std::max<double>(error, row.error);
+  Strips(const Codes& picks, int64_t first, int64_t last)
+      : first(first), last(last), steps(picks.width / kWordParts),
+        words(divide_up(last - first, kTilePicks) * (steps + 1) * kTilePicks) {
+    std::vector<int8_t> negated(picks.width);
+    for (int64_t place = first; place < last; place++) {
+      int32_t* to = words.data() + offset(place) + (place - first) % kTilePicks;
+      const int8_t* code = picks.code(place);
+      int32_t sum = 0;
+      for (int64_t i = 0, width = picks.width; i < width; i++) sum += code[i], negated[i] = -code[i];
+      *to = picks.sizes[place].square / 2 + kPointShift * sum;
+      for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(negated.data(), step, 0);
+      error = std::max<double>(error, picks.sizes[place].error);
     }
   }
-  const int32_t* strip(int64_t number) const { return words.data() + number * (steps + 1) * kTilePicks; }
+  int64_t offset(int64_t place) const { return (place - first) / kTilePicks * (steps + 1) * kTilePicks; }
+};
+
+struct Hit {
+  int32_t lane, pick;
 };
 
 // What a visitor of `Screen::run` may leave out.
 struct Visitor {
-  void expect(int32_t) const {}
+  Hit* sift(const int32_t*, Hit*, Hit* end) const { return end; }
+  void expect(int32_t, int32_t) const {}
   double measure(int32_t, int32_t) const { return 0; }
 };
 
 MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
-  for (int64_t byte = 0; byte < std::min<int64_t>(bytes, 1024); byte += 64)
+  for (int64_t byte = 0; byte < std::min<int64_t>(bytes, 2048); byte += 64)
     __builtin_prefetch(static_cast<const char*>(start) + byte);
 }
 
@@ -89,19 +103,37 @@ MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const in
     }
 }
 
-struct Hit {
-  int32_t lane, place;
+// The pairs that passed in a run of strips. Each strip has a word of `signs` for each register and four picks.
+struct Marks {
+  static constexpr int kStrips = 128, kFours = kTilePicks / 4, kWords = kTileVectors * kFours;
+  alignas(64) uint64_t words[kWords * kStrips] = {};
+
+  // A bit for each of 64 words that is not 0.
+  MEDOID_INLINE uint64_t used(int first) const {
+    uint64_t bits = 0;
+#if defined(MEDOID_VNNI)
+    MEDOID_UNROLL for (int i = 0; i < 64; i += 8) {
+      const __m512i eight = _mm512_load_si512(words + first + i);
+      bits |= uint64_t(_mm512_test_epi64_mask(eight, eight)) << i;
+    }
+#elif defined(MEDOID_AVX2)
+    MEDOID_UNROLL for (int i = 0; i < 64; i += 4)
+      bits |= uint64_t(_mm256_movemask_pd((__m256d)(*(const __m256i*)(words + first + i) > 0))) << i;
+#else
+    for (int i = 0; i < 64; i++) bits |= uint64_t(words[first + i] != 0) << i;
+#endif
+    return bits;
+  }
 };
 
-// Appends the pairs of one tile's points and the strips from `first` up to `last` that are above their bars.
-__attribute__((noinline)) Hit* screen_tile(const int32_t* points, const int32_t* bars, int first_lane,
-                                           const Strips& picks, int64_t first, int64_t last, Hit* hits) {
-  const int64_t steps = picks.steps;
-  const int32_t* strip = picks.strip(first);
-  for (int64_t number = first; number < last; number++) {
+// Marks the pairs of one tile's points and `count` strips that reach their bars. No branch and no address depends on
+// a pair: a narrow screen would mispredict in every other tile, and loads wait for the addresses of earlier stores.
+__attribute__((noinline)) void screen_tile(const int32_t* points, const int32_t* bars, const int32_t* strip,
+                                           int64_t steps, int64_t count, Marks& marks) {
+  for (int64_t number = 0; number < count; number++) {
     Ints sums[kTileVectors][kTilePicks];
     MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++)
-      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) sums[v][i] = splat(strip[i]);
+      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) sums[v][i] = splat(strip[i]) + load(bars + v * kLanes);
     strip += kTilePicks;
     const int32_t *from = points, *end = points + steps * kTilePoints;
     do {
@@ -109,120 +141,135 @@ __attribute__((noinline)) Hit* screen_tile(const int32_t* points, const int32_t*
       strip += kStepsAtOnce * kTilePicks;
     } while ((from += kStepsAtOnce * kTilePoints) < end);
 
-    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) {
-      const Ints bar = load(bars + v * kLanes);
-      Ints most = sums[v][0];
-      MEDOID_UNROLL for (int i = 1; i < kTilePicks; i++) most = most > sums[v][i] ? most : sums[v][i];
-      if (__builtin_expect(!above(most, bar), 1)) continue;
-      // Four picks to a word of bits, because a branch for each would mostly be mispredicted.
-      MEDOID_UNROLL for (int four = 0; four < kTilePicks; four += 4) {
-        uint64_t bits = 0;
-        MEDOID_UNROLL for (int i = 0; i < 4; i++) bits |= uint64_t(above(sums[v][four + i], bar)) << (16 * i);
-        for (; bits; bits &= bits - 1) {
-          const int bit = __builtin_ctzll(bits);
-          *hits++ = {first_lane + v * kLanes + bit % 16, int32_t(number * kTilePicks + four + bit / 16)};
-        }
-      }
-    }
+    MEDOID_UNROLL for (int word = 0; word < kTileVectors * Marks::kFours; word++)
+      marks.words[Marks::kWords * number + word] = signs(sums[word / Marks::kFours] + word % Marks::kFours * 4);
   }
-  return hits;
 }
 
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
  public:
-  Screen(const Gridded& points, const Strips& picks, int64_t batch)
+  Screen(const Codes& points, const Strips& picks, int64_t batch)
       : points_(points), picks_(picks),
-        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, 256)),
+        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, Marks::kStrips) * kTilePicks),
         storage_(batch * picks.steps + 16), bars_(batch),
-        hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.count) * kTilePicks * kTilePoints]) {}
+        hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {}
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
   static int64_t batch_size(int64_t points, const Strips& picks, int threads) {
-    const int64_t most = std::clamp<int64_t>(kBatchBytes / (4 * kTilePoints * picks.steps), 2, 16);
+    const int64_t most = std::clamp<int64_t>(kBatchBytes / (4 * kTilePoints * picks.steps), 2, kMostTiles);
     return std::clamp<int64_t>(divide_up(points, int64_t{kTilePoints} * threads), 1, most) * kTilePoints;
   }
 
-  // Screens the points at `places` against the strips from `first` up to `last`. The visitor has:
+  // Screens the points at `places` against the picks. The visitor has:
   //   reach(place)                   the distance within which a pick matters; negative if none does
-  //   expect(pick)                   a chance to prefetch
+  //   sift(places, begin, end)       a chance to drop hits; returns their new end
+  //   expect(place, pick)            a chance to prefetch
   //   measure(place, pick)           a number, which may be taken some pairs ahead of
   //   visit(place, pick, measured)   called in rank order for each point; true if its reach has changed
   template <class AnyVisitor>
-  void run(const int32_t* places, int64_t count, int64_t first, int64_t last, AnyVisitor& visitor) {
+  void run(const int32_t* places, int64_t count, AnyVisitor& visitor) {
     const int64_t steps = picks_.steps, lanes = divide_up(count, kTilePoints) * kTilePoints;
     int32_t* words = storage_.data() + (-reinterpret_cast<uintptr_t>(storage_.data()) % 64) / 4;
     for (int64_t lane = 0; lane < count; lane++) {
+      if (lane + kAhead < count) prefetch(points_.code(places[lane + kAhead]), points_.width);
       int32_t* to = words + lane / kTilePoints * steps * kTilePoints + lane % kTilePoints;
-      for (int64_t step = 0; step < steps; step++)
-        to[step * kTilePoints] = word_at(points_.code(places[lane]), step, kPointShift);
-      bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
+      const int8_t* code = points_.code(places[lane]);
+      for (int64_t step = 0; step < steps; step++) to[step * kTilePoints] = word_at(code, step, kPointShift);
     }
-    std::fill(bars_.begin() + count, bars_.end(), INT32_MAX);
+    for (int64_t lane = 0; lane < count; lane++) bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
+    std::fill(bars_.begin() + count, bars_.end(), kHighest);
 
-    // Bars rise only between runs. A run adds an eighth to the picks seen, so stale bars let few more through.
-    for (int64_t stop; first < last; first = stop) {
-      stop = std::min(last, first + std::min(1 + first / 8, longest_run_));
+    // Bars rise only between runs. A run adds a quarter to the picks seen, so stale bars let few more through.
+    // The first runs are short, so that a visitor can give up early.
+    for (int64_t first = picks_.first, stop; first < picks_.last; first = stop) {
+      const int64_t size = first < kTilePicks ? std::max<int64_t>(first, 1) : (first / 4 / kTilePicks + 1) * kTilePicks;
+      stop = std::min(picks_.last, first + std::min({size, longest_run_, kFirstRun + 2 * (first - picks_.first)}));
+      const int64_t start = first - (first - picks_.first) % kTilePicks, strips = divide_up(stop - start, kTilePicks);
       Hit* end = hits_.get();
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
-        end = screen_tile(words + lane * steps, &bars_[lane], lane, picks_, first, stop, end);
-        if (end - hits_.get() < kHitsAtOnce && lane + kTilePoints < lanes) continue;
-        decide(places, end - hits_.get(), visitor);
+        screen_tile(words + lane * steps, &bars_[lane], &picks_.words[picks_.offset(first)], steps, strips, marks_);
+        end = list_marks(lane, start, first, stop, end);
+        if (end - hits_.get() < kHitsAtOnce / 2 && lane + kTilePoints < lanes) continue;
+        for (Hit* some = hits_.get(); some < end; some += kHitsAtOnce)
+          decide(places, some, visitor.sift(places, some, std::min(end, some + kHitsAtOnce)), visitor);
         end = hits_.get();
       }
     }
   }
 
  private:
-  static constexpr int64_t kBatchBytes = 384 << 10, kRunBytes = 128 << 10, kHitsAtOnce = 1024, kAhead = 6;
+  static constexpr int64_t kBatchBytes = 256 << 10, kRunBytes = 64 << 10, kMostTiles = 1152 / kTilePoints;
+  static constexpr int64_t kFirstRun = 64;
+  static constexpr int32_t kHighest = 1 << 30;  // beyond any sum, and still in range with one added
+
+  // Appends the marked pairs with the picks from `first` up to `last`. The strips begin at `start`.
+  MEDOID_INLINE Hit* list_marks(int32_t lane, int32_t start, int32_t first, int32_t last, Hit* hits) const {
+    const int32_t words = divide_up(last - start, kTilePicks) * Marks::kWords;
+    for (int32_t from = 0; from < words; from += 64) {
+      for (uint64_t used = marks_.used(from) & ~0ull >> std::max(from + 64 - words, 0); used; used &= used - 1) {
+        const unsigned word = from + __builtin_ctzll(used);
+        const int32_t lanes = lane + word % Marks::kWords / Marks::kFours * kLanes;
+        const int32_t picks = start + word / Marks::kWords * kTilePicks + word % Marks::kFours * 4;
+        uint64_t bits = marks_.words[word];
+        if (picks < first || picks + 4 > last)
+          for (int i = 0; i < 4; i++)
+            if (picks + i < first || picks + i >= last) bits &= ~(0x000f000f000f000full << 4 * i);
+        for (; bits; bits &= bits - 1) {
+          const int bit = __builtin_ctzll(bits);
+          *hits++ = {lanes + (bit >> 4 << 2 | (bit & 3)), picks + (bit >> 2 & 3)};
+        }
+      }
+    }
+    return hits;
+  }
 
   // In three loops, so that a mispredicted branch never waits for a long chain of arithmetic.
   template <class AnyVisitor>
-  MEDOID_INLINE void decide(const int32_t* places, int64_t count, AnyVisitor& visitor) {
-    const int32_t* picks = picks_.index.data();
-    for (int64_t first = 0; first < count; first += kHitsAtOnce) {
-      const Hit* hits = hits_.get() + first;
-      const int64_t size = std::min(kHitsAtOnce, count - first);
-      double measured[kHitsAtOnce];
-      int32_t changed[kHitsAtOnce], changes = 0;
-      for (int64_t i = 0; i < std::min(size, kAhead); i++) visitor.expect(picks[hits[i].place]);
-      for (int64_t i = 0; i < size; i++) {
-        if (i + kAhead < size) visitor.expect(picks[hits[i + kAhead].place]);
-        measured[i] = visitor.measure(places[hits[i].lane], picks[hits[i].place]);
-      }
-      for (int64_t i = 0; i < size; i++) {
-        changed[changes] = hits[i].lane;
-        changes += visitor.visit(places[hits[i].lane], picks[hits[i].place], measured[i]);
-      }
-      for (int i = 0; i < changes; i++) bars_[changed[i]] = bar(places[changed[i]], visitor.reach(places[changed[i]]));
+  MEDOID_INLINE void decide(const int32_t* places, const Hit* hits, const Hit* end, AnyVisitor& visitor) {
+    const int64_t size = end - hits;
+    double measured[kHitsAtOnce];
+    int32_t changed[kHitsAtOnce], changes = 0;
+    for (int64_t i = 0; i < std::min(size, kAhead); i++) visitor.expect(places[hits[i].lane], hits[i].pick);
+    for (int64_t i = 0; i < size; i++) {
+      if (i + kAhead < size) visitor.expect(places[hits[i + kAhead].lane], hits[i + kAhead].pick);
+      measured[i] = visitor.measure(places[hits[i].lane], hits[i].pick);
     }
+    for (int64_t i = 0; i < size; i++) {
+      changed[changes] = hits[i].lane;
+      changes += visitor.visit(places[hits[i].lane], hits[i].pick, measured[i]);
+    }
+    for (int i = 0; i < changes; i++) bars_[changed[i]] = bar(places[changed[i]], visitor.reach(places[changed[i]]));
   }
 
   MEDOID_INLINE int32_t bar(int32_t place, double reach) const {
-    if (reach < 0) return INT32_MAX;
-    const Gridded::Row& row = points_.rows[place];
-    const double steps = reach * per_step_ + row.error + picks_.error;
-    return int32_t(std::max((row.square - steps * steps) / 2, -0x1p30)) - 2;  // strictly below, however it rounds
+    if (reach < 0) return kHighest;
+    const Codes::Size& size = points_.sizes[place];
+    const double steps = reach * per_step_ + size.error + picks_.error;
+    return int32_t(std::max<double>((size.square - steps * steps) / 2, -kHighest)) - 2;  // below, however it rounds
   }
 
-  const Gridded& points_;
+  const Codes& points_;
   const Strips& picks_;
   const double per_step_ = 1 / points_.step;
   const int64_t longest_run_;
   std::vector<int32_t> storage_, bars_;
   std::unique_ptr<Hit[]> hits_;
+  Marks marks_;
 };
 
 // Screens the points at `places`, in batches over threads. Each thread has its own `make_visitor()`.
 template <class MakeVisitor>
-void screen(const Gridded& points, const Rows& places, const Strips& picks, int64_t first, int64_t last, int threads,
+void screen(const Codes& points, const Rows& places, const Codes& picks, int64_t first, int64_t last, int threads,
             MakeVisitor make_visitor) {
-  const int64_t count = places.size(), batch = Screen::batch_size(count, picks, threads);
+  if (places.empty()) return;
+  const Strips strips(picks, first, last);
+  const int64_t count = places.size(), batch = Screen::batch_size(count, strips, threads);
   parallel(divide_up(count, batch), threads, [&](Tasks& tasks) {
-    Screen screen(points, picks, batch);
+    Screen screen(points, strips, batch);
     auto visitor = make_visitor();
     for (int64_t task; tasks.next(task);)
-      screen.run(&places[task * batch], std::min(batch, count - task * batch), first, last, visitor);
+      screen.run(&places[task * batch], std::min(batch, count - task * batch), visitor);
   });
 }
 

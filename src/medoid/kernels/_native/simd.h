@@ -9,11 +9,11 @@
 #if defined(MEDOID_VNNI)
 #include <immintrin.h>
 #define MEDOID_SET vnni
-#define MEDOID_TARGET "avx2,bmi,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"
+#define MEDOID_TARGET "avx2,bmi,popcnt,fma,f16c,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"
 #elif defined(MEDOID_AVX2)
 #include <immintrin.h>
 #define MEDOID_SET avx2
-#define MEDOID_TARGET "avx2,popcnt"
+#define MEDOID_TARGET "avx2,bmi,popcnt,fma,f16c"
 #else
 #if defined(__SSE2__)
 #include <emmintrin.h>

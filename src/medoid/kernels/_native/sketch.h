@@ -1,119 +1,258 @@
-// A narrower screen in front of the full one, for long vectors.
+// Narrower screens in front of the full one.
 //
-// Projecting on a few axes can only shorten a distance. Real embeddings keep most of theirs on a third of their
-// axes, which is enough to rule out nearly every pick. Where it is not, nothing is projected.
+// Projecting on a few axes can only shorten a distance, and embeddings keep most of theirs on their main axes. The
+// nearer a point is to its pick, the fewer axes rule out the others. So there is a ladder of widths, and each point
+// climbs or descends by how many picks it lets through in vain. Where no rung would pay, nothing is projected.
 #pragma once
 #include "axes.h"
 #include "screen.h"
 
 MEDOID_BEGIN
 
-class Sketch {
- public:
-  // A sketch if a trial on some of the `open` points says that it will pay for the picks after the first `done`.
-  template <class Judge>
-  static std::unique_ptr<Sketch> if_worthwhile(const Gridded& points, const Rows& open, const Gridded& picks,
-                                               int64_t done, const Judge& judge, int threads) {
-    const int64_t ahead = picks.rows.size() - done, most_axes = std::min<int64_t>(points.width / 64 * 32, 512);
-    const double pairs = double(open.size()) * ahead;
-    if (points.width < kShortest || pairs < kTrialCost * most_axes || ahead < kTrialPicks) return nullptr;
-
-    const auto some_points = [&](int64_t count) {
-      return matrix_of(points, count, [&](int64_t i) { return open[i * open.size() / count]; });
-    };
-    const Matrix all_axes = main_axes(some_points(6 * most_axes), most_axes), columns = all_axes.transposed();
-    const Matrix some_picks = matrix_of(picks, kTrialPicks, [&](int64_t i) { return done + i * ahead / kTrialPicks; });
-    const Matrix x = multiply(some_points(kTrialPoints), columns), s = multiply(some_picks, columns);
-
-    // The cost of each width, where that of the full screen is 1.
-    const int64_t unit = Matrix::kPadding;
-    std::vector<double> costs(most_axes / unit);
-    for (int64_t i = 0; i < kTrialPoints; i++) {
-      const int32_t place = open[i * open.size() / kTrialPoints];
-      // Three errors: the point's, a pick's, and about one more from rounding both again.
-      const double reach = judge.reach(place) / points.step + 3 * points.rows[place].error;
-      std::vector<double> squares(kTrialPicks);
-      for (size_t part = 0; part < costs.size(); part++) {
-        int64_t hits = 0;
-        for (int64_t j = 0; j < kTrialPicks; j++) {
-          squares[j] += accumulate<false>(x.row(i) + part * unit, s.row(j) + part * unit, unit);
-          hits += squares[j] < reach * reach;
-        }
-        const double share = double(part + 1) * unit / points.width;
-        costs[part] += (std::min(share + kHitCost * hits / kTrialPicks, 1.0) +
-                        kProjectionCost * share * points.width * (points.rows.size() + picks.rows.size()) / pairs) /
-                       kTrialPoints;
-      }
+// The squared distances of four pairs of padded codes.
+MEDOID_INLINE void squared_distances(const int8_t* (&x)[4], const int8_t* (&s)[4], int64_t size, int32_t* out) {
+#if defined(MEDOID_VNNI)
+  // A gap needs all 8 bits, and one side of a product has a sign: g * g = g * (g - 128) - g * -128.
+  const Ints shift = splat(int32_t(0x80808080));
+  Ints shifted[4] = {}, shifts[4] = {};
+  for (int64_t i = 0; i < size; i += 64)
+    MEDOID_UNROLL for (int j = 0; j < 4; j++) {
+      const __m512i a = _mm512_load_si512(x[j] + i), b = _mm512_load_si512(s[j] + i);
+      const Ints gap = (Ints)_mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b));
+      shifted[j] = multiply_add(shifted[j], gap, gap ^ shift);
+      shifts[j] = multiply_add(shifts[j], gap, shift);
     }
-    const auto best = std::min_element(costs.begin(), costs.end());
-    if (*best > 0.9) return nullptr;
-    Matrix axes((best - costs.begin() + 1) * unit, points.width);
-    std::copy_n(all_axes.row(0), axes.values.size(), axes.row(0));
-    return std::make_unique<Sketch>(points, picks, axes, stretch(axes), threads);
+  __m256i halves[4];
+  MEDOID_UNROLL for (int j = 0; j < 4; j++) {
+    const __m512i sums = (__m512i)(shifted[j] - shifts[j]);
+    halves[j] = _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64(sums, 1));
   }
+#elif defined(MEDOID_AVX2)
+  __m256i halves[4] = {};
+  for (int64_t i = 0; i < size; i += 32)
+    MEDOID_UNROLL for (int j = 0; j < 4; j++) {
+      const __m256i gap = _mm256_abs_epi8(_mm256_sub_epi8(*(const __m256i*)(x[j] + i), *(const __m256i*)(s[j] + i)));
+      halves[j] = _mm256_add_epi32(halves[j], _mm256_madd_epi16(_mm256_maddubs_epi16(gap, gap), _mm256_set1_epi16(1)));
+    }
+#endif
+#if defined(MEDOID_VNNI) || defined(MEDOID_AVX2)
+  const __m256i all =
+      _mm256_hadd_epi32(_mm256_hadd_epi32(halves[0], halves[1]), _mm256_hadd_epi32(halves[2], halves[3]));
+  _mm_storeu_si128((__m128i*)out, _mm_add_epi32(_mm256_castsi256_si128(all), _mm256_extracti128_si256(all, 1)));
+#else
+  for (int j = 0; j < 4; j++) {
+    int32_t square = 0;
+    for (int64_t i = 0; i < size; i++) square += int16_t(x[j][i] - s[j][i]) * int16_t(x[j][i] - s[j][i]);
+    out[j] = square;
+  }
+#endif
+}
 
-  Sketch(const Gridded& points, const Gridded& picks, const Matrix& axes, double stretch, int threads)
-      : wide_points_(points), wide_picks_(picks), points_(project(points, axes, stretch, threads)),
-        strips_(project(picks, axes, stretch, threads)) {}
+// Costs are in dimensions of one screened pair, which take longer without VNNI.
+constexpr double kSlowerWork = kLanes == 16 ? 1 : 0.4;
+inline double hit_cost(int64_t width) { return kSlowerWork * (3000 + 15 * width); }
 
-  // Screens those of the `open` points that few picks get past the sketch for, and returns the others.
-  template <class MakeJudge>
-  Rows screen_some(const Rows& open, int64_t first, int64_t last, int threads, MakeJudge make_judge) const {
-    using Judge = decltype(make_judge());
-    const int64_t tried = std::min(last - first, kCountedPicks / kTilePicks);
-    Rows hits(points_.rows.size()), few, many;
-    const auto counter = [&] { return Counter<Judge>{{}, make_judge(), hits}; };
-    screen(points_, open, strips_, first, first + tried, threads, counter);
-    const double saved = (1 - double(points_.width) / wide_points_.width) * tried * kTilePicks;
-    for (int32_t place : open) (hits[place] * kHitCost < saved ? few : many).push_back(place);
-    screen(points_, few, strips_, first, last, threads, [&] { return Filter<Judge>{*this, make_judge()}; });
-    return many;
+// Which widths would pay, judged by some points' distances to some picks on the first axes.
+class Trial {
+ public:
+  static constexpr int64_t kPoints = 96, kPicks = 1024;
+
+  Rows widths;           // rising; none if the full screen alone is better
+  double longest_reach;  // that the widest serves, in steps
+  double length;         // that most points stay within on the narrowest, in steps
+
+  // Widths are multiples of `unit`, and less than `full`. The pass has so many `points` and `picks` ahead.
+  Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
+        double points, double picks) {
+    std::vector<std::vector<double>> costs(kPoints), limits(rungs);
+    std::vector<double> best, lengths;
+    for (int64_t i = 0; i < kPoints; i++) {
+      std::vector<double> squares(kPicks);
+      for (int64_t rung = 0, width = unit; rung < rungs; rung++, width += unit) {
+        int64_t hits = 0;
+        for (int64_t j = 0; j < kPicks; j++) {
+          squares[j] += accumulate<false>(x.row(i) + rung * unit, s.row(j) + rung * unit, unit);
+          hits += squares[j] < reaches[i] * reaches[i];
+        }
+        costs[i].push_back(width + hit_cost(full) * hits / kPicks);
+        limits[rung].push_back(std::sqrt(quantile(squares, (full - width) / hit_cost(full))));
+      }
+      best.push_back(std::min_element(costs[i].begin(), costs[i].end()) - costs[i].begin());
+    }
+
+    const int64_t lowest = quantile(best, 0.25);
+    int64_t highest = -1;
+    double least = kMostCost * full;
+    for (int64_t top = lowest; top < rungs; top++) {
+      double cost = kSlowerWork * (kRowCost + kProjectionCost * (top + 1) * unit * full) * (1 / points + 1 / picks);
+      for (const auto& own : costs)
+        cost += std::min<double>(*std::min_element(&own[lowest], &own[top] + 1), full) / kPoints;
+      // One more, for the longer reaches early in the pass.
+      if (cost < least) least = cost, highest = std::min(top + 1, rungs - 1);
+    }
+    if (highest < 0) return;
+    for (int64_t rung = lowest; rung <= highest; rung++) widths.push_back((rung + 1) * unit);
+    for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
+    length = quantile(lengths, 0.9);
+    longest_reach = quantile(limits[highest], 0.75);
   }
 
  private:
-  // Costs are in pairs of the full screen.
-  static constexpr double kHitCost = 12, kProjectionCost = 5, kTrialCost = 1e6;
-  static constexpr int64_t kShortest = 128, kTrialPoints = 64, kTrialPicks = 512, kCountedPicks = 256;
+  static constexpr double kProjectionCost = 5, kRowCost = 2e5, kMostCost = 0.9;
+};
 
-  template <class Judge>
-  struct Counter : Visitor {
-    Judge judge;
-    Rows& hits;
-    double reach(int32_t place) const { return judge.reach(place); }
-    bool visit(int32_t place, int32_t, double) {
-      hits[place]++;
-      return false;
+class Sketch {
+ public:
+  // A sketch for the picks from `first` on, if a trial says that it will pay. The trial finishes some `open` points.
+  template <class Stored, class MakeJudge>
+  static std::unique_ptr<Sketch> if_worthwhile(const In<float, 2>& columns, const Source<Stored>& points, Rows& open,
+                                               const Source<Stored>& picks, int64_t first, int threads,
+                                               MakeJudge make_judge) {
+    const int64_t last = picks.gridded.count(), ahead = last - first, full = points.gridded.width;
+    const int64_t unit = std::max<int64_t>(full / 128, 1) * 8, rungs = columns.shape(1) / unit;
+    if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
+    if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
+
+    const Rows tried = spread(open, Trial::kPoints), later = rows_between(first, last);
+    std::vector<double> reaches;  // halfway, with the point's error, a pick's, and one more for a coarser step
+    screen(points.gridded, tried, picks.gridded, first, first + ahead / 2, threads, make_judge);
+    for (int32_t place : tried)
+      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3 * points.gridded.sizes[place].error);
+    screen(points.gridded, tried, picks.gridded, first + ahead / 2, last, threads, make_judge);
+    Rows others;
+    std::set_difference(open.begin(), open.end(), tried.begin(), tried.end(), std::back_inserter(others));
+    open = std::move(others);
+
+    const Axes all_axes(columns, rungs * unit, 1);
+    const Trial trial(points.project(all_axes, tried), picks.project(all_axes, spread(later, Trial::kPicks)), reaches,
+                      unit, rungs, full, open.size(), ahead);
+    if (trial.widths.empty()) return nullptr;
+    const Axes axes(columns, trial.widths.back(), trial.widths[0]);
+    const float coarser = std::max(step_for(trial.length, trial.widths[0]), 0.1);
+    return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, threads),
+                                    picks.gridded, picks.ladder(axes, later, trial.widths, coarser, threads), unit,
+                                    trial.longest_reach);
+  }
+
+  Sketch(const Codes& points, std::vector<Codes> point_rungs, const Codes& picks, std::vector<Codes> pick_rungs,
+         int64_t unit, double longest_reach)
+      : points_(points), picks_(picks), point_rungs_(std::move(point_rungs)), pick_rungs_(std::move(pick_rungs)),
+        unit_(unit), longest_reach_(longest_reach),
+        states_(points.count(), {INT32_MAX, 0, int32_t(point_rungs_.size())}) {
+    for (const Codes::Size& size : picks.sizes) pick_error_ = std::max(pick_error_, size.error);
+  }
+
+  // Screens the `open` points against the picks from `first` up to `last`. A judge may see a pair twice.
+  template <class MakeJudge>
+  void screen_all(const Rows& open, int64_t first, int64_t last, int threads, MakeJudge make_judge) {
+    using Judge = decltype(make_judge());
+    const int32_t rungs = point_rungs_.size();
+    const auto judge = make_judge();
+    for (int64_t stop; first < last; first = stop) {
+      stop = 7 * first > 4 * last ? last : first * 3 / 2;
+      const double hits_a_dimension = (stop - first) / hit_cost(points_.width);
+      std::vector<Rows> on_rung(rungs + 1);
+      for (int32_t place : open) {
+        State& state = states_[place];
+        const int32_t limit = limit_for(place, judge.reach(place));
+        if (limit < 0) continue;
+        // A point that has come nearer tries the widest rung, perhaps again.
+        if (state.rung == rungs && limit < state.limit && limit < longest_reach_ * longest_reach_) state.rung--;
+        state.limit = limit;
+        state.misses = 0;
+        on_rung[state.rung].push_back(place);
+      }
+      for (int32_t rung = 0; rung < rungs; rung++) {
+        const int32_t most = kSlack + hits_a_dimension * points_.width;
+        screen(point_rungs_[rung], on_rung[rung], pick_rungs_[rung], first, stop, threads,
+               [&] { return Filter<Judge>{*this, most, make_judge()}; });
+        const int64_t climb = rung + 1 < rungs ? unit_ : points_.width - point_rungs_[rung].width;
+        const double up = kUp * climb * hits_a_dimension, down = kDown * unit_ * hits_a_dimension;
+        for (int32_t place : on_rung[rung]) {
+          State& state = states_[place];
+          if (state.misses > most) on_rung[rungs].push_back(place);
+          state.rung = state.misses > most ? rungs : std::max(rung + (state.misses > up) - (state.misses < down), 0);
+        }
+      }
+      screen(points_, on_rung[rungs], picks_, first, stop, threads, make_judge);
     }
+  }
+
+ private:
+  static constexpr double kTrialPairs = 1e6;       // for each axis: the least work that is worth a trial
+  static constexpr double kUp = 1.5, kDown = 0.3;  // of a rung's cost: what misses must cost for a point to move
+  static constexpr int64_t kSlack = 8;             // misses that are put down to chance
+
+  struct State {
+    int32_t limit;   // the largest squared distance between full codes that may be within reach
+    int32_t misses;  // picks that passed the narrow screen and not the full one
+    int32_t rung;    // one past the last for the full screen
   };
 
-  // Passes a pair on to the judge only if the full codes allow it too.
+  static Rows spread(const Rows& rows, int64_t count) {
+    Rows some(count);
+    for (int64_t i = 0; i < count; i++) some[i] = rows[i * rows.size() / count];
+    return some;
+  }
+
+  MEDOID_INLINE int32_t limit_for(int32_t place, double reach) const {
+    const double steps = reach * per_step_ + points_.sizes[place].error + pick_error_;
+    return reach < 0 ? -1 : int32_t(std::min(steps * steps, 0x1p30)) + 1;
+  }
+
+  // Passes a pair on to the judge only if the full codes allow it too, and gives up on a point with many misses.
   template <class Judge>
   struct Filter {
-    const Sketch& sketch;
+    Sketch& sketch;
+    const int32_t most_misses;
     Judge judge;
-    MEDOID_INLINE double reach(int32_t place) const { return judge.reach(place); }
-    MEDOID_INLINE void expect(int32_t pick) const { prefetch(sketch.wide_picks_.code(pick), sketch.wide_picks_.width); }
 
-    MEDOID_INLINE double measure(int32_t place, int32_t pick) const {
-      const Gridded &points = sketch.wide_points_, &picks = sketch.wide_picks_;
-      const int8_t *x = points.code(place), *s = picks.code(pick);
-      int32_t square = 0;
-      for (int64_t i = 0; i < points.width; i++) {
-        const int16_t difference = x[i] - s[i];
-        square += difference * difference;
-      }
-      const double steps = reach(place) / points.step + points.rows[place].error + picks.rows[pick].error;
-      return square <= steps * steps ? judge.measure(place, picks.rows[pick].index) : -kInfinity;
+    MEDOID_INLINE double reach(int32_t place) const {
+      State& state = sketch.states_[place];
+      if (state.misses > most_misses) return -1;
+      const double reach = judge.reach(place);
+      state.limit = sketch.limit_for(place, reach);
+      return reach;
     }
 
+    MEDOID_INLINE Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
+      const Codes &points = sketch.points_, &picks = sketch.picks_;
+      State* states = sketch.states_.data();
+      const int64_t count = end - hits;
+      int32_t squares[kHitsAtOnce];
+      const int8_t *point_codes = points.code(0), *pick_codes = picks.code(0);
+      const int64_t stride = points.stride;
+      for (int64_t i = 0; i < count; i += 4) {
+        const int8_t *x[4], *s[4];
+        MEDOID_UNROLL for (int j = 0; j < 4; j++) {
+          const Hit hit = hits[std::min(i + j, count - 1)];
+          x[j] = point_codes + places[hit.lane] * stride;
+          s[j] = pick_codes + hit.pick * stride;
+        }
+        squared_distances(x, s, stride, squares + i);
+      }
+      Hit* kept = hits;
+      for (int64_t i = 0; i < count; i++) {
+        State& state = states[places[hits[i].lane]];
+        // The miss that is one too many goes on too, so that the point's bar is looked at.
+        if (squares[i] <= state.limit || state.misses++ == most_misses) *kept++ = hits[i];
+      }
+      return kept;
+    }
+
+    MEDOID_INLINE void expect(int32_t place, int32_t pick) const { judge.expect(place, pick); }
+    MEDOID_INLINE double measure(int32_t place, int32_t pick) const { return judge.measure(place, pick); }
     MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
-      return close > -kInfinity && judge.visit(place, sketch.wide_picks_.rows[pick].index, close);
+      return judge.visit(place, pick, close) | (sketch.states_[place].misses > most_misses);
     }
   };
 
-  const Gridded &wide_points_, &wide_picks_;
-  const Gridded points_;
-  const Strips strips_;
+  const Codes &points_, &picks_;
+  const std::vector<Codes> point_rungs_, pick_rungs_;
+  const int64_t unit_;
+  const double longest_reach_, per_step_ = 1 / points_.step;
+  float pick_error_ = 0;
+  std::vector<State> states_;
 };
 
 MEDOID_END
