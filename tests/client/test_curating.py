@@ -1,7 +1,5 @@
 """Quotas, and picking from one set for another."""
 
-from dataclasses import replace
-
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -11,7 +9,7 @@ import pytest
 import medoid
 from bench.planted import plant
 from medoid.jobs import census
-from medoid.tree import apportion, flat, sizes
+from medoid.tree import apportion, flat
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
 
@@ -33,6 +31,7 @@ REQUESTS = [
     TARGET,
     TARGET | {"balance": "label"},
 ]
+TIGHT = {"merge_capacity": 200}  # a few hundred rows take the path of millions
 EXTRAS = {"weight": "w", "given": [3, 160, 500, 850], "where": "row < 800", "exclude": [0, 1, 170, 600]}
 
 
@@ -74,14 +73,6 @@ class Definition:
         return best.sum()
 
 
-@pytest.fixture
-def small_root(monkeypatch):
-    """Jobs of a few hundred rows take the path of those with millions."""
-    for module in (flat, sizes):
-        monkeypatch.setattr(module, "TUNING", replace(module.TUNING, whole_rows=200))
-    monkeypatch.setattr(flat, "_POOL_PER_PICK", 8)
-
-
 def select(k, partitions=3, **options):
     return medoid.Points(VECTORS, attributes=ATTRIBUTES, partitions=partitions, threads=2).select(
         k, **options
@@ -114,8 +105,8 @@ def test_is_exact_and_reaches_greedy(options, objective, extras):
 @pytest.mark.parametrize("extras", [{}, EXTRAS])
 @pytest.mark.parametrize("k", [3, 12, 60])
 @pytest.mark.parametrize("options", REQUESTS)
-def test_leaves_that_drop_candidates_stay_near_greedy(small_root, options, k, extras):
-    result = select(k, **options, **extras)
+def test_leaves_that_drop_candidates_stay_near_greedy(options, k, extras):
+    result = select(k, **options, **extras, **TIGHT)
     truth = Definition(result.request, extras.get("given", ()), extras.get("exclude", ()))
     truth.check(result)
     assert len(set(result.ids)) == k and truth.pickable[result.ids].all()
@@ -161,9 +152,12 @@ def test_quotas_add_up_and_are_fair(seed):
 
 
 @pytest.mark.parametrize("k", [5, 40, 199, 400])
-def test_beats_the_nearest_candidates_of_a_selection_inside_the_target(small_root, k):
+def test_beats_the_nearest_candidates_of_a_selection_inside_the_target(k):
     points, options = medoid.Points(VECTORS, attributes=ATTRIBUTES, partitions=2), TARGET | OBJECTIVES[1]
-    result, inside = points.select(k, **options), points.select(k, where="row < 200", **OBJECTIVES[1])
+    result, inside = (
+        points.select(k, **options, **TIGHT),
+        points.select(k, where="row < 200", **OBJECTIVES[1]),
+    )
     nearest = 150 + plain.similarities(result.request, VECTORS[inside.ids], VECTORS[150:]).argmax(axis=1)
     assert result.value >= points.score(nearest, **options).value * (1 - 1e-9)
 
@@ -179,23 +173,23 @@ def test_the_random_estimate_follows_the_request(options):
 
 @pytest.mark.parametrize("family", ["hub-13", "hollow-400", "topics-1"])
 @pytest.mark.parametrize("options", [{"balance": "all"}, {"candidates": "all"}])
-def test_planted_instances_reach_half(small_root, family, options):
+def test_planted_instances_reach_half(family, options):
     data = plant(family, k=25, partitions=1000)
     points = medoid.Points(data[:], attributes={"all": np.ones(len(data), bool)}, partitions=40, threads=2)
-    result = points.select(25, **options, **data.objective)
+    result = points.select(25, **options, **data.objective, **TIGHT)
     assert result.rounds == 3 and result.value >= 0.5 * data.optimum
 
 
-def test_a_target_too_thin_for_the_leaves_is_refused(small_root, monkeypatch):
+def test_a_target_too_thin_for_the_leaves_is_refused(monkeypatch):
     monkeypatch.setattr(flat, "_MOST_SHARED_NUMBERS", 64 * 100)
     with pytest.raises(medoid.Error, match="may hide much better ones"):
-        select(5, candidates="row >= 150", objective="coverage", threshold=0.99)
+        select(5, candidates="row >= 150", objective="coverage", threshold=0.99, **TIGHT)
 
 
 @pytest.mark.parametrize("options", REQUESTS)
-def test_nothing_left_to_pick_or_to_gain(small_root, options):
-    assert select(5, given=ROW, **options).ids == []
-    result = select(5, given=ROW[:800], partitions=40, **options)
+def test_nothing_left_to_pick_or_to_gain(options):
+    assert select(5, given=ROW, **options, **TIGHT).ids == []
+    result = select(5, given=ROW[:800], partitions=40, **options, **TIGHT)
     assert len(result.ids) == 5 and min(result.ids) >= 800
 
 
@@ -237,7 +231,7 @@ def test_a_plain_request_has_no_new_field():
     assert not request.keys() & {"balance", "stratify", "candidates", "represent"}
 
 
-@pytest.mark.parametrize("options", [REQUESTS[1], *REQUESTS[4:]])
+@pytest.mark.parametrize("options", [REQUESTS[1] | TIGHT, TARGET | TIGHT, REQUESTS[5]])
 def test_every_interface_gives_the_same(cluster, client, name, tmp_path, options):
     rows = write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES)
     client.import_files(name, rows, partitions=6)
@@ -255,7 +249,7 @@ def test_every_interface_gives_the_same(cluster, client, name, tmp_path, options
     )
     cli("report", job["job"], "--image-column", "label", "--out", tmp_path / "report.html")
 
-    flags = [word for option, value in options.items() for word in (f"--{option}", value)]
+    flags = [word for option, value in options.items() for word in (f"--{option.replace('_', '-')}", value)]
     served = Definition(expected.request).representatives(expected.ids).tolist()
     for source in (name,), ("--from", rows, "--partitions", 6):
         words = ("select", *source, "-k", 30, *flags)

@@ -18,9 +18,7 @@ def check_result(shape, rows, op):
             f"its IDs repeat or are not in the snapshot; strangers: {np.setdiff1d(picked, rows.numbers)}",
         )
         return
-    eligible = ~np.isin(rows.numbers, request.get("exclude", []))
-    if "where" in request:
-        eligible &= model.FILTERS[request["where"]](rows)
+    eligible = _passing(rows, request, "represent")
     if op["points"] != eligible.sum():
         yield "4", f"it counted {op['points']} points, but {eligible.sum()} are eligible"
     picks = np.searchsorted(rows.numbers, picked)
@@ -33,9 +31,39 @@ def check_result(shape, rows, op):
     yield from _check_figures(rows, op, eligible, given, picks)
 
 
+def _passing(rows, request, also):
+    marks = ~np.isin(rows.numbers, request.get("exclude", []))
+    for name in request.keys() & {"where", also}:
+        marks &= model.FILTERS[request[name]](rows)
+    return marks
+
+
+def _groups(rows, request):
+    column = request.get("balance", request.get("stratify"))
+    return getattr(rows, column) if column else np.zeros(len(rows.numbers), int)
+
+
+def _check_quotas(rows, request, eligible, candidates, picks):
+    """Each group is within one pick of its due: one rate for all, as far as their candidates go."""
+    group = _groups(rows, request)
+    points, room, got = (
+        np.bincount(group[x], minlength=group.max() + 1) for x in (eligible, candidates, picks)
+    )
+    claims, low, high = points if "stratify" in request else np.sign(points), 0.0, float(len(picks))
+    for _ in range(60):
+        rate = (low + high) / 2
+        low, high = (rate, high) if np.minimum(rate * claims, room).sum() < len(picks) else (low, rate)
+    if len(
+        wrong := np.flatnonzero(
+            (np.abs(got - np.minimum(high * claims, room)) >= 1 - TOLERANCE) & (claims > 0)
+        )
+    ):
+        yield "3", f"the groups {wrong} got {got[wrong]} picks, which are not their quotas"
+
+
 def _check_picks(rows, op, eligible, picks):
     request = op["request"]
-    candidates = eligible & ~np.isin(rows.numbers, request.get("given", []))
+    candidates = _passing(rows, request, "candidates") & ~np.isin(rows.numbers, request.get("given", []))
     most = min(request["k"], candidates.sum())
     # With a least gain, the checker's run in process says how many there must be.
     if min(op["gains"], default=np.inf) < request.get("min_gain", 0):
@@ -45,6 +73,8 @@ def _check_picks(rows, op, eligible, picks):
             "3",
             f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
         )
+    if request.keys() & {"balance", "stratify"}:
+        yield from _check_quotas(rows, request, eligible, candidates, picks)
     if "columns" in request and op["columns"] != {"version": rows.versions[picks].tolist()}:
         yield "3", "its columns are not those of the snapshot's rows"
     if op["rounds"] not in (2, 3) or any(stage[1] > op["rounds"] for stage in op["stages"]):
@@ -62,8 +92,13 @@ def _check_figures(rows, op, eligible, given, picks):
             yield "3", f"its value is {op['value']!r}, with no pick"
         return
     # Equal vectors tie exactly, and the first takes all. So each distinct vector is computed once.
-    first = np.sort(np.unique(rows.vectors[chosen].astype(np.float64), axis=0, return_index=True)[1])
+    group = _groups(rows, request)
+    first = np.sort(
+        np.unique(np.column_stack([rows.vectors[chosen], group[chosen]]), axis=0, return_index=True)[1]
+    )
     nearness = _nearness(rows.vectors[eligible], rows.vectors[chosen[first]], request)
+    related = group[eligible, None] == group[chosen[first]]
+    nearness[~related] = -np.inf
     weights = rows.clicks[eligible] if "weight" in request else np.ones(eligible.sum())
     running = weights @ _scores(np.maximum.accumulate(nearness, axis=1), request)
     gains = np.zeros(len(chosen))
@@ -76,10 +111,11 @@ def _check_figures(rows, op, eligible, given, picks):
         yield "3", "its gains differ from the recomputed ones"
 
     best = nearness >= nearness.max(axis=1, keepdims=True) - TOLERANCE
+    best &= related
     least, most = np.zeros(len(chosen)), np.zeros(len(chosen))
     least[first], most[first] = best[best.sum(axis=1) == 1].sum(axis=0), best.sum(axis=0)
     within = (least[len(given) :] <= op["represents"]) & (op["represents"] <= most[len(given) :])
-    if not within.all() or (not len(given) and sum(op["represents"]) != eligible.sum()):
+    if not within.all() or (not len(given) and sum(op["represents"]) != related.any(axis=1).sum()):
         yield (
             "4",
             f"its picks represent {sum(op['represents'])} of {eligible.sum()} points, or the wrong ones",

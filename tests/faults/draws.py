@@ -46,7 +46,7 @@ def draw_request(rng, shape):
 
 
 def _varied(request, shape):
-    """With `auto`, a least gain or missing given points. Their own dice leave a seed's other draws alone."""
+    """With the options of later releases. Their own dice leave a seed's other draws alone."""
     rng = random.Random(repr(request))
     for name in request.keys() & {"gamma", "threshold"}:
         request[name] = "auto" if rng.random() < 0.3 else request[name]
@@ -55,6 +55,11 @@ def _varied(request, shape):
         request["allow_missing_given"] = True
     if "k" in request and rng.random() < 0.15:
         request["min_gain"] = rng.choice([1.5, 10.0, 100.0])
+    elif rng.random() < 0.25:
+        request[rng.choice(["balance", "stratify"])] = rng.choice(["source", "day"])
+    for name in ("candidates", "represent"):
+        if "where" not in request and rng.random() < 0.2:  # two filters together might match no row
+            request[name] = rng.choice(list(model.FILTERS))
     return request
 
 

@@ -2,8 +2,11 @@
 
 import random
 
+import msgspec
 import pytest
 
+from tests.faults import model
+from tests.faults.check_results import check_result, in_process
 from tests.faults.checker import check
 from tests.faults.history import Recorder, read_history
 from tests.faults.toy import Toy
@@ -111,3 +114,25 @@ def test_a_least_gain_or_an_auto_that_is_not_honoured_is_caught(good):
     assert "3" in broken(changed(good, "select", request=last["request"] | {"min_gain": last["value"] + 1}))
     auto = {"objective": "rbf", "gamma": "auto"}
     assert "3" in broken(changed(good, "select", request=last["request"] | auto, used={"gamma": 0.123}))
+
+
+@pytest.mark.parametrize(
+    ("option", "value", "complaint"),
+    [
+        ("balance", "source", "not their quotas"),
+        ("stratify", "day", "recomputing gives"),
+        ("candidates", "day < 15", "candidates"),
+        ("represent", "day < 15", "it counted"),
+    ],
+)
+def test_a_quota_or_a_target_that_is_not_honoured_is_caught(option, value, complaint):
+    shape = model.shapes("any")[3]
+    rows, request = shape.make(range(shape.rows), 1), {"objective": "cosine", "k": 30}
+
+    def complaints(obeyed):
+        result = msgspec.to_builtins(in_process(shape, rows, 3)(obeyed))
+        op = result | {"kind": "select", "request": request | {option: value}, "stages": []}
+        return " ".join(text for _, text in check_result(shape, rows, op))
+
+    assert not complaints(request | {option: value})
+    assert complaint in complaints(request)

@@ -114,7 +114,8 @@ class _Collection:
         snapshot = snapshot or self.snapshot(f"auto-{next(self._serials)}").name
         rows = self.taken[snapshot]
         result = run(self._points(rows), **options)
-        if "routing" in options and not options.keys() & {"given", "exclude", "where"}:
+        narrowing = {"given", "exclude", "where", "candidates", "represent", "balance", "stratify"}
+        if "routing" in options and not options.keys() & narrowing:
             self._spoil(result, rows, options)
         result.snapshot = result.snapshot_digest = snapshot
         return SimpleNamespace(id=result.job, wait=lambda **_: result)

@@ -20,9 +20,10 @@ from medoid.jobs.picking import given_pulls
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
 from medoid.jobs.strata import GROUP, RANK
-from medoid.jobs.sweep import check_whole, share_bytes
+from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.jobs.tree_tasks import _problem as problem_of
+from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR
 from medoid.tree import finalists as ranking
@@ -37,11 +38,9 @@ _WHOLE = "whole"
 """The part of a bucket with the rows of small groups. A large group's part is named by its number."""
 
 
-class _Sent(msgspec.Struct, frozen=True, array_like=True):
+class _Sent(Scan, frozen=True):
     """A leaf's report. Each list has a count for each task of the root."""
 
-    partition: int
-    scanned: int
     picks: list[int]
     rows: list[int]
 
@@ -57,35 +56,24 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         return stage
     found, costs = census.taken(reports), Costs(job.schema.dim, job.attachments.get("given", 0))
     eligible.check_matched(job, found.points, found.allowed)
-    shared, frame = (census.OUTPUT, *given_pulls(job)), ("frame",) if found.sampled else ()
+    frame = ("frame",) if found.sampled else ()
     if "leaf" not in reports:
-        tasks = tuple(
-            Task(
-                index=partition,
-                partition=partition,
-                pulls=shared,
-                attachments=(*frame, *eligible.id_lists(job)),
-                params=msgspec.msgpack.encode(len(found.seconds)),
-                memory=costs.leaf(rows, found.picks)[0],
-                seconds=(costs.leaf(rows, found.picks) if found.sampled else costs.sending(rows))[1],
-            )
-            for partition, rows in enumerate(job.rows)
-        )
+        needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
+        tasks = on_partitions(job, needs, (census.OUTPUT,), len(found.seconds), frame)
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{found.sampled:,} of them, and its rows of the others"
         )
         return Stage(name="leaf", round=2, tasks=tasks, reason=reason)
 
-    sent = [msgspec.msgpack.decode(report, type=_Sent) for report in reports["leaf"]]
-    check_whole(job, pa.table({"partition": [s.partition for s in sent], "rows": [s.scanned for s in sent]}))
+    sent = scans(job, reports["leaf"], _Sent)
     picks, rows = (
         np.sum([getattr(each, name) for each in sent], axis=0).tolist() for name in ("picks", "rows")
     )
     tasks = tuple(
         Task(
             index=index,
-            pulls=(Pull("leaf", (0, len(sent)), (index, index + 1)), *shared),
+            pulls=(Pull("leaf", (0, len(sent)), (index, index + 1)), census.OUTPUT, *given_pulls(job)),
             attachments=frame,
             memory=costs.picking(picks[index], rows[index], 1.5)[0] + share_bytes(job, picks[index]),
             seconds=seconds,
@@ -119,7 +107,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     picks = [len(bucket[_WHOLE]) for bucket in buckets]
     demand = picks.copy()
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
-        quota, own = group.quota(job.schema.dim), np.flatnonzero(number == place)
+        own = np.flatnonzero(number == place)
+        quota = flat_sizes(job, group.picks, group.rows, group.largest).quota()
         assert quota is not None
         candidates = Candidates.of(rows.take(own))
         space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space

@@ -14,10 +14,9 @@ from medoid.jobs.request import has_target, quota_column
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.two_levels import flat_sizes
 from medoid.tree import apportion
 from medoid.tree.costs import Costs
-from medoid.tree.flat import Flat
-from medoid.tree.leaf import Quota
 
 MAX_GROUPS = 100_000
 
@@ -38,9 +37,6 @@ class Group(NamedTuple):
     is_whole: bool
     """Whether the leaves send all its rows."""
     task: int
-
-    def quota(self, dim: int) -> Quota | None:
-        return None if self.is_whole else Flat(self.picks, dim, self.rows, self.largest).quota()
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -123,7 +119,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     is_whole, sent, seconds, costs = [], 0, np.empty(len(served)), Costs(dim, 0)
     sizes = zip(*(served[name].to_pylist() for name in ("picks", "rows", "largest")), strict=True)
     for number, (k, rows, largest) in enumerate(sizes):
-        flat = Flat(k, dim, rows, largest)
+        flat = flat_sizes(job, k, rows, largest)
         # A leaf has not seen a group's target, so it cannot drop any of the group's candidates.
         quota = None if has_target(job.request) else flat.quota()
         pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)

@@ -20,15 +20,15 @@ from medoid.jobs.parts import pack, unpack
 from medoid.jobs.picking import given_pulls
 from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
-from medoid.jobs.sweep import check_whole, share_bytes
+from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.jobs.tree_tasks import _problem as problem_of
+from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree import target
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import Costs
 from medoid.tree.evidence import Evidence
-from medoid.tree.flat import Flat
 from medoid.tree.target import Target
 from medoid.tree.tuning import TUNING
 
@@ -36,11 +36,9 @@ _SHARED = Pull("target.end", (0, 1))
 _SAMPLE, _CANDIDATES = (0, 1), (1, 2)
 
 
-class _Seen(msgspec.Struct, frozen=True, array_like=True):
+class _Seen(Scan, frozen=True):
     """The report of a task of the stage "target"."""
 
-    partition: int
-    scanned: int
     points: int
     allowed: int
     """Rows that pass the filter for candidates, given or not."""
@@ -70,13 +68,14 @@ class _RootOrder(msgspec.Struct, frozen=True, array_like=True):
 def next_stage(job: Job, reports: Reports) -> Stage:
     costs, count = Costs(job.schema.dim, job.attachments.get("given", 0)), len(job.rows)
     if "target" not in reports:
-        sizes = Flat(job.request.k, job.schema.dim, sum(job.rows), max(job.rows))
+        sizes = flat_sizes(job, job.request.k, sum(job.rows), max(job.rows))
         reason = f"each partition sends its part of a sample of {sizes.sampled:,} rows of the target, or more"
         needs = [(costs.leaf(rows, 0)[0], costs.sending(rows)[1]) for rows in job.rows]
-        return _on_partitions(job, "target", 1, (), b"", needs, reason=reason + " if hubs may hide")
+        return Stage(
+            name="target", round=1, tasks=on_partitions(job, needs), reason=reason + " if hubs may hide"
+        )
 
-    seen = [msgspec.msgpack.decode(report, type=_Seen) for report in reports["target"]]
-    check_whole(job, pa.table({"partition": [s.partition for s in seen], "rows": [s.scanned for s in seen]}))
+    seen = scans(job, reports["target"], _Seen)
     points, allowed, candidates, open_points, sampled = (
         sum(getattr(each, name) for each in seen)
         for name in ("points", "allowed", "candidates", "open", "sampled")
@@ -107,13 +106,12 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     left = math.fsum(each.left for each in seen)
     earned = math.fsum(each.earned for each in seen) / left if left else 1.0
     evidence = Evidence(objective_of(job.request), job.request.k, earned)
-    sizes = Flat(job.request.k, job.schema.dim, candidates, max(each.candidates for each in seen))
+    sizes = flat_sizes(job, job.request.k, candidates, max(each.candidates for each in seen))
     shared = min(sizes.shared(evidence.rows), sampled)
     if _SHARED.stage not in reports:
         reason = f"{evidence}; one task thins the sample for the leaves, and picks anchors in the target"
         return alone(_SHARED.stage, 1, [sample], shared, min(shared, job.request.k * 8), reason)
     if "leaf" not in reports:
-        order = msgspec.msgpack.encode(_LeafOrder(sizes.target_picks, earned))
         needs = [costs.picking(each.candidates, shared, effort=0.5) for each in seen]
         needs = [
             (memory + share_bytes(job, shared + n), s) for (memory, s), n in zip(needs, job.rows, strict=True)
@@ -122,37 +120,12 @@ def next_stage(job: Job, reports: Reports) -> Stage:
             f"every leaf receives the same {shared:,} of the target's {points:,} rows from {_SHARED.stage}, "
             f"and sends {sizes.target_picks:,} greedy picks for them and its rows nearest to the anchors"
         )
-        return _on_partitions(job, "leaf", 2, (_SHARED,), order, needs, reason=reason, demand=shared)
+        tasks = on_partitions(job, needs, (_SHARED,), _LeafOrder(sizes.target_picks, earned))
+        return Stage(name="leaf", round=2, tasks=tasks, demand=shared, reason=reason)
     picks = sum(msgspec.msgpack.decode(report, type=int) for report in reports["leaf"])
     seen_rows = shared if shared < open_points and picks < candidates else None
     reason = f"the leaves' picks of {candidates:,} candidates, judged on the first sample of the target"
     return root(3, [Pull("leaf", (0, count)), _SHARED], picks, seen_rows, reason)
-
-
-def _on_partitions(
-    job: Job,
-    name: str,
-    round: int,
-    pulls: tuple[Pull, ...],
-    params: bytes,
-    needs: list[tuple[int, float]],
-    reason: str,
-    demand: int = 0,
-) -> Stage:
-    pulls, lists = (*pulls, *given_pulls(job)), eligible.id_lists(job)
-    tasks = tuple(
-        Task(
-            index=p,
-            partition=p,
-            pulls=pulls,
-            attachments=lists,
-            params=params,
-            memory=memory,
-            seconds=seconds,
-        )
-        for p, (memory, seconds) in enumerate(needs)
-    )
-    return Stage(name=name, round=round, tasks=tasks, reason=reason, demand=demand)
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -180,7 +153,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     is_first[first] = True
     left, earned = target.trial(problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open])
     evidence = Evidence(problem.objective, problem.k, earned / left if left else 1.0)
-    sizes = Flat(problem.k, job.schema.dim, sum(job.rows), max(job.rows))
+    sizes = flat_sizes(job, problem.k, sum(job.rows), max(job.rows))
     sample = whole.drawn(problem, -(-min(max(sizes.sampled, evidence.rows), sizes.most_sampled) // leaves), 5)
 
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool

@@ -20,6 +20,7 @@ _MOST_SAMPLED_NUMBERS = 1 << 29
 class Flat:
     k: int
     dim: int
+    capacity: int
     rows: int
     largest: int
     """The most of those rows in one share."""
@@ -31,8 +32,9 @@ class Flat:
 
     @property
     def pool(self) -> int:
-        """The candidates that the root takes."""
-        wanted = max(TUNING.whole_rows, _POOL_PER_PICK * self.k)
+        """The candidates that the root takes. No capacity keeps a leaf from sending its own k picks."""
+        usual = max(TUNING.whole_rows, _POOL_PER_PICK * self.k)
+        wanted = max(self.capacity, min(usual, 2 * self.leaves * self.k))
         return max(min(wanted, self._sizes.most_capacity), 2 * self.k)
 
     @property
@@ -57,7 +59,7 @@ class Flat:
 
     def quota(self) -> Quota | None:
         """For each leaf's core-set of a group. None if the root takes the group whole."""
-        if self.rows <= TUNING.whole_rows and self.rows <= self.pool:
+        if self.rows <= self.pool:
             return None
         usual = self._sizes.quota(self.leaves)
         picks, rows = min(usual.picks, self._each(self.pool)), self._each(self.sampled)
