@@ -35,8 +35,7 @@ def main() -> None:
     vectors = vectors @ np.linalg.eigh(vectors.T @ vectors).eigenvectors[:, : -DIM - 1 : -1]
     vectors = (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.float16)
     source = real.debian_files("dataset-fashion-mnist") / "usr/share/datasets/fashion-mnist"
-    files = [gzip.decompress((source / f"{s}-labels-idx1-ubyte.gz").read_bytes()) for s in ("train", "t10k")]
-    labels = LABELS[np.concatenate([np.frombuffer(file, np.uint8, offset=8) for file in files])]
+    labels = LABELS[real.image_labels()]
     files = [gzip.decompress((source / f"{s}-images-idx3-ubyte.gz").read_bytes()) for s in ("train", "t10k")]
     pictures = np.concatenate([np.frombuffer(file, np.uint8, offset=16) for file in files]).reshape(
         -1, 28, 28

@@ -175,6 +175,12 @@ def pixels784() -> np.ndarray:
     return pixels.reshape(-1, 784) / np.float32(255)
 
 
+def image_labels() -> np.ndarray:
+    folder = debian_files("dataset-fashion-mnist") / "usr/share/datasets/fashion-mnist"
+    files = [gzip.decompress((folder / f"{s}-labels-idx1-ubyte.gz").read_bytes()) for s in ("train", "t10k")]
+    return np.concatenate([np.frombuffer(file, np.uint8, offset=8) for file in files])
+
+
 def images512() -> np.ndarray:
     from threadpoolctl import threadpool_limits
 
