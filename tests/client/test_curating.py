@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from bench.corpus import Corpus
 from bench.planted import plant
 from medoid.jobs import census
 from medoid.tree import apportion, flat
@@ -137,6 +138,15 @@ def test_the_head_of_the_list_keeps_the_proportions():
     assert set(LABELS[select(100, balance="label").ids[:7]]) == set(SIZES)
     head = LABELS[select(180, stratify="label").ids[:18]]
     assert [(head == label).sum() for label in ("a", "b", None, "")] == [10, 5, 2, 1]
+
+
+@pytest.mark.parametrize(("rows", "k"), [(900, 70), (3000, 2), (3000, 30)])
+def test_each_group_is_as_good_as_a_job_of_its_own(rows, k):
+    vectors, labels = Corpus(2 * rows, 32)[: 2 * rows], np.arange(2 * rows) % 2
+    result = medoid.Points(vectors, attributes={"label": labels}, threads=2).select(2 * k, balance="label")
+    apart = [medoid.select(vectors[label::2], k) for label in (0, 1)]
+    floor = sum(each.random_value_estimate for each in apart)
+    assert result.value - floor >= 0.98 * (sum(each.value for each in apart) - floor)
 
 
 @pytest.mark.parametrize("seed", range(50))

@@ -27,7 +27,7 @@ from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR
 from medoid.tree import finalists as ranking
-from medoid.tree import root, target, wire
+from medoid.tree import root, small, target, wire
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.costs import Costs
 from medoid.tree.frame import Frame
@@ -168,6 +168,8 @@ def _groups(
 
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
+    if (found := small.picks(problem, rows.vectors, weight)) is not None:
+        return rows[found]
     sample = root.with_own_demand(
         problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])
     )
