@@ -49,6 +49,12 @@ def test_the_tutorial(tmp_path):
     assert both == value(eligible, picks.id)
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
+    balanced, aimed = (
+        json.loads((tmp_path / f"{x}.json").read_text()) for x in ("balanced", "like-evaluation")
+    )
+    assert rows.label[balanced["ids"]].value_counts().tolist() == [10] * 10
+    assert set(aimed["ids"]) <= set(rows.index[rows.url.str.contains("train")])
+    assert aimed["value"] == value(rows[rows.url.str.contains("t10k")], aimed["ids"])
     page = (tmp_path / "january.html").read_text()
     assert result["snapshot_digest"] in page
     assert f'<img src="{rows.picture[result["ids"][0]]}"' in page
