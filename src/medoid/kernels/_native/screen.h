@@ -73,6 +73,7 @@ struct Hit {
 
 // What a visitor of `Screen::run` may leave out.
 struct Visitor {
+  void foresee(int32_t, int32_t) const {}
   Hit* sift(const int32_t*, Hit*, Hit* end) const { return end; }
   void expect(int32_t, int32_t) const {}
   double measure(int32_t, int32_t) const { return 0; }
@@ -163,8 +164,9 @@ class Screen {
 
   // Screens the points at `places` against the picks. The visitor has:
   //   reach(place)                   the distance within which a pick matters; negative if none does
+  //   foresee(place, pick)           a chance to prefetch for
   //   sift(places, begin, end)       a chance to drop hits; returns their new end
-  //   expect(place, pick)            a chance to prefetch
+  //   expect(place, pick)            a chance to prefetch for
   //   measure(place, pick)           a number, which may be taken some pairs ahead of
   //   visit(place, pick, measured)   called in rank order for each point; true if its reach has changed
   template <class AnyVisitor>
@@ -189,7 +191,9 @@ class Screen {
       Hit* end = hits_.get();
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
         screen_tile(words + lane * steps, &bars_[lane], &picks_.words[picks_.offset(first)], steps, strips, marks_);
+        const Hit* hit = end;
         end = list_marks(lane, start, first, stop, end);
+        for (; hit < end; hit++) visitor.foresee(places[hit->lane], hit->pick);
         if (end - hits_.get() < kHitsAtOnce / 2 && lane + kTilePoints < lanes) continue;
         for (Hit* some = hits_.get(); some < end; some += kHitsAtOnce)
           decide(places, some, visitor.sift(places, some, std::min(end, some + kHitsAtOnce)), visitor);

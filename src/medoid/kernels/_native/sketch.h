@@ -215,6 +215,11 @@ class Sketch {
       return reach;
     }
 
+    MEDOID_INLINE void foresee(int32_t place, int32_t pick) const {
+      __builtin_prefetch(sketch.points_.code(place));
+      __builtin_prefetch(sketch.picks_.code(pick));
+    }
+
     MEDOID_INLINE Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
       const Codes &points = sketch.points_, &picks = sketch.picks_;
       State* states = sketch.states_.data();
