@@ -121,6 +121,9 @@ def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = n
 
 def _live(versions: pa.Table, epoch: int) -> np.ndarray:
     """The places of the versions that were live at `epoch`, in the order of (HASH, ID)."""
+    hashes = versions[HASH].to_numpy()
+    if (hashes[1:] > hashes[:-1]).all():  # in order, and one version of each row: most compacted partitions
+        return np.flatnonzero((versions[EPOCH].to_numpy() <= epoch) & ~versions[DELETED].to_numpy())
     order, followed = group_by_id(versions)
     written = versions[EPOCH].to_numpy()[order] <= epoch
     return order[written & ~(followed & np.roll(written, -1)) & ~versions[DELETED].to_numpy()[order]]
