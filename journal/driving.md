@@ -45,3 +45,19 @@ at a time. A mistake then costs one machine's tasks. A puller likewise reports a
 
 Backing up a stage's last tenth would start needless attempts in every job. A slow machine shows as *all* its tasks being
 unfinished, which chance does not explain: with 70% of a stage done, eight of eight has a probability of 0.00007.
+
+## Measured
+
+- `python -m bench.dispatch`, the main job's 2,290 tasks on stand-ins for 125 machines, on an idle 32-core EPYC: a median of
+  0.29 CPU s in six runs (0.24 to 0.37), without the plan's own time or the catalog's calls. That misses 0.25. The profile is flat:
+  2,500 frames come in, most of them heartbeats, and fewer of those would find a paused machine later.
+- Seven boxes of three nodes beside a local cluster, with TLS, on one busy host, k = 20,000 on 120,000 points: a machine paused
+  as a stage began added 0.8 to 1.4 s to it, and 1.9 s just after another pause had raised the patience. A killed one added under 0.1 s.
+  With the root's own machine paused, the root started again 1.7 s later. Whatever it had computed by then is lost besides.
+- A wrong guess: pinging a silent node's neighbours looked free. With 1,000 nodes on 16 overloaded cores every machine was
+  silent, and pings took most of the coordinator's time. Now neighbours are pinged for one machine at a time.
+- `python -m bench.driving` on one box cannot show the saving. Its 1,000 nodes share one box's cores, so the driver hands out
+  tasks one at a time, as cores come free: 1.0 to 1.3 CPU s a job on a loaded host.
+
+Not built: a second root on another machine from the start, which would bound the cost of losing the first; and fetching the
+root's inputs while the last mergers run.
