@@ -17,13 +17,15 @@ machine was short, which a 4G limit on a 128 GB machine never is.
 - *Give them back after every task.* Tried before: leaves cost 40% more CPU, since a page that is touched anew is dear.
 - *A cgroup for the box.* The kernel would kill a node, where we want a task to wait, and it needs privileges.
 - **Chosen:** each node reads its own anonymous memory (10 µs) and puts on the board what exceeds its running work's estimates.
-  That counts against waiting work. When work waits for memory, or the box is nine tenths full, nodes with spare pages are rung
+  That counts against waiting work. When work waits for memory, or the box is half full, nodes with spare pages are rung
   and trim. A roomy box never trims, and a tight one always does.
 
 glibc cannot trim the top of a thread's own arena, so nodes use one arena.
 
 A first version measured only around tasks. With a 512M limit the nodes then held 825 MB, from taking inserts alone. Now a node
 also looks after answering any call. The libraries and the pages shared with the parent process count once, as 100 MB.
+Trimming only at nine tenths left no room for the next batches: inserts took a 768M box to 852 MiB. With that at a half, and
+six times its size reserved for a seal in place of four, three runs peaked at 668 to 722.
 
 Outputs could fill half of the memory, and a lone task all of it, which made one and a half. Moving outputs to disk on demand would
 have been one more state. A fixed tenth for outputs needs none, and holds the main job's on a 32 GB machine.

@@ -83,7 +83,7 @@ def test_every_task_gets_its_turn_under_endless_streams_and_memory_is_never_exce
 
 def keep_spare_pages(folder, ready, leave):
     async def idle():
-        async with running((mine := Board(folder, cores=2, memory=500 * MIB)).run()):
+        async with running((mine := Board(folder, cores=2, memory=1_000 * MIB)).run()):
             async with mine.turn(Need(300 * MIB, 1)):
                 pieces = [np.ones(1 << 13) for _ in range(4_000)]
                 del pieces[:-1]  # the last one keeps the allocator from giving the others back
@@ -105,13 +105,13 @@ async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dea
         if dead:
             neighbour.kill()
             neighbour.join()
-        mine = Board(tmp_path, cores=2, memory=500 * MIB)
+        mine = Board(tmp_path, cores=2, memory=1_000 * MIB)
         before = mine._nodes["held"].sum()
         async with (
             running(mine.run()),
             asyncio.timeout(60),
             mine.turn(Need(MIB, 1)),
-            mine.turn(Need(250 * MIB, 1)),
+            mine.turn(Need(700 * MIB, 1)),
         ):
             assert mine._nodes["held"].sum() < 150 * MIB < before
     finally:

@@ -13,7 +13,7 @@ from medoid.rows.ipc import decode_table
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all
 
-_COPIES_IN_MEMORY = 4  # the inputs, the merged rows, their encoding, and the file
+_COPIES_IN_MEMORY = 6  # the inputs, the rows as labelled, sorted and merged, their encoding, and the file
 
 
 class Segments:
