@@ -17,6 +17,7 @@ _SHAPES = {  # rows, dimensions, type, partitions
     "named": (6_000, 100, "float16", 3),
     "flat": (9_000, 3, "float32", 4),
     "large": (300_000, 32, "float32", 6),
+    "main": (4_500_000, 16, "float16", 48),
     "wide": (400_000, 64, "float32", 25),
 }
 _OBJECTIVES = {"cosine": {}, "rbf": {"gamma": 0.5}, "coverage": {"threshold": 0.85}}
@@ -43,7 +44,8 @@ CASES = {
     "three-dimensions": ("flat", {"k": 60, "objective": "rbf", "gamma": 20.0, "seed": 5}),
     "large-small-k": ("large", {"k": 20, "seed": 6, "merge_capacity": 100_000}),
     "large-large-k": ("large", {"k": 2_000, "seed": 7, "merge_capacity": 100_000}),
-    # As in the main job: leaves drop most rows, send coarse codes, and the root gets a graph.
+    # As in the main job: leaves drop most rows, send coarse codes, and in the first the root gets edges.
+    "core-sets-and-edges": ("main", {"k": 20_000}),
     "core-sets": ("wide", {"k": 400, "merge_capacity": 20_000}),
     "core-sets-by-hash": ("wide", {"k": 400, "merge_capacity": 40_000, "routing": "hash"}),
     "core-sets-with-hubs": (

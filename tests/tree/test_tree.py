@@ -1,5 +1,7 @@
 """Whole jobs through each shape of tree: valid, repeatable, and near exact greedy."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -12,6 +14,7 @@ from medoid.errors import BadRequest, Error
 from medoid.jobs import picking, plan, tree_tasks
 from medoid.jobs.tasks import Inputs
 from medoid.kernels._native import KERNELS
+from medoid.tree import sizes
 from tests.support.snapshot import Snapshot
 
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 1.1}, {"objective": "coverage", "threshold": 0.56}]
@@ -173,3 +176,26 @@ def test_rows_that_all_lie_in_one_partition_still_give_k_picks():
     job = snapshot.job("select", k=9000, merge_capacity=60_000)
     rows = snapshot.rows_of(snapshot.run(job, on_stage=stages.append, exclude=others).table["$id"])
     assert len(set(rows) - set(others.tolist())) == 9000
+
+
+@pytest.fixture
+def edges_only(monkeypatch):
+    """Every sample is too large for the root, as the main job's is."""
+    monkeypatch.setattr(sizes, "TUNING", replace(sizes.TUNING, root_rows=0, least_edges=400_000))
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES, ids=["cosine", "rbf", "coverage"])
+def test_a_root_with_edges_alone_closes_most_of_the_gap(corpus, edges_only, objective):
+    points = medoid.Points(corpus, partitions=4, threads=2)
+    whole, through = (points.select(2000, merge_capacity=capacity, **objective) for capacity in (None, 8000))
+    assert "edges" in next(stage.reason for stage in through.trace if stage.name == "root")
+    # With six points a pick, every neighbour across a border counts. A real job has hundreds.
+    assert through.value >= whole.value - 0.2 * (whole.value - whole.random_value_estimate)
+
+
+def test_a_root_with_edges_alone_keeps_clusters_that_the_seeds_already_cover(edges_only):
+    rng = np.random.default_rng(3)
+    cluster = (500 * rng.random(20_000) ** 2).astype(int)
+    vectors = (rng.normal(size=(500, 32))[cluster] + 0.1 * rng.normal(size=(20_000, 32))).astype(np.float32)
+    result = medoid.Points(vectors, partitions=4, threads=2).select(600, merge_capacity=8000)
+    assert len(set(cluster[result.ids])) == 500

@@ -173,16 +173,12 @@ def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidat
     sample = root.with_own_demand(
         problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])
     )
-    picks = root.choose(problem, None, sample)
-    return rows[picks.index] if picks.is_exact else _ranked(problem, rows[picks.index], sample)
+    picks, judges = root.choose(problem, rows, sample, is_paired=True)
+    return rows[picks.index] if picks.is_exact else ranking.ranked(problem, rows[picks.index], judges)
 
 
 def _of_coresets(job: Job, inputs: Inputs, problem: Problem, received: pa.Table) -> Candidates:
     space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space
     candidates = wire.candidates_in(received, job.schema)
-    sample = wire.sample_in(received, space, job.schema.dim).beside(candidates, problem, problem.k)
-    return _ranked(problem, candidates[root.choose(problem, candidates, sample).index], sample)
-
-
-def _ranked(problem: Problem, picks: Candidates, sample: Sample) -> Candidates:
-    return picks if len(picks) < 2 else ranking.ranked(problem, picks, root.judges_of(problem, sample))
+    picks, judges = root.choose(problem, candidates, wire.sample_in(received, space, job.schema.dim))
+    return ranking.ranked(problem, candidates[picks.index], judges)

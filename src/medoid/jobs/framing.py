@@ -8,8 +8,7 @@ from medoid.jobs import parameter
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
-from medoid.tree.frame import cell_count, fit_frame
-from medoid.tree.tuning import TUNING
+from medoid.tree.frame import cell_count, fit_frame, sample_size
 
 KINDS = ("frame", "frame-input")
 
@@ -18,8 +17,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if ("frame" if job.kind == "frame" else "draw") in reports:
         return None
     cells = cell_count(sum(job.rows), job.schema.dim)
-    wanted = cells * TUNING.rows_per_cell
-    memory = 32 * wanted * job.schema.dim + 32 * cells * cells + (64 << 20)
+    wanted = sample_size(sum(job.rows), job.schema.dim)
+    memory = 16 * wanted * job.schema.dim + 32 * cells * cells + (64 << 20)
     if "draw" in reports:
         task = Task(
             index=0, pulls=(Pull("draw", (0, len(reports["draw"]))),), memory=memory, seconds=cells / 2000

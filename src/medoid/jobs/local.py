@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -11,6 +10,9 @@ import pyarrow as pa
 from medoid.jobs import plan
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
+from medoid.kernels.threads import map_in_threads
+
+_LOCKED_SECONDS = 0.008
 
 Shares = Callable[[int], pa.Table]
 
@@ -50,15 +52,16 @@ def run(
         )
         return plan.run_task(job, stage.name, task, inputs)
 
-    with ThreadPoolExecutor(threads) as pool:
-        while (stage := plan.next_stage(job, reports)) is not None:
-            if on_stage is not None:
-                on_stage(stage)
-            last = outputs[stage.name] = list(pool.map(partial(run_task, stage), stage.tasks))
-            reports[stage.name] = [output.report for output in last]
-            if stage.name in plan.CHECKPOINTS:
-                for name in outputs.keys() - plan.CHECKPOINTS:
-                    del outputs[name]
+    while (stage := plan.next_stage(job, reports)) is not None:
+        if on_stage is not None:
+            on_stage(stage)
+        last = outputs[stage.name] = map_in_threads(
+            partial(run_task, stage), stage.tasks, _workers(stage, threads)
+        )
+        reports[stage.name] = [output.report for output in last]
+        if stage.name in plan.CHECKPOINTS:
+            for name in outputs.keys() - plan.CHECKPOINTS:
+                del outputs[name]
     return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
 
 
@@ -67,6 +70,12 @@ def frame_of(
 ) -> pa.Table:
     frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
     return run(frame_job, shares, None, threads, on_stage).table
+
+
+def _workers(stage: Stage, threads: int) -> int:
+    """Short tasks mostly hold the interpreter's lock. More threads would only pass it back and forth."""
+    seconds = max(task.seconds for task in stage.tasks)
+    return min(threads, 1 + int(seconds / _LOCKED_SECONDS))
 
 
 def _threads_for(index: int, tasks: int, threads: int) -> int:

@@ -1,5 +1,6 @@
 """What the plan tells the tasks of the tree, and what they report."""
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -99,6 +100,8 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
     """For edges. Zero if the root has the sample itself."""
     unit: float = 1.0
     """Of the gains that it reports."""
+    bar: float = math.inf
+    """An offer that gains more is worth making, whatever the merger's due."""
     is_home: bool = True
     """False if another merger answers for the same region's rows."""
 

@@ -58,7 +58,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if name != _AGAIN and leaves.picks < min(job.request.k, leaves.candidates):
         # Only a list made from the placement itself leaves its rows in so few partitions.
         return planner.leaves(_AGAIN, 1)
-    fits_root = planner.sizes.is_flat(leaves.picks, leaves.sampled if leaves.candidates > leaves.picks else 0)
+    fits_root = planner.sizes.is_flat(leaves.candidates, leaves.picks, leaves.sampled)
     if fits_root and all(leaf.suits_root for leaf in leaves.reports):
         return planner.root_over_leaves(leaves)
     return planner.mergers(leaves)
@@ -162,23 +162,25 @@ class _Planner:
 
     def mergers(self, leaves: _Leaves) -> Stage:
         sizes, counts = self.sizes, np.stack([leaf.counts for leaf in leaves.reports])
-        loads = deal(counts[:, :, 0], sizes.merger_picks(leaves.picks), sizes.capacity)
+        owed = sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports)
+        if not sizes.fits(owed):
+            raise sizes.refusal(owed)
+        capacity = sizes.capacity
+        loads = deal(counts[:, :, 0], sizes.merger_picks(leaves.picks, leaves.buckets.count), capacity)
         if len(loads) > sizes.most_mergers:
-            loads = deal(counts[:, :, 0], sizes.capacity, sizes.capacity)
+            loads = deal(counts[:, :, 0], capacity, capacity)
+        while len(loads) > sizes.pool:
+            # What leaves could not judge is never dropped to fit. The mergers take more instead.
+            capacity *= 2
+            loads = deal(counts[:, :, 0], capacity, capacity)
         evidence = Evidence(objective_of(self.job.request), sizes.k, leaves.earned)
         work = (
             self._regional(leaves, loads, counts, evidence)
             if sizes.by_region
             else self._hashed(leaves, loads)
         )
-        offered = sum(order.offers for _, order in work)
-        is_overfull = max(load.rows for load in loads) > sizes.capacity
-        if (
-            is_overfull
-            or len(loads) > sizes.pool
-            or min(sizes.capacity, offered) < min(sizes.k, leaves.picks)
-        ):
-            raise sizes.refusal(max(leaves.picks, max(load.rows for load in loads)))
+        if min(sizes.capacity, sum(order.offers for _, order in work)) < min(sizes.k, leaves.picks):
+            raise sizes.refusal(max(owed, sizes.k))
         tasks = tuple(
             self._task(
                 index, pulls, order, self.costs.picking(order.intake.picks, order.intake.rows, 0.5), True
@@ -195,12 +197,18 @@ class _Planner:
         )
 
     def _hashed(self, leaves: _Leaves, loads: list[Load]) -> list[tuple[list[Pull], MergeOrder]]:
-        offers = min(4 * self.sizes.k, self.sizes.capacity // len(loads))
+        # In proportion to their picks, so that the root gets k however small some mergers are.
+        k, capacity = self.sizes.k, self.sizes.capacity
         buckets, rows, earned, unit = leaves.buckets, leaves.rows, leaves.earned, leaves.unit
         return [
             (
                 [leaves.pull(buckets.routed(*load.buckets), load.leaves), leaves.pull(buckets.sample)],
-                MergeOrder(Intake(2, load.rows, rows), min(load.rows, max(offers, 1)), earned, unit=unit),
+                MergeOrder(
+                    Intake(2, load.rows, rows),
+                    min(load.rows, 4 * k, -(-max(k, capacity - len(loads)) * load.rows // leaves.picks)),
+                    earned,
+                    unit=unit,
+                ),
             )
             for load in loads
         ]
@@ -212,7 +220,9 @@ class _Planner:
         needs = np.stack([leaf.needs for leaf in reports if leaf.packed_needs]).cumsum(axis=0)[-1]
         demand, sampled = counts[:, :, 1].sum(axis=0, dtype=np.int64), leaves.rows
         offered = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool)
-        least = min(sizes.k, TUNING.least_offers[not evidence.is_safe])
+        least = min(sizes.k, TUNING.least_offers)
+        # More than an average pick gains, and more than a row gains from itself.
+        bar = math.fsum(leaf.left for leaf in reports) * max(evidence.earned / sizes.k, 1.5 / max(sampled, 1))
         earned, unit, work, homes = evidence.earned, leaves.unit, [], set()
         for load, due in zip(loads, dues(loads, counts[:, :, 0], needs), strict=True):
             pulls = [leaves.pull(buckets.routed(*load.buckets))]
@@ -232,7 +242,7 @@ class _Planner:
                 sampled
             )
             part, is_home = intake.rows / max(sampled, 1), load.buckets not in homes
-            work.append((pulls, MergeOrder(intake, offers, earned, part, room, unit, is_home)))
+            work.append((pulls, MergeOrder(intake, offers, earned, part, room, unit, bar, is_home)))
             homes.add(load.buckets)
         return work
 

@@ -63,8 +63,8 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], visits[1], visits[2], counts)
 
     is_whole = len(share) <= order.quota.whole
-    suits_root = len(core.picks) <= 4 * TUNING.flat_rows // order.quota.leaves + order.quota.whole
-    suits_root &= job.request.routing == "hash" or order.quota.rows * order.quota.leaves < TUNING.flat_rows
+    suits_root = len(core.picks) <= 4 * TUNING.whole_rows // order.quota.leaves + order.quota.whole
+    suits_root &= job.request.routing == "hash" or order.quota.rows * order.quota.leaves <= TUNING.root_rows
     finalist = core.finalist if task.partition == 0 and not is_whole else _NONE
     is_own = is_whole and job.request.routing != "hash"
     plain = [core.picks if suits_root or is_whole else _NONE, _NONE, _NONE, finalist]
@@ -89,13 +89,12 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
     candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received)
     _check(order.intake, len(candidates), len(sample))
     demand, judges = merge.apart(sample, order.is_home)
-    demand = demand.beside(candidates, problem, order.offers)
-    evidence = Evidence(problem.objective, problem.k, order.earned)
-    offers = merge.offers(problem, candidates, demand, order.offers, evidence, order.part)
-    worth = (offers.worth / order.unit).astype("<f4")
-    table, counts = candidates[offers.index].to_table().append_column("worth", pa.array(worth)), _NONE
+    care = Evidence(problem.objective, problem.k, order.earned).care(order.part)
+    offers, worth = merge.offers(problem, candidates, demand, order.offers, order.bar, care, order.room > 0)
+    worth, counts = (worth / order.unit).astype("<f4"), _NONE
+    table = candidates[offers.picks.index].to_table().append_column("worth", pa.array(worth))
     if order.room:
-        found = edges.edges_of(problem, offers.codes, demand, order.room)
+        found = edges.edges_of(problem, offers.codes, offers.sample, order.room)
         counts, losses = found.counts, wire.shorten(found.gains * np.float32(-found.unit / order.unit))
         packed = encode_table(wire.Packer(candidates, judges, 8).buckets([_NONE], sample_at=0))
         table = table.append_column("rows", wire.blobs(found.rows, counts))
@@ -139,10 +138,8 @@ def _after_leaves(
     own, weight = wire.own_weights_in(received)
     is_paired = len(own) == len(candidates) and not len(sample)
     sample = root.with_own_demand(problem, candidates, own, weight, sample)
-    picks = root.choose(problem, None if is_paired else candidates, sample)
-    return {"root": candidates[picks.index]}, None if is_paired and picks.is_exact else root.judges_of(
-        problem, sample
-    )
+    picks, judges = root.choose(problem, candidates, sample, is_paired)
+    return {"root": candidates[picks.index]}, None if is_paired and picks.is_exact else judges
 
 
 def _after_mergers(
@@ -152,18 +149,18 @@ def _after_mergers(
     table = pa.concat_tables(tables)
     offers, by_worth = Candidates.of(table), np.argsort(-table["worth"].to_numpy(), kind="stable")
     if "rows" in table.column_names:
-        (rows, counts), (losses, _) = wire.unblob(table["rows"], "<u4"), wire.unblob(table["losses"], "<u2")
+        pieces = [wire.unblob(each["rows"], "<u4") for each in tables]
+        rows, counts = (np.concatenate(part) for part in zip(*pieces, strict=True))
+        losses = wire.lengthened([wire.unblob(each["losses"], "<u2")[0] for each in tables], problem.threads)
         _check(order.intake, len(offers), len(rows))
-        picks = edges.choose(
-            problem, counts, rows if len(tables) > 1 else rows.copy(), wire.lengthen(losses), by_worth
-        )
+        picks = edges.choose(problem, counts, rows, losses, by_worth)
         packed = pa.concat_tables(decode_table(each["judges"][0].as_py()) for each in tables)
-        judges = _sample(job, inputs, packed).beside(offers, problem, problem.k)
+        judges = _sample(job, inputs, packed)
     else:
         sample = _sample(job, inputs, _joined([inputs.pulled[order.mergers]]))
         _check(order.intake, len(offers), len(sample))
-        sample = sample.beside(offers, problem, problem.k)
-        picks, judges = root.choose(problem, offers, sample).index, root.judges_of(problem, sample)
+        chosen, judges = root.choose(problem, offers, sample, is_pool=True)
+        picks = chosen.index
     # Regions' offers add up to a set. By hash, each merger's offers are one.
     merged = np.arange(len(tables[0])) if job.request.routing == "hash" else by_worth
     return {"root": offers[picks], "merger": offers[merged[: problem.k]]}, judges

@@ -1,5 +1,6 @@
 """Vectors in the form that the kernels read, and the space that puts them in it."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -47,6 +48,11 @@ class Codes:
         )
         totals = np.bincount(group, weight, groups)
         return self.like(sums[totals > 0] / totals[totals > 0, None], threads)
+
+    def error(self, distance: float) -> float:
+        """What rounding hardly ever adds to a squared distance of that size: three standard deviations."""
+        scales = np.sort(np.append(0, spread(self.scale, _CENTRE_SAMPLE)))
+        return 3 * float(scales[len(scales) * 9 // 10]) * math.sqrt(distance * 2 / 3)
 
     def floats(self) -> np.ndarray:
         """The rows' coordinates in their space."""

@@ -2,6 +2,8 @@
 visits the regions nearby, so that borders hide little of a pick's worth.
 """
 
+import math
+
 import numpy as np
 
 from medoid.greedy.cells import meeting_share
@@ -26,8 +28,10 @@ class Router:
     def visits(
         self, codes: Codes, roles: np.ndarray, wanted: float, evidence: Evidence
     ) -> tuple[np.ndarray, ...]:
-        """The region, the row and the role of each visit, by region. One margin gives `wanted` on average."""
-        home, wanted = self.home(codes), min(wanted, max(len(self._used) / 3, 2))
+        """The region, the row and the role of each visit, by region. One margin gives `wanted` on average,
+        fewer if regions are few.
+        """
+        home, wanted = self.home(codes), min(wanted, math.sqrt(len(self._used)) + 0.5)
         trial = codes[spread(np.arange(len(codes)), _TRIAL_ROWS)]
         if (care := evidence.care()) and len(codes):
             cell = np.searchsorted(self._used, self._region)

@@ -7,8 +7,8 @@ from enum import IntEnum
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.demand import Demand
-from medoid.kernels.codes import Codes, Space, spread
+from medoid.greedy.demand import Demand, Urn
+from medoid.kernels.codes import Codes, Space
 from medoid.kernels.resolution import fit_space
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree.problem import Problem
@@ -85,12 +85,12 @@ class Sample:
         loss = np.where(visits, self.rows["phantom"], self.rows["opening"])
         return Demand(self.codes, self.rows["weight"], loss=loss)
 
-    def beside(self, candidates: Candidates, problem: Problem, picks: int) -> "Sample":
-        """In the space that suits these candidates. Rows that came as int8 stay as they are."""
-        if self.space.centre is not None or not len(candidates):
+    def rounded(self, problem: Problem, picks: int) -> "Sample":
+        """In the cheapest space that suits the rows with something to gain. Int8 rows stay as they are."""
+        if self.space.centre is not None:
             return self
-        space = fit_space(spread(candidates.vectors, _TRIAL_ROWS), problem.objective, picks, problem.threads)
-        return self.moved_to(space, problem.threads)
+        trial = self.codes.values[Urn(self.rows["weight"] * self.rows["opening"]).draw(_TRIAL_ROWS)[0]]
+        return self.moved_to(fit_space(trial, problem.objective, picks, problem.threads), problem.threads)
 
     def moved_to(self, space: Space, threads: int = 1) -> "Sample":
         if space.centre is self.space.centre:

@@ -23,7 +23,7 @@ class Costs:
 
     def leaf(self, rows: int, k: int) -> tuple[int, float]:
         memory = _BASE_MEMORY + rows * (10 * self.dim + _GRAPH_BYTES) + self.given_rows * 10 * self.dim
-        return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.01
+        return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.004
 
     def picking(self, picks: int, rows: int, effort: float) -> tuple[int, float]:
         memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * (4 * self.dim + _ROW_BYTES)

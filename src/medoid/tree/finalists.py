@@ -50,6 +50,9 @@ def ranked(problem: Problem, picks: Candidates, judges: Sample) -> Candidates:
     """Greedy once more, on the picks alone. They were chosen as a set, so the first ones were not the best
     few.
     """
+    if len(picks) < 2:
+        return picks
+    judges = judges.rounded(problem, len(picks))
     threads, codes = problem.threads, judges.space.encode(picks.vectors, problem.threads)
     demand, order, done = judges.demand(), np.arange(len(picks)), 0
     # A long search spends little on its first picks, so each length that users take has a search of its own.

@@ -17,7 +17,7 @@ from medoid.tree.tuning import TUNING
 
 # The part of each cell's rows that moves its centre, in each step of k-means. A cell that is centred on its
 # core, where the picks will lie, is also the nearest cell to more of the points that these picks serve.
-_CORES = (1, 1, 1 / 2, 1 / 3)
+_CORES = (1, 1, 1 / 2, 1 / 3, 1 / 3)
 _SEEDING_EFFORT = 0.1
 
 
@@ -25,7 +25,13 @@ def cell_count(rows: int, dim: int) -> int:
     """A power of two, so that a growing collection seldom needs another frame."""
     least, most = TUNING.cells
     wanted = min(max(rows // TUNING.points_per_cell, least), most, TUNING.frame_numbers // dim)
-    return 1 << max(min(wanted, rows // TUNING.rows_per_cell), 1).bit_length() - 1
+    return 1 << max(min(wanted, rows // TUNING.rows_per_cell[0]), 1).bit_length() - 1
+
+
+def sample_size(rows: int, dim: int) -> int:
+    """A power of two as well."""
+    (least, most), cells = TUNING.rows_per_cell, cell_count(rows, dim)
+    return cells << min(max(rows // TUNING.points_per_row // cells, least), most).bit_length() - 1
 
 
 def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
@@ -39,7 +45,8 @@ def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
             "rows": np.empty(0, int),
         }
         return pa.table(empty)
-    lengths_differ = np.abs(embed(sample, True) - embed(sample, False)).max() > 0.01
+    some = sample[: cells * TUNING.rows_per_cell[0]]
+    lengths_differ = np.abs(embed(some, True) - embed(some, False)).max() > 0.01
     views = (True, False) if lengths_differ else (True,)
     centres, counts = map(
         np.concatenate, zip(*(_fit(sample, unit, cells, threads) for unit in views), strict=True)
@@ -75,8 +82,9 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> tuple[np.n
     space = Space.around(sample, unit)
     codes = space.encode(sample, threads)
     gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))
+    few = codes[: cells * TUNING.rows_per_cell[0]]
     seeds = greedy(
-        codes, Demand(codes), gentle, cells, is_paired=True, effort=_SEEDING_EFFORT, threads=threads
+        few, Demand(few), gentle, cells, is_paired=True, effort=_SEEDING_EFFORT, threads=threads
     ).index
     centres = embed(sample[seeds], unit)
     for core in _CORES:

@@ -9,16 +9,12 @@ import numpy as np
 from medoid.greedy.demand import Residual, Urn
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Space, spread
-from medoid.kernels.resolution import fit_space, resolves
 from medoid.tree.coreset import ROW, Role, Sample
 from medoid.tree.evidence import Evidence
 from medoid.tree.leaf_greedy import LeafGreedy
+from medoid.tree.outlook import losses_beaten_by
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
-
-_TRIAL_VECTORS = 8192
-_NEIGHBOURS = 64
-_HALVINGS = 16
 
 
 class Quota(msgspec.Struct, frozen=True, array_like=True):
@@ -56,19 +52,16 @@ def coreset(
 ) -> Coreset:
     """`shared` is the frame's space."""
     k, threads, everything = problem.k, problem.threads, np.arange(len(vectors))
-    trial_vectors = spread(vectors, _TRIAL_VECTORS)
-    is_fine = resolves(shared, trial_vectors, problem.objective, k, threads)
-    space = shared if is_fine else fit_space(trial_vectors, problem.objective, k, threads)
-    opening, unit = problem.opening(space.encode(vectors, threads), weight, space)
+    opening, unit, space = problem.fitted_opening(vectors, weight, shared)
     left = float(opening.at_stake.cumsum(dtype=np.float64)[-1]) if len(vectors) else 0.0
 
     seeds = min(k, len(vectors)) // TUNING.picks_per_seed
     greedy = LeafGreedy(problem, opening, quota.leaves, seeds)
     held_out, times = opening.urn.draw(min(TUNING.trial_rows, len(vectors) // 4 + 1), problem.salt(4))
     sends_all = len(vectors) <= max(quota.whole, quota.picks)
-    chosen = spread(everything, quota.picks) if sends_all else greedy.picks(quota.picks, held_out)
+    chosen = greedy.picks(min(quota.picks, len(vectors) // 4 + 1) if sends_all else quota.picks, held_out)
     finalist = _distinct([greedy.seeds, chosen, everything[:k]], k)
-    evidence = Evidence(problem.objective, k, _earned(opening, held_out, times, finalist, threads))
+    evidence = Evidence(problem.objective, k, _earned(problem, vectors, opening, held_out, times, finalist))
 
     picks: np.ndarray | None = None
     if not sends_all:
@@ -85,16 +78,12 @@ def coreset(
     sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
     rows["weight"] *= unit
     near = opening.take(held_out)
-    found, distance = search.top(near.codes, opening.codes[chosen], _NEIGHBOURS, threads)
-    distance[np.append(chosen, -1)[found] == held_out[:, None]] = np.inf
-    for name, edges in [
-        ("ceiling", quota.edges / max(min(count, opening.urn.count), 1) / quota.pool),
-        ("phantom", TUNING.phantom_picks / k),
-    ]:
-        stretch = _stretch(near, greedy.seed_distance[held_out], distance, edges * len(chosen))
-        rows[name] = _loss_within(opening, sampled, stretch, greedy.seed_distance[sampled])
-    rows["phantom"] = np.minimum(rows["phantom"], rows["ceiling"])
+    edges = quota.edges / max(min(count, opening.urn.count), 1) / quota.pool
+    rivals = [edges, min(TUNING.phantom_picks / k, edges)]
+    rows["ceiling"], rows["phantom"] = losses_beaten_by(rivals, opening, sampled, held_out, chosen, threads)
 
+    # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
+    is_fine = space is shared and shared.centre is not None and (evidence.is_safe or problem.objective.smooth)
     wire = shared if is_fine else Space(shared.unit, None)
     codes = opening.codes[sampled] if is_fine else wire.encode(vectors[sampled], threads)
     is_rough = is_fine and evidence.is_safe and problem.objective.smooth
@@ -109,16 +98,23 @@ def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
 
 
 def _earned(
-    opening: Residual, held_out: np.ndarray, times: np.ndarray, picks: np.ndarray, threads: int
+    problem: Problem,
+    vectors: np.ndarray,
+    opening: Residual,
+    held_out: np.ndarray,
+    times: np.ndarray,
+    picks: np.ndarray,
 ) -> float:
     """The share of what is left that the picks gain on rows that had no say in them."""
     if not len(held_out):
         return 1.0
     trial = opening.take(held_out, times)
-    found, distance = search.top(trial.codes, opening.codes[picks], 2, threads)
-    distance = np.where(picks[found[:, 0]] == held_out, distance[:, 1], distance[:, 0])
-    gains = trial.weight * np.maximum(trial.loss - trial.objective.loss(distance), 0)
-    return math.fsum(gains.tolist()) / math.fsum(trial.at_stake.tolist())
+    found = search.top(trial.codes, opening.codes[picks], 2, problem.threads)[0]
+    nearest = np.where(picks[found[:, 0]] == held_out, found[:, 1], found[:, 0])
+    loss = np.where(nearest < 0, 1, problem.true_loss(vectors[held_out], vectors[picks[nearest]]))
+    return math.fsum((trial.weight * np.maximum(trial.loss - loss, 0)).tolist()) / math.fsum(
+        trial.at_stake.tolist()
+    )
 
 
 def _draw(
@@ -134,33 +130,6 @@ def _draw(
     rows["role"][len(draws[0][0]) :] = Role.JUDGE
     rows["weight"], rows["opening"] = opening.weight[sampled] * times, opening.loss[sampled]
     return sampled, rows
-
-
-def _loss_within(residual: Residual, rows: np.ndarray, stretch: float, distance: np.ndarray) -> np.ndarray:
-    """The loss with a pick at a multiple of the squared distance."""
-    if stretch == math.inf:
-        return residual.loss[rows]
-    with np.errstate(over="ignore"):
-        return np.minimum(residual.loss[rows], residual.objective.loss(distance * np.float32(stretch)))
-
-
-def _stretch(trial: Residual, seed_distance: np.ndarray, neighbours: np.ndarray, edges: float) -> float:
-    """The multiple of its distance to a seed within which a row has, on average, so many picks to gain
-    from.
-    """
-    losses, rows = trial.objective.loss(neighbours), np.arange(len(trial))
-    most = min(edges, _NEIGHBOURS / 2) * len(trial)
-
-    def fits(stretch: float) -> bool:
-        return int((losses < _loss_within(trial, rows, stretch, seed_distance)[:, None]).sum()) <= most
-
-    if fits(math.inf):
-        return math.inf
-    low, high = 2.0**-10, 2.0**30
-    for _ in range(_HALVINGS):
-        middle = math.sqrt(low * high)
-        low, high = (middle, high) if fits(middle) else (low, middle)
-    return low
 
 
 def _fewest_bits(trial: Residual, opening: Residual, picks: np.ndarray) -> int:

@@ -22,6 +22,7 @@ from medoid.tree.tuning import TUNING
 
 _FIRST_SEEDS = 512  # are compared with every row; the others only with rows in the cells nearby
 _SITES_PER_CELL = 384
+_TRAINING = 4  # times the usual: the cells decide which candidates are seen at their worth
 _DENSE_SHARE = 0.6
 _LEEWAY = 3
 _LEAST_STEP = 1 / 8
@@ -33,10 +34,9 @@ class LeafGreedy:
         """`opening` has a row for each candidate."""
         self._problem, self._leaves, self._codes = problem, leaves, opening.codes
         least, most = TUNING.leaf_pairs
-        self._pairs = len(opening) * min(max(2 * problem.k, least), most)
+        self._pairs = len(opening) * min(max(math.isqrt(problem.k * TUNING.leaf_pairs_squared), least), most)
         self.seeds = np.empty(0, np.int64)
-        self.seed_distance = np.full(len(opening), np.inf, np.float32)
-        """From each row to its nearest seed, squared."""
+        self._seed_distance = np.full(len(opening), np.inf, np.float32)
         self.seeded = opening
         first = min(seeds, _FIRST_SEEDS)
         for count in (first // 8, first - first // 8, seeds - first):
@@ -50,7 +50,7 @@ class LeafGreedy:
         demand, sites = replace(self.seeded, weight=weight), np.arange(len(weight))
         if not demand.urn.count:
             return sites[:0]
-        edges = max(TUNING.leaf_edges * len(sites), 1 << 18)
+        edges = max(self._pairs // TUNING.pairs_per_edge, 1 << 18)
         enough = min(TUNING.leaf_rows_per_pick * count, demand.urn.count)
         step = min(max(self._problem.k / count, _LEAST_STEP), 1)
         while True:
@@ -72,7 +72,8 @@ class LeafGreedy:
 
         `left` is the weight that was left to gain before the seeds.
         """
-        demand, stake = self.seeded, self.seeded.at_stake.astype(np.float64)
+        objective, stake = self.seeded.objective, self.seeded.at_stake.astype(np.float64)
+        demand = replace(self.seeded, objective=objective.lenient(self._codes.error(objective.reach)))
         hub = evidence.hub * left * TUNING.recall
         total, squares = stake.cumsum()[-1], (stake * stake).cumsum()[-1]
         # How much one row weighs, as the weight sees it. Zero weights and served rows are no evidence.
@@ -120,7 +121,7 @@ class LeafGreedy:
     @cached_property
     def _cells(self) -> Cells:
         count = min(len(self._codes) // _SITES_PER_CELL, self._pairs // (4 * len(self._codes))) + 1
-        return Cells.of(self._codes, count, self._problem.threads, self._pairs)
+        return Cells.of(self._codes, count, self._problem.threads, _TRAINING * self._pairs)
 
     def _add_seeds(self, rows: np.ndarray) -> None:
         sites, threads = self._codes[rows], self._problem.threads
@@ -129,14 +130,14 @@ class LeafGreedy:
         if len(self.seeds) and len(rows) > _FIRST_SEEDS and share < _DENSE_SHARE:
             near = Cells.of(sites, len(rows) // 96 + 1, threads).probes(self.seeded, share, _LEEWAY, threads)
             room = 4 * len(self._codes) * (len(rows) // len(self.seeds) + 1)
-            pairs = search.pairs(self._codes, sites, self.seed_distance, room, near, threads)
+            pairs = search.pairs(self._codes, sites, self._seed_distance, room, near, threads)
         if pairs is None:
             np.minimum(
-                self.seed_distance, search.nearest(self._codes, sites, threads)[1], out=self.seed_distance
+                self._seed_distance, search.nearest(self._codes, sites, threads)[1], out=self._seed_distance
             )
         else:
-            np.minimum.at(self.seed_distance, pairs.point, pairs.distance)
+            np.minimum.at(self._seed_distance, pairs.point, pairs.distance)
         self.seeds = np.append(self.seeds, rows)
-        loss = np.minimum(self.seeded.loss, self.seeded.objective.loss(self.seed_distance))
+        loss = np.minimum(self.seeded.loss, self.seeded.objective.loss(self._seed_distance))
         loss[rows] = 0
         self.seeded = replace(self.seeded, loss=loss)

@@ -1,27 +1,19 @@
 """The middle level: greedy on the leaves' picks of one region, or on a random part of them."""
 
-from dataclasses import dataclass
+from dataclasses import replace
 
 import numpy as np
 
-from medoid.greedy.greedy import greedy
+from medoid.greedy.budget import Care
+from medoid.greedy.greedy import Demand, Picks, greedy
 from medoid.kernels.codes import Codes
+from medoid.kernels.objectives import Objective
 from medoid.tree.coreset import Candidates, Role, Sample
-from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
+from medoid.tree.solve import Solution, solve
 from medoid.tree.tuning import TUNING
 
-
-@dataclass(frozen=True)
-class Offers:
-    """Best first."""
-
-    index: np.ndarray
-    codes: Codes
-    worth: np.ndarray
-    """What each gained. It never rises: the root takes a prefix, so an offer is worth as much as any after
-    it.
-    """
+_GROWTH = 4
 
 
 def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
@@ -37,12 +29,39 @@ def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
 
 
 def offers(
-    problem: Problem, candidates: Candidates, sample: Sample, count: int, evidence: Evidence, part: float
-) -> Offers:
-    """`sample` is `part` of all the demand."""
-    threads, effort, care = problem.threads, TUNING.merger_effort, evidence.care(part)
-    codes = sample.space.encode(candidates.vectors, threads)
-    picks = greedy(
-        codes, sample.demand(), problem.objective, count, effort=effort, care=care, threads=threads
-    )
-    return Offers(picks.index, codes[picks.index], np.maximum.accumulate(picks.gain[::-1])[::-1])
+    problem: Problem,
+    candidates: Candidates,
+    sample: Sample,
+    count: int,
+    bar: float,
+    care: Care | None,
+    has_edges: bool,
+) -> tuple[Solution, np.ndarray]:
+    """`count` picks or, while the last is worth more than `bar`, more. And what each is worth, which never
+    rises.
+
+    The root takes a prefix, so an offer is worth as much as any after it.
+    """
+
+    def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
+        if has_edges and care is None and objective.smooth:
+            # Other regions serve these rows too. The edges still tell the root what a cluster is worth.
+            rows = sample.rows
+            phantom = rows["phantom"] * np.where(rows["role"] == Role.HOME, TUNING.home_phantom, 1).astype(
+                "f4"
+            )
+            demand = replace(demand, loss=np.minimum(rows["opening"], phantom))
+        wanted, effort = (
+            count,
+            TUNING.merger_effort * (1 if has_edges or problem.k > TUNING.small_pool else 2),
+        )
+        while True:
+            picks = greedy(
+                codes, demand, objective, wanted, effort=effort, care=care, threads=problem.threads
+            )
+            if wanted >= min(problem.k, len(codes)) or picks.gain[-1] <= bar:
+                return picks
+            wanted = min(_GROWTH * wanted, problem.k)
+
+    found = solve(problem, candidates, sample, count, run)
+    return found, np.maximum.accumulate(found.picks.gain[::-1])[::-1]

@@ -5,8 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from medoid.greedy.demand import Demand, Residual
-from medoid.kernels.codes import Codes, Space, scramble
+from medoid.kernels import search
+from medoid.kernels.codes import Space, scramble, spread
 from medoid.kernels.objectives import Objective
+from medoid.kernels.resolution import fit_space, resolves
+
+_TRIAL_ROWS = 8192
+_BLOCK = 1 << 14
 
 
 @dataclass(frozen=True)
@@ -27,9 +32,31 @@ class Problem:
         places = np.arange(count, dtype=np.uint64)
         return (np.sort(scramble(places, self.salt(0)) >> 32 << 32 | places) & 0xFFFFFFFF).astype(np.int64)
 
-    def opening(self, codes: Codes, weight: np.ndarray | None, space: Space) -> tuple[Residual, float]:
+    def opening(self, vectors: np.ndarray, weight: np.ndarray | None, space: Space) -> tuple[Residual, float]:
         """Rows with the loss that the given points leave them, and the unit of their weights."""
-        residual, unit = Residual.of(Demand(codes, weight), self.objective)
+        codes, loss = space.encode(vectors, self.threads), None
         if self.given is not None and len(self.given):
-            residual, _ = residual.served(space.encode(self.given, self.threads), self.threads)
-        return residual, unit
+            given = search.nearest(codes, space.encode(self.given, self.threads), self.threads)[0]
+            parts = [slice(start, start + _BLOCK) for start in range(0, len(vectors) + 1, _BLOCK)]
+            loss = np.concatenate([self.true_loss(vectors[part], self.given[given[part]]) for part in parts])
+        return Residual.of(Demand(codes, weight, loss), self.objective)
+
+    def true_loss(self, vectors: np.ndarray, picks: np.ndarray) -> np.ndarray:
+        """Of each stored vector under the same row of `picks`, with no rounding to int8."""
+        space = Space(self.objective.unit, None)
+        return self.objective.loss(search.row_distances(space.encode(vectors), space.encode(picks)))
+
+    def fitted_opening(
+        self, vectors: np.ndarray, weight: np.ndarray | None, shared: Space | None
+    ) -> tuple[Residual, float, Space]:
+        """The same, in the shared space if that is fine enough for the rows that have something to gain."""
+        objective, k, threads = self.objective, self.k, self.threads
+        space = shared or fit_space(spread(vectors, _TRIAL_ROWS), objective, k, threads)
+        opening, unit = self.opening(vectors, weight, space)
+        if space.centre is None:
+            return opening, unit, space
+        trial = vectors[opening.urn.draw(_TRIAL_ROWS)[0]]
+        if resolves(space, trial, objective, k, threads):
+            return opening, unit, space
+        space = fit_space(trial, objective, k, threads)
+        return *self.opening(vectors, weight, space), space

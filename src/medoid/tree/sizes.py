@@ -48,13 +48,17 @@ class Sizes:
 
     @property
     def whole(self) -> int:
-        return min(TUNING.whole_rows, self.capacity)
+        return min(TUNING.whole_rows, TUNING.whole_numbers // self.dim, self.capacity)
 
     @property
     def rows(self) -> int:
         """The sampled demand, unless hubs call for more."""
         small = min(TUNING.small_rows_per_pick * self.k, TUNING.small_rows)
-        return max(min(TUNING.rows_per_pick * self.k, TUNING.most_rows), small, TUNING.least_rows)
+        return max(
+            min(TUNING.rows_per_pick * self.k, TUNING.most_rows, int(self.shares.sum()) // 2),
+            small,
+            TUNING.least_rows,
+        )
 
     @property
     def pool(self) -> int:
@@ -75,9 +79,12 @@ class Sizes:
         """For each of so many leaves that hold the eligible rows."""
         k, largest = self.k, int(self.shares.max())
         most = k + bisect.bisect(range(k + 1, largest + 1), self.room, key=self.sent)
-        wanted = max(TUNING.candidates_per_pick * k, TUNING.least_candidates)
+        small = min(TUNING.small_candidates_per_pick * k, TUNING.small_candidates)
+        wanted = max(TUNING.candidates_per_pick * k, small, TUNING.least_candidates)
         enough = max(
-            leaves * k, TUNING.shortlist_per_pick * k + TUNING.shortlist_extra, TUNING.least_candidates
+            leaves * k,
+            TUNING.shortlist_per_pick * k + TUNING.shortlist_extra,
+            TUNING.least_candidates,
         )
         picks = min(most, -(-min(wanted, enough) // leaves))
         whole = largest if self.shares.sum() <= self.whole else min(most, self.whole // leaves)
@@ -96,20 +103,23 @@ class Sizes:
         wanted = min(max(picks // TUNING.merger_picks, rows // TUNING.region_rows, least), most)
         return min(max(wanted, 2 * picks // self.capacity), cell_count(rows, self.dim))
 
-    def is_flat(self, picks: int, rows: int) -> bool:
+    def is_flat(self, eligible: int, picks: int, rows: int) -> bool:
         """Whether the root takes the leaves' picks itself. `rows` is their sampled demand."""
         return picks <= self.capacity and (
-            picks + rows <= TUNING.flat_rows or self.most_mergers < 2 or not self.by_region
+            eligible <= self.whole
+            or picks + rows <= TUNING.flat_rows
+            or self.most_mergers < 2
+            or not self.by_region
         )
 
     def needs_edges(self, rows: int) -> bool:
         """Whether the sample is too large for the root, so that the mergers must list the edges."""
         return self.by_region and min(rows, int(self.shares.sum())) > TUNING.root_rows
 
-    def merger_picks(self, picks: int) -> int:
-        """What a merger should take, of `picks` in all."""
+    def merger_picks(self, picks: int, buckets: int) -> int:
+        """What a merger should take, of `picks` in all. Each part of a bucket takes all its demand."""
         least, most = TUNING.regions
-        wanted = min(max(picks // TUNING.merger_picks, least), most, self.most_mergers // 2)
+        wanted = min(max(picks // TUNING.merger_picks, least), most, self.most_mergers // 2, buckets)
         return min(self.capacity, -(-picks // max(wanted, 2)))
 
     def fits(self, picks: int) -> bool:

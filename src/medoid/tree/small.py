@@ -25,7 +25,7 @@ def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarr
     order, space = problem.shuffled(len(vectors)), Space(objective.unit, None)
     if not is_tiny:
         space = fit_space(spread(vectors, _TRIAL_ROWS), objective, k, threads)
-    rows, _ = problem.opening(space.encode(vectors[order], threads), weight[order], space)
+    rows, _ = problem.opening(vectors[order], weight[order], space)
     if is_tiny:
         return order[_on_matrix(rows, k, threads)]
     effort = max(len(vectors) / _FULL_EFFORT_ROWS, _LEAST_EFFORT)

@@ -7,6 +7,7 @@ the target. *Anchors* are greedy's picks inside the target: their nearest candid
 from dataclasses import dataclass, replace
 
 import numpy as np
+import pyarrow as pa
 
 from medoid.greedy.demand import Demand, Residual, Urn
 from medoid.greedy.greedy import greedy
@@ -44,7 +45,7 @@ class Target:
         return rounded if resolves(rounded, trial, problem.objective, problem.k, problem.threads) else exact
 
     def opening(self, problem: Problem, space: Space) -> tuple[Residual, float]:
-        return problem.opening(space.encode(self.vectors, problem.threads), self.weight, space)
+        return problem.opening(self.vectors, self.weight, space)
 
     def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
         """About `count` rows, or all. Those that random picks serve well, as in a huge cluster, get fewer."""
@@ -79,7 +80,8 @@ def anchors(problem: Problem, target: Target) -> np.ndarray:
     if not len(target):
         return target.vectors
     sample = _sample(problem, target, target.space(problem, len(target)))
-    return target.vectors[root.choose(problem, None, sample).index]
+    rows = Candidates(pa.nulls(len(target)), target.vectors)
+    return target.vectors[root.choose(problem, rows, sample, is_paired=True)[0].index]
 
 
 def leaf_picks(
@@ -119,7 +121,7 @@ def choose(
         first = np.arange(min(problem.k, len(candidates)))
         return {"root": candidates[first]}, Evidence(problem.objective, problem.k, 1.0)
     sample = _sample(problem, target, space := target.space(problem, len(candidates)))
-    picks, judges = root.choose(problem, candidates, sample), root.judges_of(problem, sample)
+    picks, judges = root.choose(problem, candidates, sample)
     places = anchors(problem, target) if known_anchors is None else known_anchors
     nearest = _nearest(space.encode(places, problem.threads), candidates, space, problem.threads)
     sets = finalists.contenders(
@@ -138,10 +140,10 @@ def _nearest(places: Codes, candidates: Candidates, space: Space, threads: int) 
 
 
 def _sample(problem: Problem, target: Target, space: Space) -> Sample:
-    opening, _ = problem.opening(space.encode(target.vectors, problem.threads), None, space)
+    opening, _ = problem.opening(target.vectors, None, space)
     rows = np.zeros(len(target), ROW)
     rows["weight"], rows["opening"] = target.weight, opening.loss
-    return Sample(opening.codes, space, rows)
+    return root.unrounded(problem, target.vectors, Sample(opening.codes, space, rows))
 
 
 def _total(values: np.ndarray) -> float:

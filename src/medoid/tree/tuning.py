@@ -8,15 +8,20 @@ class Tuning:
     # What the leaves send, all together.
     whole_rows: int = 1_000_000
     """Up to here one task is as quick as a tree, and loses no candidate."""
+    whole_numbers: int = 1 << 27
+    """The same for long vectors, so that a small box has the memory."""
     candidates_per_pick: int = 250
-    """A quarter of this loses 0.05 of the gap, and twice as many gain 0.003."""
+    """A quarter of this loses 0.05 of the gap. A third more gains 0.005, for a sixth more traffic."""
+    small_candidates_per_pick: int = 370
+    small_candidates: int = 1_000_000
+    """A job whose root has the sample spends less on visits, and can afford that."""
     least_candidates: int = 65_536
     """What costs a small job nothing."""
     shortlist_per_pick: int = 8
     shortlist_extra: int = 16_384
     """A few leaves see much of the data each, so this many picks do in place of k from each."""
-    rows_per_pick: int = 200
-    """Sampled demand. Half as much loses 0.007 of the gap."""
+    rows_per_pick: int = 120
+    """Sampled demand. For the same bytes, 200 with fewer visits lose 0.005 of the gap."""
     small_rows_per_pick: int = 800
     small_rows: int = 2_000_000
     """More demand, for up to 0.01 of the gap, as long as it comes to no more than this."""
@@ -26,7 +31,7 @@ class Tuning:
     """What the root's graph has room for."""
     judge_rows: int = 65_536
     """Compare the finalists, and rank the head of the list."""
-    visits: tuple[float, float] = (1.8, 6)
+    visits: tuple[float, float] = (1.2, 11)
     """Regions that a sampled row visits on average: to find the offers, and if the root only gets edges."""
     coarse_error: float = 0.04
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
@@ -36,10 +41,12 @@ class Tuning:
     """Random picks stand in for the other leaves' picks. More of them would hide real hubs."""
     seed_copies: int = 32
     """Seeds hide their own clusters, so the leaves send this many leaves' worth of them."""
-    leaf_pairs: tuple[int, int] = (512, 3000)
-    """The least and the most distances for each row of a share. They rise with k."""
-    leaf_edges: int = 12
-    """For each row of a share: what is searched in about the same time as the pairs."""
+    leaf_pairs: tuple[int, int] = (400, 5000)
+    leaf_pairs_squared: int = 500
+    """The distances for each row of a share are the root of this times k, within those bounds. At the main
+    job 2,000 lose 0.005 of the gap, and 9,000 gain 0.001."""
+    pairs_per_edge: int = 80
+    """Greedy takes about as long over an edge as the search takes over so many pairs."""
     leaf_rows_per_pick: int = 32
     """Demand that is enough to choose among the candidates that are left."""
     leaf_cut: int = 8
@@ -60,10 +67,12 @@ class Tuning:
     """A leaf that would need a larger graph to tell sends every candidate."""
     recall: float = 0.8
     """Of the pairs that matter, both across regions and within one. So two thirds meet."""
+    doubtful_share: float = 0.15
+    """Of the rows that picks seem to cover in int8. On ordinary data it is a few in a hundred."""
 
     # Mergers and the root.
-    flat_rows: int = 1_300_000
-    """Picks and demand together, past which mergers save more time than their round takes."""
+    flat_rows: int = 400_000
+    """Picks and demand together, past which mergers gain more than their round costs."""
     merger_picks: int = 48_000
     """About half a second of greedy. Smaller mergers cost more in requests and borders than they save."""
     region_rows: int = 500_000
@@ -73,28 +82,33 @@ class Tuning:
     root_rows: int = 2_200_000
     """The largest sample that a root searches itself. For a larger one the mergers list the edges."""
     pool_per_pick: float = 2.5
-    """Offers that the root takes. Four gain nothing more when the edges are limited."""
+    """Offers that the root takes. At 1.7 it loses 0.008 of the gap, and at 3.5 it gains 0.001."""
     small_pool_per_pick: int = 8
     small_pool: int = 20_000
     least_pool: int = 2048
     """A small job can afford more."""
     offers_per_place: float = 2.5
     """A region may deserve far more of the pool than its due."""
-    least_offers: tuple[int, int] = (256, 4096)
-    """For each merger, unless k is less: as a rule, and when the leaves could not tell where worth lies."""
+    least_offers: int = 256
+    """For each merger, unless k is less."""
     merger_effort: float = 0.5
-    """Twice the effort gains nothing that the root keeps."""
-    root_effort: float = 1.0
-    """Twice the effort gains 0.007 of the gap."""
-    edges_per_pick: int = 720
+    """Twice the effort gains 0.002 of the gap if the root has the sample, and is then spent. Else nothing."""
+    first_effort: float = 0.2
+    refined_depth: int = 4
+    refined_pairs: int = 1 << 34
+    """A root with a small pool starts roughly, and swaps among all that beat a row's fourth pick. That gains
+    0.01 of the gap over a full search of the same cost."""
+    edges_per_pick: int = 850
     """In the root's graph. This sets how long the root takes."""
     least_edges: int = 24_000_000
     """A smaller job can afford more for each pick."""
-    phantom_picks: float = 0.5
+    phantom_picks: float = 1.0
     """A visitor counts as served so well elsewhere that it has this many picks to gain from."""
+    home_phantom: float = 1.1
+    """Times that loss, where a region's own rows start if the root gets edges. It gains 0.005 of the gap."""
     swap_passes: int = 3
     most_swapped_edges: int = 26_000_000
-    """Swaps gain 0.005 of the gap, and take twice as long as greedy."""
+    """Swaps gain at most 0.005 of the gap, and take twice as long as greedy."""
 
     # The finalists.
     standard_errors: float = 4
@@ -113,8 +127,9 @@ class Tuning:
     """In all centres together. Every leaf receives them, and compares its sample with them."""
     points_per_cell: int = 1024
     """So that fitting the frame is a small part of a job."""
-    rows_per_cell: int = 32
-    """The sample that the frame is fitted to."""
+    rows_per_cell: tuple[int, int] = (32, 128)
+    points_per_row: int = 256
+    """The sample that the frame is fitted to. The larger one gains 0.005 of the gap."""
 
 
 TUNING = Tuning()

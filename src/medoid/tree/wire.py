@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from medoid.kernels import coarse
 from medoid.kernels.codes import Codes, Space
+from medoid.kernels.threads import map_in_threads
 from medoid.rows.schema import ARROW_TYPES, Schema
 from medoid.tree.coreset import ROW, Candidates, Sample
 
@@ -23,6 +24,18 @@ def shorten(values: np.ndarray) -> np.ndarray:
 
 def lengthen(bits: np.ndarray) -> np.ndarray:
     return np.left_shift(bits, 16, dtype=np.uint32).view(np.float32)
+
+
+def lengthened(pieces: Sequence[np.ndarray], threads: int) -> np.ndarray:
+    """All the pieces in one array, which is written only once."""
+    ends = np.cumsum([0, *map(len, pieces)])
+    joined = np.empty(ends[-1], np.uint32)
+    map_in_threads(
+        lambda i: np.left_shift(pieces[i], 16, out=joined[ends[i] : ends[i + 1]], dtype=np.uint32),
+        range(len(pieces)),
+        threads,
+    )
+    return joined.view(np.float32)
 
 
 def blobs(values: np.ndarray, counts: np.ndarray) -> pa.Array:
