@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 import msgspec
+import psutil
 import pyarrow as pa
 
 from medoid.jobs import plan
@@ -40,7 +41,7 @@ def run(
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}
 
-    def run_task(stage: Stage, task: Task) -> Output:
+    def run_task(stage: Stage, sharing: tuple[int, int], task: Task) -> Output:
         inputs = Inputs(
             share=None if task.partition is None else shares(task.partition),
             pulled=[
@@ -48,15 +49,16 @@ def run(
                 for pull in task.pulls
             ],
             attachments={name: tables[name] for name in task.attachments},
-            threads=_threads_for(task.index, len(stage.tasks), threads),
+            threads=_threads_for(task.index, len(stage.tasks), *sharing),
         )
         return plan.run_task(job, stage.name, task, inputs)
 
     while (stage := plan.next_stage(job, reports)) is not None:
         if on_stage is not None:
             on_stage(stage)
+        sharing = _workers(stage, threads)
         last = outputs[stage.name] = map_in_threads(
-            partial(run_task, stage), stage.tasks, _workers(stage, threads)
+            partial(run_task, stage, sharing), stage.tasks, sharing[0]
         )
         reports[stage.name] = [output.report for output in last]
         if stage.name in plan.CHECKPOINTS:
@@ -72,16 +74,18 @@ def frame_of(
     return run(frame_job, shares, None, threads, on_stage).table
 
 
-def _workers(stage: Stage, threads: int) -> int:
-    """Short tasks mostly hold the interpreter's lock. More threads would only pass it back and forth."""
-    seconds = max(task.seconds for task in stage.tasks)
-    return min(threads, 1 + int(seconds / _LOCKED_SECONDS))
+def _workers(stage: Stage, threads: int) -> tuple[int, int]:
+    """How many tasks run at once, and the threads that they share."""
+    # Short tasks mostly hold the interpreter's lock. More threads would only pass it back and forth.
+    threads = min(threads, 1 + int(max(task.seconds for task in stage.tasks) / _LOCKED_SECONDS))
+    room = psutil.virtual_memory().available // 2 // max(1, *(task.memory for task in stage.tasks))
+    return max(1, min(threads, room)), threads
 
 
-def _threads_for(index: int, tasks: int, threads: int) -> int:
-    """One each, but the tasks of the last wave share out the cores that would be idle."""
-    last_wave = tasks % threads
-    return threads // last_wave if index >= tasks - last_wave else 1
+def _threads_for(index: int, tasks: int, workers: int, threads: int) -> int:
+    """An equal part each, but the tasks of the last wave share out the cores that would be idle."""
+    last_wave = tasks % workers
+    return threads // (last_wave if index >= tasks - last_wave else workers)
 
 
 def _usable_cores() -> int:

@@ -55,6 +55,7 @@ class LeafReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     is_whole: bool = False
     """Whether a root would take its picks as their own demand."""
     suits_root: bool = True
+    is_unrounded: bool = False
     earned: float = 1.0
     left: float = 0.0
     """The weight that is left to gain, of which its own answer earns the share `earned`."""

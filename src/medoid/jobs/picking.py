@@ -98,6 +98,10 @@ class _Leaves:
         return sum(leaf.rows for leaf in self.reports)
 
     @property
+    def is_unrounded(self) -> bool:
+        return any(leaf.is_unrounded for leaf in self.reports)
+
+    @property
     def unit(self) -> float:
         """A power of two that no sampled row's weight exceeds."""
         return math.ldexp(1.0, math.frexp(max(leaf.heaviest for leaf in self.reports))[1])
@@ -156,7 +160,7 @@ class _Planner:
 
     def root_over_leaves(self, leaves: _Leaves) -> Stage:
         intake = Intake(1, leaves.picks, leaves.sampled)
-        cost = self.costs.picking(intake.picks, intake.rows or intake.picks, effort=1.5)
+        cost = self.costs.picking(intake.picks, intake.rows or intake.picks, 1.5, leaves.is_unrounded)
         reason = f"one task can take all the picks, of {leaves.candidates:,} eligible rows"
         return self._root(leaves, [leaves.pull(leaves.buckets.coreset)], intake, 0, cost, reason)
 
@@ -183,7 +187,11 @@ class _Planner:
             raise sizes.refusal(max(owed, sizes.k))
         tasks = tuple(
             self._task(
-                index, pulls, order, self.costs.picking(order.intake.picks, order.intake.rows, 0.5), True
+                index,
+                pulls,
+                order,
+                self.costs.picking(order.intake.picks, order.intake.rows, 0.5, leaves.is_unrounded),
+                True,
             )
             for index, (pulls, order) in enumerate(work)
         )
@@ -265,7 +273,10 @@ class _Planner:
             reason += f"by their edges to a sample of {leaves.rows:,} rows, which is too large to send"
         else:
             pulls.append(leaves.pull(leaves.buckets.sample))
-            cost, reason = self.costs.picking(sum(taken), rows, effort=1.5), reason + "on the leaves' sample"
+            cost, reason = (
+                self.costs.picking(sum(taken), rows, 1.5, leaves.is_unrounded),
+                reason + "on the leaves' sample",
+            )
         return self._root(leaves, pulls, Intake(len(pulls), sum(taken), rows), len(mergers), cost, reason)
 
     def _root(

@@ -75,6 +75,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         rows=len(core.sample),
         is_whole=is_own,
         suits_root=suits_root or is_whole,
+        is_unrounded=core.sample.space.centre is None,
         earned=core.evidence.earned,
         left=core.left,
         heaviest=float(core.sample.rows["weight"].max(initial=0)),

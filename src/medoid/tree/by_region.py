@@ -35,7 +35,9 @@ class Router:
         trial = codes[spread(np.arange(len(codes)), _TRIAL_ROWS)]
         if (care := evidence.care()) and len(codes):
             cell = np.searchsorted(self._used, self._region)
-            wanted = max(wanted, meeting_share(codes, self._centres, cell, care) * len(self._used))
+            # Under a threshold nothing further out than the hubs' radius counts.
+            least = wanted if evidence.objective.smooth else 1
+            wanted = max(least, meeting_share(codes, self._centres, cell, care) * len(self._used))
         distance = np.minimum.reduceat(search.distances(trial, self._centres), self._starts, axis=1)
         excess = np.sort(distance - distance.min(axis=1, keepdims=True), axis=None)
         place = int(wanted * len(trial))

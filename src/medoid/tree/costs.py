@@ -25,8 +25,12 @@ class Costs:
         memory = _BASE_MEMORY + rows * (10 * self.dim + _GRAPH_BYTES) + self.given_rows * 10 * self.dim
         return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.004
 
-    def picking(self, picks: int, rows: int, effort: float) -> tuple[int, float]:
-        memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * (4 * self.dim + _ROW_BYTES)
+    def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
+        memory = (
+            _BASE_MEMORY
+            + picks * pick_memory(self.dim)
+            + rows * ((14 if is_unrounded else 4) * self.dim + _ROW_BYTES)
+        )
         greedy = (max(picks, rows) * 2e-6 + min(picks, 20_000) * 1e-5) * (0.5 + 1.5 * effort)
         return memory + self.given_rows * 10 * self.dim, greedy * self._width
 

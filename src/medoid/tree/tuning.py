@@ -75,7 +75,7 @@ class Tuning:
     """Picks and demand together, past which mergers gain more than their round costs."""
     merger_picks: int = 48_000
     """About half a second of greedy. Smaller mergers cost more in requests and borders than they save."""
-    region_rows: int = 500_000
+    region_rows: int = 800_000
     """Regions are fixed before the leaves run, and must do even if these send every row."""
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
