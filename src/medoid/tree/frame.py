@@ -23,7 +23,8 @@ _SEEDING_EFFORT = 0.1
 
 def cell_count(rows: int, dim: int) -> int:
     """A power of two, so that a growing collection seldom needs another frame."""
-    least, most = TUNING.cells
+    least, usual, most = TUNING.cells
+    most = most if rows >= most * most else usual
     wanted = min(max(rows // TUNING.points_per_cell, least), most, TUNING.frame_numbers // dim)
     return 1 << max(min(wanted, rows // TUNING.rows_per_cell[0]), 1).bit_length() - 1
 

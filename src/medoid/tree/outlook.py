@@ -14,7 +14,7 @@ from medoid.kernels import search
 
 _NEIGHBOURS = 64
 _HALVINGS = 16
-_MOST_SITES = 4096
+_MOST_SITES = 8192
 
 
 def losses_beaten_by(

@@ -20,7 +20,7 @@ class Tuning:
     shortlist_per_pick: int = 8
     shortlist_extra: int = 16_384
     """A few leaves see much of the data each, so this many picks do in place of k from each."""
-    rows_per_pick: int = 120
+    rows_per_pick: int = 150
     """Sampled demand. For the same bytes, 200 with fewer visits lose 0.005 of the gap."""
     small_rows_per_pick: int = 800
     small_rows: int = 2_000_000
@@ -31,7 +31,7 @@ class Tuning:
     """What the root's graph has room for."""
     judge_rows: int = 65_536
     """Compare the finalists, and rank the head of the list."""
-    visits: tuple[float, float] = (1.2, 11)
+    visits: tuple[float, float] = (1.2, 9)
     """Regions that a sampled row visits on average: to find the offers, and if the root only gets edges."""
     coarse_error: float = 0.04
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
@@ -121,8 +121,8 @@ class Tuning:
     """A pick that serves fewer sampled rows keeps the place that all the demand gave it."""
 
     # The frame.
-    cells: tuple[int, int] = (128, 4096)
-    """With 1,024 cells, a quarter fewer points have their pick in their own region."""
+    cells: tuple[int, int, int] = (128, 4096, 8192)
+    """The least, the usual and, from 8,192 points a cell, the most. Those gain 0.005 of the gap."""
     frame_numbers: int = 1 << 20
     """In all centres together. Every leaf receives them, and compares its sample with them."""
     points_per_cell: int = 1024
