@@ -39,5 +39,5 @@ class Tenant:
         for recompute in (False, True):
             until_done(lambda recompute=recompute: user.job(request, name, recompute))
         if rng.random() < 0.5:
-            user.delete_snapshot(name)
+            user.delete_snapshot(name, may_be_busy=True)
         until_done(user.listing)

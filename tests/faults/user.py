@@ -1,6 +1,7 @@
 """What a user of one collection does, through the real client, with every call recorded."""
 
 import contextlib
+import functools
 import os
 import secrets
 import tempfile
@@ -125,9 +126,10 @@ class User:
             reply["partitions"] = info.partitions
         return reply
 
-    def delete_snapshot(self, name):
+    def delete_snapshot(self, name, may_be_busy=False):
         with self._operation("delete_snapshot", snapshot=name) as reply:
-            _once_idle(lambda: self.collection.delete_snapshot(name))
+            delete = functools.partial(self.collection.delete_snapshot, name)
+            _once_idle(delete) if may_be_busy else delete()
         return reply
 
     def export(self, snapshot):

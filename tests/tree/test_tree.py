@@ -199,3 +199,12 @@ def test_a_root_with_edges_alone_keeps_clusters_that_the_seeds_already_cover(edg
     vectors = (rng.normal(size=(500, 32))[cluster] + 0.1 * rng.normal(size=(20_000, 32))).astype(np.float32)
     result = medoid.Points(vectors, partitions=4, threads=2).select(600, merge_capacity=8000)
     assert len(set(cluster[result.ids])) == 500
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES[:2], ids=["cosine", "rbf"])
+@pytest.mark.parametrize("distinct", [12_000, 25])
+def test_leaves_that_send_few_picks_lose_little(corpus, objective, distinct):
+    points = medoid.Points(corpus[np.arange(len(corpus)) % distinct], partitions=2, threads=2)
+    whole, cut = (points.select(30, merge_capacity=capacity, **objective) for capacity in (None, 500))
+    assert len(set(cut.ids)) == 30
+    assert cut.value >= 0.97 * whole.value

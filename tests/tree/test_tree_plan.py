@@ -49,24 +49,34 @@ def simulate(job, skew=0.0, kept=1.0):
         for p, row in enumerate(counts)
     )
     reports["leaf"] = [msgspec.msgpack.encode(leaf) for leaf in leaves]
-    stage, loads = picking.next_stage(job, reports), []
+    stage = picking.next_stage(job, reports)
+    # Counted from the pulls, not from what the plan says of itself. `LeafBuckets` has the layout.
+    held = np.zeros((len(counts), 2 * buckets + 4), int)
     if stage.name == "merge":
-        stages["merge"], pulled = stage, np.zeros((len(counts), 2 * buckets + 4), np.int8)
+        held[:, : 2 * buckets : 2] = counts[:, :, 0]
+    else:
+        held[:, 2 * order.buckets] = picks
+    pulled, loads = np.zeros(held.shape, np.int8), []
+    for task in stage.tasks:
+        blocks = [(slice(*pull.tasks), slice(*pull.buckets)) for pull in task.pulls]
+        for block in blocks:
+            pulled[block] += 1
+        loads.append(sum(int(held[block].sum()) for block in blocks))
+    assert (pulled[held > 0] == 1).all()
+    if stage.name == "merge":
+        stages["merge"] = stage
         orders = [msgspec.msgpack.decode(task.params, type=MergeOrder) for task in stage.tasks]
-        for pull in (pull for task in stage.tasks for pull in task.pulls):
-            pulled[slice(*pull.tasks), slice(*pull.buckets)] += 1
-        assert (pulled[:, : 2 * buckets : 2][counts[:, :, 0] > 0] == 1).all()
-        loads = [order.intake.picks for order in orders]
-        assert sum(loads) == picks.sum()
+        assert loads == [order.intake.picks for order in orders]
         worth = [np.sort(rng.random(order.offers, "f4"))[::-1] for order in orders]
         reports["merge"] = [
             msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), 288, "u4").tobytes()))
             for each in worth
         ]
         stage = picking.next_stage(job, reports)
-    assert stage.picks >= min(job.request.k, eligible.sum())
+        loads.append(sum(pull.buckets[1] for pull in stage.tasks[0].pulls if pull.stage == "merge"))
+    assert loads[-1] == stage.picks >= min(job.request.k, eligible.sum())
     stages["root"] = stage
-    return stages, [*loads, stage.picks]
+    return stages, loads
 
 
 @settings(derandomize=True, deadline=None, max_examples=150)
