@@ -3,6 +3,45 @@
 The checker was written from the promises and the user documents, without reading the coordinator, the nodes or the
 catalog. The bugs that it found are in [faults-found.md](faults-found.md).
 
+## What is promised, and what checks it
+
+"Yes" means that the workload does it under faults and the checker would report a breach. Tests elsewhere use chosen
+faults or none, so they miss the races that nobody thought of.
+
+| Promise | In `tests/faults` | Elsewhere, or what is left |
+|---|---|---|
+| 1. An acknowledged write is durable, and in every later snapshot | Yes: `check_rows`, and a fingerprint of each export | One box cannot lose unsynced writes |
+| 2. The same snapshot and request give the same subset | Yes: snapshots read again, jobs recomputed, every job replayed in process | Other CPUs: `tests/cluster/test_promises.py` |
+| 3. At most k distinct IDs of the snapshot, and an exact value | Yes: recomputed in float64, with gains, columns, weights and given points | |
+| 4. No answer with data missing | Yes: `points` and `represents` recounted; `test_missing_data.py` | |
+| 5. Half of greedy on planted instances | Weakly: tight clusters in 2,000 rows | Stars and decoys: `tests/tree/test_planted.py`, without faults |
+| Two or three rounds | Only as the trace reports them | `tests/cluster/test_rounds.py` counts the traffic |
+| The plan ignores nodes and load; every attempt gives the same bytes | By its effect: about half of the jobs retry a task, and all match the replay | Tasks' bytes are not compared |
+| Each partition is scored exactly once | Yes: a planted bug counts one twice | |
+| Only etcd is mutable, and no process drives all jobs | By its effect: any process is killed or wiped, and no patient user is refused | |
+| A late or repeated request takes effect once, on what it named | Yes: `late`, names that are used again, listings of snapshots and imports | Tokens, drains, cancels: `tests/cluster/test_late_calls.py` |
+| Only what was retired is deleted | Yes: old snapshots are read beside deleted ones | Runs must outlast the 30 s delay |
+| Nothing grows without bound | No | `tests/data/test_lifetimes.py`, `bench.storage growth` |
+| Traffic follows k, not n | No | `tests/tree/test_tree_plan.py` |
+| A valid request fails only as `Unavailable`; an accepted job ends | Yes | A job counts as stuck after 600 s |
+| After one machine's failure the cluster heals by itself | Yes, but on the word of `status` | `tests/data/test_repair.py` lets the refilled machine stand alone |
+| Each row of an import takes effect once | Yes: two users import; `test_imports.py` | |
+| Splits keep old snapshots, and keep partitions under `split_at` | Yes: one collection grows a hundredfold | The size is checked on the last snapshot only |
+| `--balance`, `--stratify`, `--candidates`, `--represent`, `--min-gain`, `auto` | Yes: each group's share and every value are recomputed | Where a least gain stops, and what `auto` chooses, rest on the replay |
+| A purge retires snapshots and results, spares other snapshots, and clears the disks | Yes; the nodes' files are searched for the vectors | IDs, attributes and backups: `tests/data/test_purge.py` |
+| A kept job outlives expiry and a restore | No: jobs are kept only to be purged | `tests/cluster/test_kept_jobs.py` |
+| Snapshots and jobs expire | No: runs are shorter than the lifetimes | `tests/data/test_lifetimes.py` |
+| A spare takes a lost etcd seat | Partly: `unseat` checks that nothing is lost, not that the seat moves | `tests/operations/test_etcd_spares.py` |
+| Nodes are added and drained with no change to subsets | Yes: `replace_node` | |
+| A backup holds every earlier write, and restores | No | `tests/operations/test_backups.py` |
+| Teams' storage quotas | Only that none refuses wrongly | `tests/operations/test_quotas.py` |
+| Roles, and revoked tokens | Only that none refuses wrongly | `tests/operations/test_access.py` |
+| Input past a limit is refused, and nothing of it stored | No: the workload sends only valid requests | The tests of each limit |
+| Nodes stay within `--memory` | No | `tests/cluster/test_memory.py` |
+| Stored data opens in later releases | No: every process runs one commit | `tests/golden/` |
+
+The largest gaps are backups and an upgrade a machine at a time: neither meets random faults.
+
 ## Knowing what a snapshot holds
 
 A job's value can be recomputed only from its snapshot's rows, and writes that race with a snapshot, or whose outcome is
@@ -43,5 +82,10 @@ use the real disk.
   only because it also asserts that the bug struck.
 - Faults of up to 12 s never reach the 30 s after which files are deleted, or the 60 s after which a node is given up. Hence
   `--hold`. Likewise the first four collections have no segment large enough for the steward to merge. Hence `--extremes`.
+- After the tree was rewritten, the only violations in 86 faults had nothing to do with faults: three valid jobs with a tight
+  merge capacity were refused. The workload's requests can be run in process against `check_result`, and that is the place
+  to look first: 800 took 15 s on 16 cores, where the campaign took 9 minutes for 1,200.
+- A test that is ported to a new plan tends to ask the plan. The port of `test_tree_plan.py` took each merger's load from its
+  order, so wrong pulls would have passed. It counts the pulls again.
 - The workload's planted collection is small enough for every point to reach a merger, so it says little about promise 5.
   The instances that broke it have over a million rows.
