@@ -2,6 +2,7 @@
 
 import os
 import tracemalloc
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -59,10 +60,11 @@ def exact(vectors, objective, k):
         return pick(vectors, objective, k)
 
 
-def shrunk():
+def shrunk(**more):
     """Budgets so small that a few thousand points take every path that millions do."""
-    sizes = {"_LEAST_EDGES": 3000, "_LEAST_PAIRS": 1 << 16, "_PAIRS_PER_ROW": 200, "_LEAST_ROWS": 256}
-    return mock.patch.multiple(budget, **sizes, _SHORTLIST_EXTRA=50, _SURVEY_PAIRS_PER_CANDIDATE=400)
+    sizes = {"least_edges": 3000, "least_pairs": 1 << 16, "pairs_per_row": 200, "least_rows": 256}
+    sizes |= {"shortlist_extra": 50, "shortlist_pairs_per_candidate": 400}
+    return mock.patch.object(budget, "TUNING", replace(budget.TUNING, **sizes, **more))
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES[:2])
@@ -238,6 +240,6 @@ def test_a_census_finds_the_lucky_balls_in_even_data():
     low, high = (
         value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k).index)
     )
-    with shrunk(), mock.patch.object(budget, "_CENSUS_EXTRA", 200):
+    with shrunk(census_extra=200):
         reached = value(vectors, pick(vectors, objective, k).index, objective)
     assert (reached - low) / (high - low) > 0.95

@@ -7,15 +7,13 @@ import numpy as np
 
 from medoid.greedy.budget import Care
 from medoid.greedy.demand import Residual
+from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, scramble, spread
 
-_MOST_CELLS = 1024
-_TRAINING_SHARE = 0.04  # of the search that the cells serve
 _PAIRS_PER_MEAN = 300  # what adding a row to a mean costs
 _TRIAL_ROWS = 257
 _TRIAL_HUBS = 512
-_CAREFUL_LEEWAY = 3
 _FAR = 1e38
 _CROWDED = 16  # times the mean size
 _ALWAYS_CROWDED = 1 << 15
@@ -31,8 +29,8 @@ class Cells:
     @staticmethod
     def of(sites: Codes, count: int, threads: int, pairs: float = 0) -> "Cells":
         """At most `count` cells, by k-means on a sample: the more `pairs` they serve, the more care."""
-        count = min(count, _MOST_CELLS)
-        work = min(max(int(_TRAINING_SHARE * pairs / (count * (count + _PAIRS_PER_MEAN))), 72), 512)
+        count = min(count, TUNING.most_cells)
+        work = min(max(int(TUNING.training_share * pairs / (count * (count + _PAIRS_PER_MEAN))), 72), 512)
         rounds = math.isqrt(work // 8)
         rows = spread(np.arange(len(sites)), count * (work // rounds))
         sample = sites[rows[np.argsort(scramble(rows))]]
@@ -58,7 +56,7 @@ class Cells:
         """
         if care is not None:
             share = max(share, meeting_share(self.sites, self.centres, None, care))
-            leeway = max(leeway, _CAREFUL_LEEWAY)
+            leeway = max(leeway, TUNING.leeway)
         is_open = residual.limit > 0
         reach = residual.objective.distance_at(residual.loss) * np.sqrt(np.sqrt(np.sqrt(residual.weight)))
         rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)

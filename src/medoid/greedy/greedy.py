@@ -1,6 +1,6 @@
 """Greedy facility location on one machine, for any k.
 
-Small inputs get exact greedy. For large ones a survey shortlists a few candidates for each pick, greedy runs
+Small inputs get exact greedy. For large ones a few candidates for each pick are shortlisted, greedy runs
 on those in phases, and swaps improve its answer.
 """
 
@@ -15,13 +15,11 @@ from medoid.greedy.phases import Phases
 from medoid.greedy.polish import polish
 from medoid.greedy.shortlist import needs_census, shortlist
 from medoid.greedy.sparse import Picks
+from medoid.greedy.tuning import TUNING
 from medoid.kernels.codes import Codes
 from medoid.kernels.objectives import Objective
 
 __all__ = ["Demand", "Picks", "greedy"]
-
-_ATTEMPTS = 4
-_LEAST_SHARE = 0.1
 
 
 def greedy(
@@ -55,7 +53,7 @@ def greedy(
 
     picks = Picks.none(residual)
     # A shortlist can run dry while other candidates still gain, and then another is drawn up.
-    for _ in range(_ATTEMPTS):
+    for _ in range(TUNING.attempts):
         if len(picks.index) == k or not residual.urn.count:
             break
         budget = replace(whole, k=k - len(picks.index))
@@ -79,7 +77,7 @@ def _needs_shortlist(candidates: Codes, residual: Residual, budget: Budget) -> b
         return False
     # Where picks reach only a little way, one graph may hold every candidate from the start.
     rows, _ = residual.urn.draw(len(residual))
-    searchable = budget.care is not None or _LEAST_SHARE * len(candidates) * len(rows) <= budget.pairs(
+    searchable = budget.care is not None or TUNING.least_share * len(candidates) * len(rows) <= budget.pairs(
         budget.k
     )
     return not (searchable and residual.edges(candidates, rows) <= budget.whole_edges)

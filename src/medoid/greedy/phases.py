@@ -13,15 +13,8 @@ from medoid.greedy.budget import Budget
 from medoid.greedy.cells import Cells
 from medoid.greedy.demand import Residual
 from medoid.greedy.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
+from medoid.greedy.tuning import TUNING
 from medoid.kernels.codes import Codes
-
-_GROWTH = 4
-_NEARLY_ALL = 0.9
-_RIVALRY = 1.5
-_OPENING = 128  # the first k / 128 picks matter little to the rest
-_DENSE_SHARE = 0.6
-_SITES_PER_CELL = 128
-_LEEWAY = 3
 
 
 class Phases:
@@ -49,8 +42,8 @@ class Phases:
         """Adds some picks. False if there are no more to be had."""
         budget, done, live = self.budget, len(self.picks.index), self.residual.urn.count
         goal, count = self._next_phase(done, live)
-        opening = budget.k // _OPENING
-        if not done and goal < opening < stop and _GROWTH * budget.sample(opening) < live:
+        opening = budget.k // TUNING.opening
+        if not done and goal < opening < stop and TUNING.growth * budget.sample(opening) < live:
             # Phases this small would spend their time keeping every row up to date. They share one sample.
             sample = self.residual.take(*self.residual.urn.draw(budget.sample(opening)))
             return self._add(
@@ -62,7 +55,7 @@ class Phases:
         picks = lazy_greedy(graph, sample, goal - done, self.rank, consume=not reused, threads=self.threads)
         if reused and len(picks.index):
             if budget.polish_rows:
-                step = min(1, _RIVALRY * len(picks.index) / budget.swap_candidates)
+                step = min(1, TUNING.rivalry * len(picks.index) / budget.swap_candidates)
                 swap_candidates = lazy_greedy(
                     graph, sample, budget.swap_candidates, self.rank, step=step, threads=self.threads
                 )
@@ -89,11 +82,11 @@ class Phases:
         most = 1 if done else self.budget.whole_edges / self.budget.edges(k)
         if excess * live <= most * len(rows):
             return k, live
-        if excess <= 1.25 or k < _GROWTH * (done + 1):
+        if excess <= 1.25 or k < TUNING.growth * (done + 1):
             return k, self.budget.sample(k)
-        goal = min(k // _GROWTH, max(int(excess * max(done, 1)), 2 * done) + 1)
-        while goal > (_GROWTH + 1) * (done + 1) * (_GROWTH if goal * _OPENING < k else 1):
-            goal //= _GROWTH
+        goal = min(k // TUNING.growth, max(int(excess * max(done, 1)), 2 * done) + 1)
+        while goal > (TUNING.growth + 1) * (done + 1) * (TUNING.growth if goal * TUNING.opening < k else 1):
+            goal //= TUNING.growth
         return goal, self.budget.sample(goal)
 
     def _graph(self, goal: int, count: int) -> tuple[np.ndarray, Residual, Graph]:
@@ -106,20 +99,20 @@ class Phases:
             count = max(1, len(rows) // 2)
             if self.own_rows is not None and 2 * len(self.sites) < len(rows):
                 rows, times = _with_certain(rows, times, self.own_rows[residual.at_stake[self.own_rows] > 0])
-            if len(rows) == residual.urn.count > _NEARLY_ALL * len(residual):
+            if len(rows) == residual.urn.count > TUNING.nearly_all * len(residual):
                 rows, sample = np.arange(len(residual)), residual
             else:
                 sample = residual.take(rows, times)
             share = budget.pairs(goal) / max(1, len(self.sites) * len(rows))
             probes = None
-            if share < _DENSE_SHARE:
-                probes = self._cells.probes(sample, share, _LEEWAY, self.threads, budget.care)
+            if share < TUNING.dense_share:
+                probes = self._cells.probes(sample, share, TUNING.leeway, self.threads, budget.care)
             if graph := gain_graph(self.sites, sample, budget.room + len(self.sites), probes, self.threads):
                 return rows, sample, graph
 
     @cached_property
     def _cells(self) -> Cells:
-        count = len(self.sites) // _SITES_PER_CELL + 1
+        count = len(self.sites) // TUNING.sites_per_cell + 1
         return Cells.of(self.sites, count, self.threads, self.budget.pairs(self.budget.k))
 
     def _widened(self, picks: Picks, rows: np.ndarray) -> Picks:

@@ -10,33 +10,27 @@ from medoid.greedy.budget import Budget
 from medoid.greedy.cells import Cells
 from medoid.greedy.demand import Residual
 from medoid.greedy.sparse import gain_graph, lazy_greedy
+from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread
 from medoid.kernels.threads import map_in_threads
 
-_SITES_PER_CELL = 256
-_LEEWAY, _CENSUS_LEEWAY = 1.5, 3
 _BATCH = 4096
 _BATCH_ROOM = 1 << 22
-_DAMPING = 0.34  # so about three picks for each place
-_SLACK = 3
-_SCARCE = 4  # edges for each candidate
-_CENSUS_TRIAL = 256
-_LEAST_SIGNAL = 4  # the candidates' variance, against that of sampling
 
 
 def needs_census(candidates: Codes, residual: Residual, budget: Budget, threads: int) -> bool:
     """Whether, under a threshold, candidates differ by so little that a sample's noise would hide it."""
     if residual.objective.smooth or not budget.census_edges:
         return False
-    some = candidates[spread(np.arange(len(candidates)), _CENSUS_TRIAL)]
+    some = candidates[spread(np.arange(len(candidates)), TUNING.census_trial)]
     room = budget.census_edges * len(some) // len(candidates)
     if (pairs := search.pairs(residual.codes, some, residual.limit, room, None, threads)) is None:
         return False
     counts = pairs.end - pairs.begin
     total = int(counts.sum())
     scatter = int((counts * counts).sum()) - total * total / len(some)
-    return scatter * min(1, budget.survey_rows / residual.urn.count) < _LEAST_SIGNAL * total
+    return scatter * min(1, budget.shortlist_rows / residual.urn.count) < TUNING.least_signal * total
 
 
 def shortlist(
@@ -59,12 +53,12 @@ def shortlist(
 
     for share in (1 / 32, 1 / 8):
         residual = scaffolded(residual, np.arange(len(residual)), share)
-    rows, times = residual.urn.draw(budget.survey_rows, 0)
-    if residual.edges(candidates, rows) < _SCARCE * len(candidates):
+    rows, times = residual.urn.draw(budget.shortlist_rows, 0)
+    if residual.edges(candidates, rows) < TUNING.scarce_edges * len(candidates):
         # A sample would show most candidates nothing at all, and small clusters would go unseen.
         rows, times = residual.urn.draw(len(residual))
     sample = scaffolded(residual.take(rows, times), rows, 7 / 8)
-    kept, more_times = sample.draw_within(candidates, len(sample), budget.survey_edges, 0)
+    kept, more_times = sample.draw_within(candidates, len(sample), budget.shortlist_edges, 0)
     sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
 
     own_row, bonus = np.full(len(candidates), -1), np.zeros(len(candidates))
@@ -87,13 +81,13 @@ def _best(
 ) -> np.ndarray:
     count = budget.shortlist
     # Each row visits a whole cell at least, so many rows need small cells.
-    most = max(budget.survey_cells, 4 * len(sample) * len(candidates) // budget.survey_pairs)
-    most = min(most, len(candidates) // _SITES_PER_CELL + 1)
-    cells = Cells.of(candidates, most, threads, budget.survey_pairs * budget.census)
+    most = max(budget.shortlist_cells, 4 * len(sample) * len(candidates) // budget.shortlist_pairs)
+    most = min(most, len(candidates) // TUNING.shortlist_sites_per_cell + 1)
+    cells = Cells.of(candidates, most, threads, budget.shortlist_pairs * budget.census)
     order = cells.order()
-    leeway = _CENSUS_LEEWAY if budget.census else _LEEWAY
+    leeway = TUNING.census_leeway if budget.census else TUNING.shortlist_leeway
     probes = cells.probes(
-        sample, budget.survey_pairs / (len(candidates) * len(sample)), leeway, threads, budget.care
+        sample, budget.shortlist_pairs / (len(candidates) * len(sample)), leeway, threads, budget.care
     )
 
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
@@ -104,9 +98,15 @@ def _best(
         graph = gain_graph(candidates[batch], sample, max(_BATCH_ROOM, len(sample)), near)
         if graph is None:
             return [part for half in np.array_split(batch, 2) for part in marginal_gains(half)]
-        quota = min(len(batch), _SLACK * count * len(batch) // len(order) + 32)
+        quota = min(len(batch), TUNING.batch_slack * count * len(batch) // len(order) + 32)
         picks = lazy_greedy(
-            graph, sample, quota, rank[batch], step=_DAMPING, own=(own[0][batch], own[1][batch]), consume=True
+            graph,
+            sample,
+            quota,
+            rank[batch],
+            step=TUNING.damping,
+            own=(own[0][batch], own[1][batch]),
+            consume=True,
         )
         return [(batch[picks.index], picks.gain)]
 

@@ -15,6 +15,7 @@ from medoid.greedy.budget import Care
 from medoid.greedy.cells import Cells
 from medoid.greedy.demand import Residual
 from medoid.greedy.sparse import Picks, gain_graph, lazy_greedy
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
 from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
@@ -23,8 +24,6 @@ from medoid.tree.tuning import TUNING
 _FIRST_SEEDS = 512  # are compared with every row; the others only with rows in the cells nearby
 _SITES_PER_CELL = 384
 _TRAINING = 4  # times the usual: the cells decide which candidates are seen at their worth
-_DENSE_SHARE = 0.6
-_LEEWAY = 3
 _LEAST_STEP = 1 / 8
 _HUB_STEP = 1 / 2  # a hub must not lose its few rows to one lucky neighbour
 
@@ -101,13 +100,13 @@ class LeafGreedy:
         threads, is_all = self._problem.threads, len(sites) == len(demand)
         sample = demand if len(rows) == len(demand) else demand.take(rows, times)
         share, probes = self._pairs / (len(sites) * len(rows)), None
-        if share < _DENSE_SHARE:
+        if share < GREEDY.dense_share:
             cells = (
                 self._cells
                 if is_all
                 else Cells(self._cells.centres, self._cells.cell[sites], self._codes[sites])
             )
-            probes = cells.probes(sample, share, _LEEWAY, threads, care)
+            probes = cells.probes(sample, share, GREEDY.leeway, threads, care)
         graph = gain_graph(
             self._codes if is_all else self._codes[sites], sample, room + len(sites), probes, threads
         )
@@ -127,8 +126,10 @@ class LeafGreedy:
         sites, threads = self._codes[rows], self._problem.threads
         share = self._pairs / 3 / (len(rows) * len(self._codes))
         pairs = None
-        if len(self.seeds) and len(rows) > _FIRST_SEEDS and share < _DENSE_SHARE:
-            near = Cells.of(sites, len(rows) // 96 + 1, threads).probes(self.seeded, share, _LEEWAY, threads)
+        if len(self.seeds) and len(rows) > _FIRST_SEEDS and share < GREEDY.dense_share:
+            near = Cells.of(sites, len(rows) // 96 + 1, threads).probes(
+                self.seeded, share, GREEDY.leeway, threads
+            )
             room = 4 * len(self._codes) * (len(rows) // len(self.seeds) + 1)
             pairs = search.pairs(self._codes, sites, self._seed_distance, room, near, threads)
         if pairs is None:
