@@ -68,9 +68,9 @@ def faiss_maxima(points: np.ndarray, picks: np.ndarray) -> np.ndarray:
 
 
 def timed(function: Callable, *arguments: object) -> tuple[float, object]:
-    start = time.perf_counter()
+    start = time.thread_time()
     result = function(*arguments)
-    return time.perf_counter() - start, result
+    return time.thread_time() - start, result
 
 
 def measure(points: np.ndarray, picks: np.ndarray, kernels: list[str], peer_points: int) -> dict[str, float]:
