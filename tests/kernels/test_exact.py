@@ -112,8 +112,9 @@ def some_off_the_main_axes(rng, rows):
 def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
     rng = np.random.default_rng(8)
     points, picks = np.split(make(rng, 24_000).astype(np.float32), [16_000])
-    weights = rng.random(len(points))
-    blocks = zip(np.split(points, 16), np.split(weights, 16), strict=True)
+    every = 10 if request_.objective == "rbf" else 1  # whose plain form is slow
+    weights = rng.random(len(points)) * (np.arange(len(points)) % every == 0)
+    blocks = zip(np.split(points[::every], 16), np.split(weights[::every], 16), strict=True)
     expected = sum(plain.gains(request_, block, picks, its_weights) for block, its_weights in blocks)
     seen = set()
     for threads, kernel in enumerate(KERNELS[:-1], 1):
