@@ -117,8 +117,9 @@ def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
     blocks = zip(np.split(points[::every], 16), np.split(weights[::every], 16), strict=True)
     expected = sum(plain.gains(request_, block, picks, its_weights) for block, its_weights in blocks)
     seen = set()
-    for threads, kernel in enumerate(KERNELS[:-1], 1):
+    for kernel in KERNELS[:-1]:
         monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        threads = 1 if kernel == "vnni" else 2  # with more, so few pairs would not be worth a sketch
         result = cover(objective_of(request_), points, picks, weights, threads)
         np.testing.assert_allclose(result.gains, expected, 1e-9, 1e-12)
         seen.add(result.gains.tobytes() + result.nearest.tobytes())

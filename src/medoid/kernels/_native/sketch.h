@@ -63,7 +63,7 @@ class Trial {
 
   // Widths are multiples of `unit`, and less than `full`. The pass has so many `points` and `picks` ahead.
   Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
-        double points, double picks) {
+        double points, double picks, int threads) {
     std::vector<std::vector<double>> costs(kPoints), limits(rungs);
     std::vector<double> best, lengths;
     for (int64_t i = 0; i < kPoints; i++) {
@@ -84,7 +84,7 @@ class Trial {
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
-      double cost = kSlowerWork * (kRowCost + kProjectionCost * (top + 1) * unit * full) * (1 / points + 1 / picks);
+      double cost = overhead((top + 1) * unit, full, points, picks, threads);
       for (const auto& own : costs)
         cost += std::min<double>(*std::min_element(&own[lowest], &own[top] + 1), full) / kPoints;
       // One more, for the longer reaches early in the pass.
@@ -95,6 +95,11 @@ class Trial {
     for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
     length = quantile(lengths, 0.9);
     longest_reach = quantile(limits[highest], 0.75);
+  }
+
+  // For each pair: projecting, and moving rows between rungs, during which other threads wait.
+  static double overhead(int64_t width, int64_t full, double points, double picks, int threads) {
+    return kSlowerWork * (kRowCost * threads + kProjectionCost * width * full) * (1 / points + 1 / picks);
   }
 
  private:
@@ -112,6 +117,7 @@ class Sketch {
     const int64_t unit = std::max<int64_t>(full / 128, 1) * 8, rungs = columns.shape(1) / unit;
     if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
     if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
+    if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
 
     const Rows tried = spread(open, Trial::kPoints), later = rows_between(first, last);
     std::vector<double> reaches;  // halfway, with the point's error, a pick's, and one more for a coarser step
@@ -125,7 +131,7 @@ class Sketch {
 
     const Axes all_axes(columns, rungs * unit, 1);
     const Trial trial(points.project(all_axes, tried), picks.project(all_axes, spread(later, Trial::kPicks)), reaches,
-                      unit, rungs, full, open.size(), ahead);
+                      unit, rungs, full, open.size(), ahead, threads);
     if (trial.widths.empty()) return nullptr;
     const Axes axes(columns, trial.widths.back(), trial.widths[0]);
     const float coarser = std::max(step_for(trial.length, trial.widths[0]), 0.1);
