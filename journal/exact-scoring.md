@@ -9,7 +9,7 @@ are in [docs/scoring.md](../docs/scoring.md); those here are from one core of a 
 
 A point adds to a pick's gain whenever that pick is nearer than all before it. In random order that happens about ln k = 11
 times. So the pass walks the picks in rank order, with a rising bar for each point. Integers rule out nearly all pairs, and
-float64 decides the rest. The bar rises only between runs of picks, each an eighth as long as all before it, which keeps
+float64 decides the rest. The bar rises only between runs of picks, each a quarter as long as all before it, which keeps
 the integer loop free of everything else.
 
 ## The bound
@@ -17,7 +17,7 @@ the integer loop free of everything else.
 | screen | work after each dot product | error in a squared distance |
 |---|---|---|
 | a scale for each row, bound on the dot product (as in greedy's kernels) | convert, multiply, compare | grows with the vectors' lengths |
-| **one grid for points and picks, bound on the distance** | one integer maximum | grows with the distance itself |
+| **one grid for points and picks, bound on the distance** | read one sign | grows with the distance itself |
 
 We built the second. One scale for all rows looks worse at first, since outliers must be clipped. But clipping both sides to
 one box never moves two vectors apart, so it adds nothing to the bound. Nor do centring, rotating or projecting. Only
@@ -50,21 +50,77 @@ earlier picks are dropped from their lists.
 The last rows remain slow. Seen from a long vector, thousands of short picks are equally far to within the grid's step. A
 scale for each row would serve that case, at a cost to all the others.
 
-## Long vectors
+## Multiplying less
 
-VNNI does exactly four times the multiplications of float32, and at 768 dimensions BLAS is near its peak. So a full integer
-screen cannot be much more than 4x, and with its float64 checks it was 3.8x to 4.2x. The only way on is to multiply less.
-When enough work remains, a trial projects the codes on their main axes, and a narrower screen runs in front of the full one
-for those points that it serves.
+VNNI does exactly four times the multiplications of float32. A loop of nothing else needs 1.6 to 1.7 s for a partition at 64
+dimensions, and the whole pass took 1.8 to 2.0. So the only way on is to multiply less. `experiments/scoring_bounds.py` simulates
+each exact bound with real picks and the bars that hold at each rank. Random picks mislead: they leave points farther away.
 
-| 200,000 x 50,000, float16, seconds | full screen | with the narrow one | axes used |
-|---|---|---|---|
-| benchmark corpus, 768 | 25.3 | 21.3 | half |
-| Fashion-MNIST pixels and shifted copies, 784 | 25.3 | 17.4 | a fifth |
+| share of the full screen that is left, benchmark corpus | 64 dimensions | 768 |
+|---|---|---|
+| cells of 4, 16 or 64 picks, by angles, with no overhead counted | 0.81, 0.88, 0.92 | 1.05, 1.03, 1.01 |
+| the first main axes, as many for all points | 0.76 | 0.55 |
+| **the first main axes, as many as each point needs** | 0.64 | 0.32 |
+| the same, with the lengths of the remainders | 0.63 | 0.31 |
 
-A dense simulation had promised 0.54 and 0.25 of the time. It used exact axes and bars from late in the pass, and left out
-the first 4,096 picks, the projection and cache misses. At 64 dimensions it promised only 0.82, so short vectors skip the trial. On
-data with no main axes the trial declines.
+Cells fail because a point is some 45 degrees from its pick and only 85 from any other, and picks are spread out by design. The
+remainders' lengths add nothing, since they are nearly equal. What differs is the points' reach: some need 96 axes of 768, others 336.
+
+The first release had one width for all, and none for short vectors. Now there is a ladder of widths, each a prefix of one code. A
+trial on 96 points chooses its ends, or declines. No model places a point on it. After each stage, half as long as all before it, a
+point moves a rung by how many picks it let through that the full codes then refused. Halving or doubling the thresholds changes
+the time by less than the noise. The axes come from NumPy's `eigh`, which replaced a rough iteration in C++.
+
+| 200,000 x 50,000, real picks, CPU seconds, side by side | one width or none | ladder |
+|---|---|---|
+| benchmark corpus, 64 | 1.82 | 1.60 |
+| the same, AVX2 | 7.0 | 3.9 |
+| benchmark corpus, 768 float16 | 14.6 | 9.7 |
+| the same, AVX2 | 88 | 28 |
+| token embeddings, 384 float16 | 8.8 | 5.4 |
+| no main axes, 768 float16, 60,000 points | 7.9 | 7.4 |
+
+Every gain and nearest pick kept its bits. The AVX2 rows also gained F16C and FMA: float16 had been widened by hand.
+
+At 64 dimensions with VNNI the simulation's 0.64 became 0.88. The products did fall to about 1.0 s. But there a pair costs half a
+cycle, and one that passes in vain about 60 cycles, where we had guessed 20. What went wrong on the way:
+
+- A tile that branched on its hits would mispredict all the time, so it stores sign bits, which are read afterwards. We blamed the
+  stores that listed hits for the rest, and removing them gained nothing. It was cache misses on the full codes: prefetching
+  those while the next tile runs gained 7%.
+- A saturating difference in the second check was a valid bound, but so loose at 768 dimensions that float64 took 2.4 s more.
+- Near copies of 20,000 vectors took three times as long. The trial saw final reaches, and points that had not yet met their copy
+  passed every pick. Now it takes reaches halfway, a point enters only within a reach that the trial found to work, and a
+  point with too many misses starts its stage again on the full screen. A pick seen twice is no record, so that is safe.
+- With 16 threads, 64 dimensions went from 0.24 to 0.34 s, because one thread sorts the points onto rungs. The trial now counts that.
+
+### Cheaper products
+
+`experiments/screen_loops.cpp` times two loops that we left out. Neither was built into the pass.
+
+| seconds for 1e10 pairs, the loop alone | now | other |
+|---|---|---|
+| VNNI, 48 dimensions: Winograd's inner product for two words in three | 1.19 | 0.95 |
+| the same, 192 dimensions | 4.66 | 3.56 |
+| AVX2, 32 dimensions: sums that wrap in 16 bits | 2.43 | 2.08 |
+
+Winograd's trades a multiply for two adds, on ports that AMD leaves idle and Intel does not have. It needs 7-bit codes, whose
+error we estimate would take back half of the gain in wider rungs. Wrapping sums need a term for every 32 dimensions, and would
+save under a tenth of the pass.
+
+## Around the pass
+
+We expected decoding, replies and the last task to matter. In CPU time at the main job they do not: a partition spends 10 ms outside
+the pass, adding 32 replies takes 4 ms, and the last task 94 ms (570 at 768 dimensions), three quarters of it for the random subset.
+The rest of the 0.5 s after the slowest partition must be two dispatches and their pulls, of 26 and 41 MB. Counts in 32 bits would cut
+a quarter of the replies' bytes, perhaps 10 ms, and were left.
+
+Up to 8 picks skip the grid, and the first picks are screened one, one, two and four at a time, where all eight used to reach
+float64. With k = 1, 100 and 1,000, a partition went from 42, 97 and 179 ms to 10, 72 and 141.
+
+A filter that keeps 25 rows is scored in 1.3 ms, but the node first checks the whole file twice (4 ms; 21 at 768), and joins the vectors
+if there are several segments (14 ms; 52 at 768). Vectors and attributes share one section and one digest, so reading only the
+filter's columns needs another file format, or a checked copy of them in memory. Neither is built.
 
 ## Sums
 
@@ -86,6 +142,3 @@ The first AVX2 loop widened codes to 16 bits, because the byte multiply saturate
 7-bit codes, four products fit in 16 bits, so eight dimensions take five instructions instead of eight. The rounding error
 doubles and more pairs reach float64, yet against 50,000 picks 40,000 x 64 went from 2.06 to 1.38 s, and 4,000 x 768 from 2.67
 to 1.77.
-
-Not tried: confining each block of coordinates to a ball, which is as free in the bound as a box, would allow longer sums in
-16 bits.
