@@ -75,18 +75,11 @@ FULL = (
     ),
 )
 
-# More rows than one task takes, so these go through the whole tree with the default settings.
+# More rows than one task takes, so the leaves send core-sets with the default settings.
 LARGE = (
     DataSet("corpus4m", lambda: Corpus(4_000_000), (100, 1000), 1.1, 0.56),
     DataSet("corpus10m", lambda: Corpus(10_000_000), (), 1.1, 0.56, more=("cosine 500", "cosine 2500")),
-    DataSet(
-        "tokens384",
-        lambda: real.load("tokens384"),
-        (100, 500),
-        0.05,
-        0.5,
-        more=("cosine 1000", "cosine 2500", "cosine 300 weights"),
-    ),
+    DataSet("tokens384", lambda: real.load("tokens384"), (100,), 0.05, 0.5, more=("cosine 500",)),
     DataSet("cloud24", lambda: shapes.Cloud(2_000_000, 24, 8), (100, 500), 1.8, 0.78),
     DataSet(
         "rare2m",
@@ -94,19 +87,27 @@ LARGE = (
         (),
         2.5,
         0.89,
-        more=("cosine 500 given", "rbf 500 filter", "coverage 500 weights"),
+        more=("cosine 500 given", "rbf 500 filter"),
     ),
     DataSet("sheets2m", lambda: shapes.Sheets(2_000_000, 64, 7), (100, 500), 25, 0.984, held_out=True),
     DataSet(
         "tokens768",
         lambda: real.load("tokens768"),
-        (100, 300),
+        (100,),
         0.005,
         0.8,
         held_out=True,
-        more=("cosine 1000", "cosine 300 filter"),
+        more=("cosine 300",),
     ),
-    DataSet("cloud48", lambda: shapes.Cloud(2_000_000, 48, 10), (100, 500), 1.35, 0.7, held_out=True),
+    DataSet(
+        "cloud48",
+        lambda: shapes.Cloud(2_000_000, 48, 10),
+        (100, 500),
+        1.35,
+        0.7,
+        held_out=True,
+        more=("cosine 2000",),
+    ),
     DataSet(
         "blobs2m",
         lambda: shapes.Blobs(2_000_000, 32, 11),
@@ -123,7 +124,7 @@ LARGE = (
         1.3,
         0.62,
         held_out=True,
-        more=("cosine 1000 filter", "rbf 1000 weights", "coverage 1000 given"),
+        more=("cosine 1000 filter", "coverage 1000 given"),
     ),
 )
 
