@@ -146,8 +146,8 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select("`--exclude` 10% of the rows", ["--exclude", "many.txt"], exclude=lists["many"])
     select("`--weight`", ["--weight", "day"], weight="day")
     select("`--columns`", ["--columns", "source,day"], columns=["source", "day"])
-    select("`--balance`, 365 groups", ["--balance", "day"], balance="day")
-    select("`--stratify`, a few groups", ["--stratify", "source"], stratify="source")
+    select("`--balance`, 365 equal groups", ["--balance", "day"], balance="day")
+    select("`--stratify`, 40 uneven groups", ["--stratify", "source"], stratify="source")
     roles = ["--represent", "day = 0", "--candidates", "day > 0"]
     select("`--represent` 0.3% of the rows", roles, represent="day = 0", candidates="day > 0")
     select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")

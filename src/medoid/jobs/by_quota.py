@@ -22,7 +22,7 @@ from medoid.jobs.score import Round
 from medoid.jobs.strata import GROUP, RANK
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.jobs.tree_tasks import _problem as problem_of
+from medoid.jobs.tree_tasks import problem_of
 from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR
@@ -168,7 +168,9 @@ def _groups(
 
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
-    if (found := small.picks(problem, rows.vectors, weight)) is not None:
+    with small.in_turn(len(rows) ** 2):
+        found = small.picks(problem, rows.vectors, weight)
+    if found is not None:
         return rows[found]
     sample = root.with_own_demand(
         problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])

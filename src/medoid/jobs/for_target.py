@@ -22,7 +22,7 @@ from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.jobs.tree_tasks import _problem as problem_of
+from medoid.jobs.tree_tasks import problem_of
 from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree import target

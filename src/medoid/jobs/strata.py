@@ -15,10 +15,13 @@ from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Objective
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.schema import VECTOR, to_matrix
+from medoid.tree.small import in_turn
 
 GROUP = "$group"
 RANK = ("$turn", "$number")
 """Picks that come from several tasks are listed in the order of these columns."""
+
+_SETUP_PICKS = 256  # a row costs as much to prepare as to compare with so many picks
 
 
 def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
@@ -63,7 +66,8 @@ def cover(
     for rows, own in zip(*groups, strict=True):
         if len(rows):
             weight = None if weights is None else weights[rows]
-            part = exact.cover(objective, vectors.take(rows, axis=0), centres[own], weight, threads)
+            with in_turn(len(rows) * (len(own) + _SETUP_PICKS)):
+                part = exact.cover(objective, vectors.take(rows, axis=0), centres[own], weight, threads)
             gains[own], nearest[rows] = part.gains, own[part.nearest]
             similarity[rows], closeness[rows] = part.similarity, part.closeness
     return Cover(gains, nearest, similarity, closeness)

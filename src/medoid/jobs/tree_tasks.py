@@ -30,7 +30,7 @@ _NONE = np.empty(0, np.int64)
 
 def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
-    order, problem = msgspec.msgpack.decode(task.params, type=LeafOrder), _problem(job, inputs)
+    order, problem = msgspec.msgpack.decode(task.params, type=LeafOrder), problem_of(job, inputs)
     keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
     rows, weight = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
     share, own = Candidates.of(rows), np.ones(len(rows)) if weight is None else weight
@@ -85,7 +85,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
-    order, problem = msgspec.msgpack.decode(task.params, type=MergeOrder), _problem(job, inputs)
+    order, problem = msgspec.msgpack.decode(task.params, type=MergeOrder), problem_of(job, inputs)
     received = _joined(inputs.pulled[: order.intake.pulls])
     candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received)
     _check(order.intake, len(candidates), len(sample))
@@ -109,7 +109,7 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def run_root(job: Job, task: Task, inputs: Inputs) -> Output:
-    order, problem = msgspec.msgpack.decode(task.params, type=RootOrder), _problem(job, inputs)
+    order, problem = msgspec.msgpack.decode(task.params, type=RootOrder), problem_of(job, inputs)
     sets, judges = (_after_mergers if order.mergers else _after_leaves)(job, inputs, problem, order)
     if judges is not None:
         if order.has_finalist:
@@ -179,7 +179,7 @@ def _by_region(
     return router.home(picked), visits, np.bincount(region, need, order.buckets)
 
 
-def _problem(job: Job, inputs: Inputs) -> Problem:
+def problem_of(job: Job, inputs: Inputs) -> Problem:
     """A job with given points has every task pull them last."""
     given = to_matrix(unpack(inputs.pulled[-1][0])["given"][VECTOR]) if job.attachments.get("given") else None
     return Problem(objective_of(job.request), job.request.k, job.request.seed, given, inputs.threads)

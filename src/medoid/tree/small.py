@@ -1,5 +1,8 @@
 """Greedy for one of many small groups. A root's least effort on each would dwarf the rest of the job."""
 
+import threading
+from contextlib import AbstractContextManager, nullcontext
+
 import numpy as np
 
 from medoid.greedy.demand import Demand, Residual
@@ -14,6 +17,13 @@ _MATRIX_ROWS, _MATRIX_PICKS = 2048, 64
 _FULL_EFFORT_ROWS = 40_000  # with effort in step with the rows, a search still samples two fifths of them
 _LEAST_EFFORT = 1 / 8
 _TRIAL_ROWS = 8192
+_BRIEF_PAIRS = 250_000
+_TURN = threading.Lock()
+
+
+def in_turn(pairs: int) -> AbstractContextManager:
+    """Brief work is mostly Python. Threads that do it at once spend their time passing the GIL around."""
+    return _TURN if pairs < _BRIEF_PAIRS else nullcontext()
 
 
 def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarray | None:
