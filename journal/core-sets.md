@@ -126,6 +126,22 @@ would be quietly worse, so the mergers take more.
 One greedy for the first 1,024 picks left the first ten at 0.62 to 0.75 of a short job's gap, since it spends little on them. A search
 of its own for 10, 100 and 1,000 gives 1.00, 0.98 and 0.89, and 1.01 at 10,000 (10M rows, k = 50,000), for 0.3 CPU s.
 
+## Sizes in between
+
+Everything above was tuned at 4,000 rows a pick. The first run on a cluster, 3.6M rows with k = 50,000, was 0.09 of the gap under version 1:
+its sample was small enough for the root, which had no time to search it for so many picks. A large k now always gets edges. Their
+listing then took four times version 1's mergers, so regions also follow k. And 8 picks a pick from eight leaves lost 0.02.
+
+| rows, k, partitions | version 1 | now | leaves and mergers, CPU s: then, now |
+|---|---|---|---|
+| 1.5M, 10,000, 8 | 970,862 | 971,247 | 21, 21 |
+| 1.5M, 50,000, 8 | 1,037,376 | 1,038,000 to 1,039,000 | 23, 55 to 105 |
+| 1.5M, 200,000, 8 | 1,115,586 | 1,114,200 to 1,115,600 | 24, 66 to 158 |
+| 3.6M, 50,000, 72 | 2,492,222 | 2,498,400 | not taken, 120 to 150 |
+
+The ranges run from many regions to eight; the setting kept lies between. **With few rows a pick this tree is slower than shuffling
+every row,** and that is the next thing to mend: the edges are listed by comparing all pairs, where cells would skip most.
+
 ## What it costs elsewhere
 
 - With 128 rows a pick (6.4M, 32 partitions, k = 50,000) the sample is half of the data. The value is 4,448,000 against 4,443,648, but

@@ -55,7 +55,11 @@ class Sizes:
         """The sampled demand, unless hubs call for more."""
         small = min(TUNING.small_rows_per_pick * self.k, TUNING.small_rows)
         return max(
-            min(TUNING.rows_per_pick * self.k, TUNING.most_rows, int(self.shares.sum()) // 2),
+            min(
+                TUNING.rows_per_pick * self.k,
+                TUNING.most_rows,
+                max(int(self.shares.sum()) // 2, TUNING.least_rows_per_pick * self.k),
+            ),
             small,
             TUNING.least_rows,
         )
@@ -81,11 +85,8 @@ class Sizes:
         most = k + bisect.bisect(range(k + 1, largest + 1), self.room, key=self.sent)
         small = min(TUNING.small_candidates_per_pick * k, TUNING.small_candidates)
         wanted = max(TUNING.candidates_per_pick * k, small, TUNING.least_candidates)
-        enough = max(
-            leaves * k,
-            TUNING.shortlist_per_pick * k + TUNING.shortlist_extra,
-            TUNING.least_candidates,
-        )
+        few = max(TUNING.shortlist_per_pick * k, min(TUNING.long_shortlist * k, int(self.shares.sum()) // 4))
+        enough = max(leaves * k, few + TUNING.shortlist_extra, TUNING.least_candidates)
         picks = min(most, -(-min(wanted, enough) // leaves))
         whole = largest if self.shares.sum() <= self.whole else min(most, self.whole // leaves)
         rows, judges, edges = (-(-count // leaves) for count in (self.rows, TUNING.judge_rows, self.edges))
@@ -98,9 +99,9 @@ class Sizes:
             return 0
         if not self.by_region:
             return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
-        least, most = TUNING.regions
+        most = TUNING.regions[1]
         picks, rows = self.sent(quota.picks), int(self.shares.sum())
-        wanted = min(max(picks // TUNING.merger_picks, rows // TUNING.region_rows, least), most)
+        wanted = min(max(picks // TUNING.merger_picks, rows // TUNING.region_rows, self._least_mergers), most)
         return min(max(wanted, 2 * picks // self.capacity), cell_count(rows, self.dim))
 
     def is_flat(self, eligible: int, picks: int, rows: int) -> bool:
@@ -114,13 +115,24 @@ class Sizes:
 
     def needs_edges(self, rows: int) -> bool:
         """Whether the sample is too large for the root, so that the mergers must list the edges."""
-        return self.by_region and min(rows, int(self.shares.sum())) > TUNING.root_rows
+        is_large = min(rows, int(self.shares.sum())) > TUNING.root_rows or self.k > TUNING.root_picks
+        return self.by_region and is_large
 
     def merger_picks(self, picks: int, buckets: int) -> int:
         """What a merger should take, of `picks` in all. Each part of a bucket takes all its demand."""
-        least, most = TUNING.regions
-        wanted = min(max(picks // TUNING.merger_picks, least), most, self.most_mergers // 2, buckets)
+        most = TUNING.regions[1]
+        wanted = min(
+            max(picks // TUNING.merger_picks, self._least_mergers), most, self.most_mergers // 2, buckets
+        )
         return min(self.capacity, -(-picks // max(wanted, 2)))
+
+    @property
+    def _least_mergers(self) -> int:
+        """A merger compares every offer with every row to list the edges, so its offers must be few."""
+        most = cell_count(int(self.shares.sum()), self.dim) // TUNING.cells_per_region
+        return max(
+            TUNING.regions[0], min(self.k // TUNING.picks_per_region, most) * self.needs_edges(self.rows)
+        )
 
     def fits(self, picks: int) -> bool:
         return picks <= self.room

@@ -18,10 +18,14 @@ class Tuning:
     least_candidates: int = 65_536
     """What costs a small job nothing."""
     shortlist_per_pick: int = 8
+    long_shortlist: int = 32
     shortlist_extra: int = 16_384
-    """A few leaves see much of the data each, so this many picks do in place of k from each."""
+    """A few leaves see much of the data each, so they need not send 250 picks a pick: the long list does,
+    up to a quarter of the rows, and never less than the short one."""
     rows_per_pick: int = 150
     """Sampled demand. For the same bytes, 200 with fewer visits lose 0.005 of the gap."""
+    least_rows_per_pick: int = 64
+    """Half of a small snapshot does for a sample, unless that is less than this."""
     small_rows_per_pick: int = 800
     small_rows: int = 2_000_000
     """More demand, for up to 0.01 of the gap, as long as it comes to no more than this."""
@@ -77,10 +81,17 @@ class Tuning:
     """About half a second of greedy. Smaller mergers cost more in requests and borders than they save."""
     region_rows: int = 800_000
     """Regions are fixed before the leaves run, and must do even if these send every row."""
+    picks_per_region: int = 500
+    cells_per_region: int = 16
+    """If the root gets edges. Larger regions take longer to list them, and smaller ones lose at the
+    borders.
+    """
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
     root_rows: int = 2_200_000
     """The largest sample that a root searches itself. For a larger one the mergers list the edges."""
+    root_picks: int = 12_000
+    """With more, the root has no time to search the sample well, however small it is."""
     pool_per_pick: float = 2.5
     """Offers that the root takes. At 1.7 it loses 0.008 of the gap, and at 3.5 it gains 0.001."""
     small_pool_per_pick: int = 8
