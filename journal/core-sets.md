@@ -112,6 +112,13 @@ The first version reached 0.97 to 1.00 on the five known instances. A search by 
 | all stars in two regions | 0.53 | a merger offered its due, which went by rows | offer more while the last offer beats an average pick |
 | weight only on rows next to a given point | 0.47 | the trial of int8 ignored weights | draw the trial by what is at stake |
 
+The first cure was not whole. The root found the hubs, and then rounded its judges, which showed "beyond doubt" that a leaf's set of
+near misses was better: 0.015. Judges now keep their precision.
+
+The same search showed held-out curved sheets falling from 0.95 to 0.89 under `coverage` after the tuning. Version 1 had met this and we had
+deleted its cure: a merger asked for a thousand offers hurries over the dozen that count. On another seed of those sheets, at k = 100, a
+search of their own took the value from 205,000 to 208,400, and a larger sample to 211,900 (random: 46,000). Under `rbf` a pool of 24 k gained 0.015.
+
 Unrounded rows triple the bytes of a job that sends every row. Two known instances then no longer fitted 32 GB in process. Larger regions
 halved the copies, and the in-process runner now admits tasks by memory. Float16 would have been cheaper, but only moves the hole.
 

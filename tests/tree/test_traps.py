@@ -18,6 +18,7 @@ KINDS = {
     "a given blob": {"star": 20, "blobs": 1, "blob_role": "given"},
     "small stars": {"star": 3, "k": 300, "rows": 120_000},
     "stars just under the threshold": {"star": 200, "misses": 100, "margin": 0.002},
+    "the same, with a leaf's own set among the finalists": {"star": 100, "misses": 300, "margin": 0.0005},
     "stars that share one region": {
         "dim": 32,
         "k": 3000,

@@ -103,6 +103,8 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True):
     """Of the gains that it reports."""
     bar: float = math.inf
     """An offer that gains more is worth making, whatever the merger's due."""
+    first: int = 0
+    """A generous guess at how many of its offers the root will pick."""
     is_home: bool = True
     """False if another merger answers for the same region's rows."""
 

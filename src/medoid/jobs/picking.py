@@ -250,7 +250,14 @@ class _Planner:
                 sampled
             )
             part, is_home = intake.rows / max(sampled, 1), load.buckets not in homes
-            work.append((pulls, MergeOrder(intake, offers, earned, part, room, unit, bar, is_home)))
+            work.append(
+                (
+                    pulls,
+                    MergeOrder(
+                        intake, offers, earned, part, room, unit, bar, int(2 * sizes.k * due) + 1, is_home
+                    ),
+                )
+            )
             homes.add(load.buckets)
         return work
 

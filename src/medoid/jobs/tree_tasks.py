@@ -91,7 +91,9 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
     _check(order.intake, len(candidates), len(sample))
     demand, judges = merge.apart(sample, order.is_home)
     care = Evidence(problem.objective, problem.k, order.earned).care(order.part)
-    offers, worth = merge.offers(problem, candidates, demand, order.offers, order.bar, care, order.room > 0)
+    offers, worth = merge.offers(
+        problem, candidates, demand, order.offers, order.first, order.bar, care, order.room > 0
+    )
     worth, counts = (worth / order.unit).astype("<f4"), _NONE
     table = candidates[offers.picks.index].to_table().append_column("worth", pa.array(worth))
     if order.room:

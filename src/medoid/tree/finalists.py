@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from medoid.greedy.demand import Residual
 from medoid.greedy.greedy import greedy
+from medoid.kernels import search
 from medoid.kernels.codes import scramble
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.problem import Problem
@@ -26,7 +27,9 @@ def contenders(problem: Problem, sets: dict[str, Candidates], judges: Sample) ->
             distinct[name] = picks
     if len(distinct) == 1:
         return distinct
-    sites = {name: judges.space.encode(picks.vectors, problem.threads) for name, picks in distinct.items()}
+    # Rounded codes find each judge's nearest pick. The loss is taken as exactly as the judge came.
+    rounded = judges.rounded(problem, len(full))
+    sites = {name: rounded.space.encode(picks.vectors, problem.threads) for name, picks in distinct.items()}
     residual, _ = Residual.of(judges.demand(), problem.objective)
     order = np.argsort(scramble(np.arange(len(judges))))
     # A few heavy rows can decide, and a part of the judges would not show that it lacks them.
@@ -35,11 +38,11 @@ def contenders(problem: Problem, sets: dict[str, Candidates], judges: Sample) ->
     )
     losses, start, stop = dict.fromkeys(sites, np.empty(0)), 0, _FIRST_JUDGES if is_even else len(judges)
     while start < len(judges) and len(losses) > 1:
-        some = residual.take(order[start:stop])
+        some, codes = residual.take(order[start:stop]), rounded.codes[order[start:stop]]
         for name in losses:
-            losses[name] = np.append(
-                losses[name], some.served(sites[name], problem.threads)[0].loss * some.weight
-            )
+            nearest = distinct[name].vectors[search.nearest(codes, sites[name], problem.threads)[0]]
+            loss = problem.objective.loss(search.row_distances(some.codes, judges.space.encode(nearest)))
+            losses[name] = np.append(losses[name], np.minimum(loss, some.loss) * some.weight)
         best = min(losses.values(), key=lambda loss: loss.cumsum()[-1])
         losses = {name: loss for name, loss in losses.items() if not _surely_positive(loss - best)}
         start, stop = stop, stop * _GROWTH

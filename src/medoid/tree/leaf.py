@@ -74,7 +74,11 @@ def coreset(
             picks = None if hubs is None else _distinct([picks, hubs, greedy.seeds], len(vectors))
     picks = everything if picks is None else picks
 
-    count = max(quota.rows, -(-evidence.rows // quota.leaves))
+    count = max(
+        quota.rows,
+        -(-evidence.rows // quota.leaves),
+        TUNING.sharp_rows // quota.leaves * (not problem.objective.smooth),
+    )
     sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
     rows["weight"] *= unit
     near = opening.take(held_out)

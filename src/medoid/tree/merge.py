@@ -1,6 +1,7 @@
 """The middle level: greedy on the leaves' picks of one region, or on a random part of them."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -33,6 +34,7 @@ def offers(
     candidates: Candidates,
     sample: Sample,
     count: int,
+    first: int,
     bar: float,
     care: Care | None,
     has_edges: bool,
@@ -40,7 +42,7 @@ def offers(
     """`count` picks or, while the last is worth more than `bar`, more. And what each is worth, which never
     rises.
 
-    The root takes a prefix, so an offer is worth as much as any after it.
+    The root takes a prefix, so an offer is worth as much as any after it. About `first` will be taken.
     """
 
     def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
@@ -55,11 +57,19 @@ def offers(
             count,
             TUNING.merger_effort * (1 if has_edges or problem.k > TUNING.small_pool else 2),
         )
+        search = partial(greedy, objective=objective, effort=effort, care=care, threads=problem.threads)
+        head, rest = (
+            search(codes, demand, k=0 if objective.smooth else min(first, count)),
+            np.arange(len(codes)),
+        )
+        if len(head.index):
+            # Under a threshold the first picks are the ones that count, and a long search hurries over them.
+            rest = np.delete(rest, head.index)
+            codes, demand = codes[rest], replace(demand, loss=head.loss)
         while True:
-            picks = greedy(
-                codes, demand, objective, wanted, effort=effort, care=care, threads=problem.threads
-            )
-            if wanted >= min(problem.k, len(codes)) or picks.gain[-1] <= bar:
+            more = search(codes, demand, k=wanted - len(head.index))
+            picks = head.then(replace(more, index=rest[more.index]))
+            if len(picks.index) >= min(problem.k, len(candidates)) or picks.gain[-1] <= bar:
                 return picks
             wanted = min(_GROWTH * wanted, problem.k)
 

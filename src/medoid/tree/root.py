@@ -76,7 +76,7 @@ def choose(
         return replace(picks, index=order[picks.index], owner=owner)
 
     found = solve(problem, candidates, sample if is_paired else sample.having(Role.HOME), k, run, is_paired)
-    return found.picks, _judges(problem, sample).moved_to(found.sample.space, threads)
+    return found.picks, _judges(problem, sample)
 
 
 def _refined(pool: Codes, demand: Demand, opening: Residual, k: int, threads: int) -> Picks:

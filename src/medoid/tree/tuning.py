@@ -31,6 +31,8 @@ class Tuning:
     """More demand, for up to 0.01 of the gap, as long as it comes to no more than this."""
     least_rows: int = 131_072
     """With few picks, candidates differ by less than a smaller sample's noise."""
+    sharp_rows: int = 1_000_000
+    """The same under a threshold, where a row counts for all or nothing. It gains 0.02 of the gap."""
     most_rows: int = 16_000_000
     """What the root's graph has room for."""
     judge_rows: int = 65_536
@@ -94,9 +96,9 @@ class Tuning:
     """With more, the root has no time to search the sample well, however small it is."""
     pool_per_pick: float = 2.5
     """Offers that the root takes. At 1.7 it loses 0.008 of the gap, and at 3.5 it gains 0.001."""
-    small_pool_per_pick: int = 8
+    small_pool_per_pick: int = 24
     small_pool: int = 20_000
-    least_pool: int = 2048
+    least_pool: int = 4096
     """A small job can afford more."""
     offers_per_place: float = 2.5
     """A region may deserve far more of the pool than its due."""
