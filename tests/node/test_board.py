@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import random
 import signal
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -90,13 +91,14 @@ def keep_spare_pages(folder, ready, leave):
             ready.set()
             await asyncio.to_thread(leave.wait)
 
-    asyncio._set_running_loop(None)
-    asyncio.run(idle())
+    # Only being asked may make it shrink, or a slow test would find the pages gone already.
+    with mock.patch("medoid.node.box.board._LOOK_EVERY", 3600):
+        asyncio.run(idle())
 
 
 @pytest.mark.parametrize("dead", [False, True])
 async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dead):
-    context = multiprocessing.get_context("fork")
+    context = multiprocessing.get_context("spawn")  # a fork would fill the gaps in this process's heap
     ready, leave = context.Event(), context.Event()
     neighbour = context.Process(target=keep_spare_pages, args=(tmp_path, ready, leave))
     neighbour.start()
