@@ -223,3 +223,25 @@ def test_a_download_that_gets_further_each_time_is_not_given_up(serve):
     cuts = iter([*(len(body) * part // 10 for part in range(1, 10)), None])
     server = serve(lambda call: call.answer(200, body, cut=next(cuts)))
     assert pa.concat_tables(download(Transport([server.url], None), "/v1/x")) == table
+
+
+def test_overload_does_not_multiply_large_writes(serve):
+    release = threading.Event()
+    servers = [serve(lambda call: (release.wait(), ok(call))) for _ in range(4)]
+    transport = Transport([server.url for server in servers], None)
+    with ThreadPoolExecutor(8) as pool:
+        writes = [
+            pool.submit(transport.call, "POST", "/v1/x", body=bytes(1 << 20), expect=0) for _ in range(8)
+        ]
+        threading.Event().wait(2)
+        sent = sum(len(server.seen) for server in servers)
+        release.set()
+    assert [write.result() for write in writes] == ["ok"] * 8
+    assert sent <= 8 + 3  # only one of them is copied
+
+
+def test_every_large_write_gets_past_a_paused_coordinator(serve, paused):
+    transport = Transport([paused, serve(ok).url], None)
+    with ThreadPoolExecutor(6) as pool:
+        writes = [pool.submit(transport.call, "POST", "/v1/x", body=bytes(1 << 20)) for _ in range(6)]
+    assert [write.result() for write in writes] == ["ok"] * 6

@@ -2,6 +2,7 @@
 
 A request that changes anything carries a name, under which it takes effect once. So one that fails is sent
 again, and one whose coordinator has gone silent is also sent to the next: the first answer wins.
+Overload looks like silence, so copies of large requests are rationed: they would add to it.
 """
 
 import itertools
@@ -32,6 +33,7 @@ _FIRST_CONTACT = 2.0  # the same, if no coordinator has ever accepted a connecti
 _CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked whether it is alive
 _PING_TIMEOUT = 1.0
 _SHUN = 10.0  # seconds for which a coordinator that failed is tried last
+_LARGE = 1 << 20  # bytes
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
 _STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=None)  # a whole job may run before the first byte
 _STREAM_SILENCE = 60.0  # after that; nothing else notices a pause in mid-stream
@@ -80,6 +82,7 @@ class Transport:
         self._turn = random.randrange(len(self.urls))
         self._shunned_until = dict.fromkeys(self.urls, 0.0)
         self._contacted = False
+        self._copying: dict[int, object] = {}  # for each process, the one large request that may be copied
         self._now = LONG_AGO
 
     @property
@@ -139,6 +142,9 @@ class Transport:
                 if turn > 1 and time.monotonic() - began > patience:
                     break
                 time.sleep(min(0.05 * turn, 1.0) * random.random())
+            finally:
+                if self._copying.get(os.getpid()) is request:
+                    del self._copying[os.getpid()]
         raise Unavailable(f"what {method} {path} would change keeps changing: try again")
 
     def _race(self, request: _Request, patience: float, limit: float, expect: float) -> BaseHTTPResponse:
@@ -149,7 +155,7 @@ class Transport:
         failures = 0
         ask_another = True
         while True:
-            if ask_another and (url := self._next_url(busy=running)):
+            if ask_another and self._may_send(request, running) and (url := self._next_url(busy=running)):
                 running[url] = time.monotonic()
                 threading.Thread(target=self._attempt, args=(url, request, outcomes), daemon=True).start()
             try:
@@ -181,6 +187,14 @@ class Transport:
                 raise problem or Unavailable(
                     f"no coordinator answered in {now - began:.0f} s; tried {', '.join(self.urls)}"
                 )
+
+    def _may_send(self, request: _Request, running: Mapping[str, float]) -> bool:
+        """Only one large request at a time has copies, and each further one waits twice as long."""
+        if not running or len(request.body or b"") < _LARGE:
+            return True
+        first, last = min(running.values()), max(running.values())
+        is_due = time.monotonic() - last >= last - first
+        return is_due and self._copying.setdefault(os.getpid(), request) is request
 
     def _next_url(self, busy: Mapping[str, float]) -> str | None:
         """Coordinators take turns. Those that failed lately come last, the longest ago first."""
