@@ -115,6 +115,7 @@ def main() -> None:
     parser.add_argument("--plot", type=Path)
     options = parser.parse_args()
     runs = [json.loads(line) for line in RUNS.read_text().splitlines()]
+    runs = [run for run in runs if run.get("algorithm", 1) == 1 and "where" not in run]  # what is modelled
     coefficients = fit([run for run in runs if run.get("fit")])
     print("points      dim  k       cores  fitted   then the run and the model: seconds, GB merged, GB peak")
     for run in runs:

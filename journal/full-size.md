@@ -74,7 +74,7 @@ On 200M points k = 10 took 2.9 s, k = 1,000 took 3.5 s, and k = 100 took 11.2 s.
 serve hardly anyone, and it judged that on the twenty-fourth of the share that it had searched. So all 58 GB were shuffled.
 With the evidence scaled to the share the job takes 4.2 to 4.6 s. It cost quality: 93,389,897 against 93,657,985.
 
-## What is left
+## What was left in 0.1.0
 
 - **Small jobs under load** miss their 5 s. Alone they take 3 to 5 s, since each reads all 1,000 partitions twice, at 0.3 to 0.7
   CPU seconds a partition. We guessed that the three coordinators were the limit. With 27 the median was about the same, but
@@ -90,3 +90,42 @@ With the evidence scaled to the share the job takes 4.2 to 4.6 s. It cost qualit
   and a higher value. All processes had just been restarted, and a dropped collection was being deleted. We did not have the
   machines long enough to tell that from a real loss. The 100 nodes also went from 9.5 s to 14.4 to 17.5 s. Part of that is the
   mergers' greater effort, and part the hosts: the same import fell from 327 to 190 MB/s, and unchanged scoring rose from 3.3 to 4.3 s.
+
+## The core-set tree beside 0.1.0
+
+Both ran on the same 125 machines, taking turns: 43c146e took 0.53 of 05bc88b's time, by medians. The aims were a half, and 6 s.
+
+**Imports collapsed first.** 25 importers on three coordinators sent 33 GB in 280 s, while the coordinators' machines counted 265 GB received
+(some of it from earlier work). A client sends a write to another coordinator when it is slow or a ping takes a second. Under overload that
+is every write, and each copy slows the rest. Our wrong guess was that more coordinators would cure it. With 25 listed, an importer has 48
+writes open and 24 places to copy each: both releases, importing at once, stalled until etcd timed out.
+
+- *One coordinator for each importer:* no copies, and about a minute for the whole load, but no failover either.
+- **One large write at a time may have copies, and each further copy waits twice as long:** 425 MB/s on three coordinators, against 119.
+  A paused coordinator's writes still move, one after another. The coordinators still received 47 GB for 23 GB taken in. Part of that is
+  writes in flight when we stopped; the rest is not explained. 25 listed coordinators were not tried again.
+
+**Where the main job's 9.4 s go.** Its CPU time would fill 3 s.
+
+| Stage | Seconds | A task's median and slowest run | |
+|---|---|---|---|
+| leaf | 2.0 | 1.1, 1.9 | the slowest machines end it, despite about 40 backups |
+| merge | 1.1 | 0.3, 0.6 | and 0.3 s to pull |
+| root | 2.5 | 1.6 | and 0.9 s to pull 299 MB; it uses 4.5 CPU seconds while 124 machines idle |
+| score | 3.1, then 0.4 to add up | 1.6, 2.8 | as for the leaves |
+
+So the next bottlenecks are the root, and the slowest machines, which cost about 2 s over the two wide stages. Backups that begin at 1.2 times
+the median start too late to beat a machine that is 1.7 times slower. Smaller tasks that other holders can take would not have that limit.
+
+**What got worse.**
+
+- k = 10 costs the leaves 770 to 870 CPU seconds, against 290 for k = 100 and 200 in 0.1.0.
+- At k = 1,000 the root takes 1.9 to 2.6 s, against 0.55. It is the longest stage of most jobs in the teams' traffic too.
+- A narrow filter costs twice the CPU time that it did, for the same wall time.
+- 3.6M points in 72 partitions on 9 machines, k = 50,000, one run each: 9.8 s against 6.8, with 5.6 s in the root, and a value 0.74% lower
+  (2,473,785 against 2,492,222).
+- The snapshot after the import took 9 s, against 1.5. We do not know why.
+
+**Failures.** A machine paused in the merge added 3 s, over the 2 s allowed; the other five cases added at most 1.2 s. We meant to pause the
+root's own machine, found by its incoming traffic, but the test matched 12 machines in turn. That job took 28.6 s, and returned the same IDs.
+43c146e logged no traceback, in the collapse or afterwards.
