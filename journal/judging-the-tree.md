@@ -74,7 +74,8 @@ Attacks that we expected to work, and that did not:
 | Under `rbf`, spokes that score 0.005 lie outside the radius that is searched. | 1.00 |
 
 Commit efee578 brought the last three failures to 0.996 or more. The first stayed at 0.015, and at 0.055 with `margin=0.001`, but
-only where the job has mergers.
+only where the job has mergers. Commit f745d7c brought both to 1.000 (core-sets.md). After it the author reran these and five drawn
+recipes; there was no new search by anyone else.
 
 ## The two trees, on held-out data
 
@@ -84,8 +85,9 @@ only where the job has mergers.
 | 3e9d062, on the jobs that had a yardstick by then | 17 | 0.991 | 0 | 0.944 |
 | efee578 | 22 | 0.996 | 2 | 0.889 |
 | efee578, those in three rounds | 16 | 0.988 | 2 | 0.889 |
+| 969b7c9, after tuning on another seed of the sheets | 22 | 0.996 | 0 | 0.917 |
 
-So on these jobs the first tree was already better than its six held-out jobs had shown. Tuning between the last two commits
+So on these jobs the first tree was already better than its six held-out jobs had shown. Tuning between 3e9d062 and efee578
 gained up to 0.08 under `cosine`, and lost 0.03 to 0.06 on `sheets2m` under `rbf` and `coverage`. No tuning set has sheets.
 The held-out figures were seen between the commits, so the set is no longer strictly unseen.
 
