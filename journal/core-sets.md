@@ -153,5 +153,8 @@ every row,** and that is the next thing to mend: the edges are listed by compari
 
 - With 128 rows a pick (6.4M, 32 partitions, k = 50,000) the sample is half of the data. The value is 4,448,000 against 4,443,648, but
   leaves and mergers take 133 CPU s against about 90.
+- Small jobs on 200M rows are slower than before: 3.4 s against 2.1 at k = 10, and 4.3 to 5.2 against 3.7 at k = 1,000. At k = 10 a leaf takes
+  0.8 CPU s, half of it in a search for hubs, since ten picks earn about the 0.32 that is safe. Two thirds of it is lazy greedy on dense edges,
+  where a plain sum of gains would do. At k = 1,000 the root's swaps take 2 s.
 - In process, 1,000 tiny partitions spent 50 s passing the interpreter's lock between 16 threads. Short tasks now get few threads.
 - Most of the tuning was done on 12 eight-core machines, a setting on each. The same settings gave the same bits there as here.
