@@ -12,15 +12,18 @@ from medoid.errors import TooLarge
 
 def load(cluster, rows, partitions):
     collection = cluster.client().create_collection("points", dim=64, partitions=partitions)
-    for ids, vectors, _ in Corpus(rows).batches(50_000):
-        collection.insert(ids, vectors)
+    for ids, vectors, attributes in Corpus(rows).batches(50_000):
+        collection.insert(ids, vectors, **attributes)
     return collection
 
 
-def test_a_job_that_can_never_fit_is_refused_with_the_memory_that_it_needs(start_cluster):
-    collection = load(start_cluster(nodes=3, memory="64M"), 100_000, partitions=1)
-    with pytest.raises(TooLarge, match=r"needs --memory \d"):
-        collection.select(5_000, timeout=60)
+def test_a_job_that_can_never_fit_is_refused_at_submission_with_the_memory_that_it_needs(start_cluster):
+    cluster = start_cluster(nodes=3, memory="256M")
+    collection = load(cluster, 100_000, partitions=4)
+    with pytest.raises(TooLarge, match=r"the stage 'root' needs --memory 0.4G"):  # its leaves would fit
+        collection.submit(5_000)
+    assert not cluster.client().jobs()
+    assert len(collection.select(10, where="day = 3").ids) == 10
 
 
 def test_the_nodes_of_a_box_stay_within_its_memory(start_cluster):

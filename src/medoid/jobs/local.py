@@ -9,6 +9,7 @@ import psutil
 import pyarrow as pa
 
 from medoid.jobs import plan
+from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
 from medoid.kernels.threads import map_in_threads
@@ -33,10 +34,12 @@ def run(
     threads = threads or _usable_cores()
     tables = dict(attachments or {})
     job = msgspec.structs.replace(job, request=resolve(job.request, job.kind, job.schema))
-    if job.kind == "select" and "frame" not in tables:
-        tables["frame"] = frame_of(job, shares, threads, on_stage)
     lists = {name: len(table) for name, table in tables.items() if name != "frame"}
     job = msgspec.structs.replace(job, attachments=lists)
+    if job.kind == "select":
+        largest_sure_stage(job)  # refuses before any work is done
+        if "frame" not in tables:
+            tables["frame"] = frame_of(job, shares, threads, on_stage)
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}

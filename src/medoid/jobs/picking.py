@@ -40,6 +40,17 @@ def check_capacity(job: Job) -> None:
         raise sizes.refusal(sizes.sent(sizes.k))
 
 
+def least_root(job: Job, candidates: int) -> Stage:
+    """The root's memory at its least, if so many rows are eligible."""
+    sizes, costs = _sizes(job), Costs(job.schema.dim, job.attachments.get("given", 0))
+    if sum(job.rows) <= sizes.whole:
+        memory = costs.picking(candidates, candidates, 0)[0]
+    else:
+        picks = min(sizes.k, candidates)
+        memory = min(costs.picking(picks, 0, 0)[0], costs.root_of_graph(picks, 0, 0)[0])
+    return Stage(name="root", round=2, tasks=(Task(index=0, memory=memory),))
+
+
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     """The next stage of the tree, or None if the root is done."""
     if "root" in reports:

@@ -44,13 +44,17 @@ _SWEEPS = {
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     """The stage to run now, or None if the job is done. Raises BadRequest if it can never be done."""
-    stage = _next_stage(job, reports)
-    if stage is not None and (memory := max(task.memory for task in stage.tasks)) > TASK_MEMORY:
+    if stage := _next_stage(job, reports):
+        check_memory(stage)
+    return stage
+
+
+def check_memory(stage: Stage) -> None:
+    if (memory := max(task.memory for task in stage.tasks)) > TASK_MEMORY:
         raise TooLarge(
             f"a task of the stage {stage.name!r} would need {memory / 2**30:.1f} GiB of memory, and the "
             f"limit is {TASK_MEMORY // 2**30} GiB; use more partitions, fewer picks or shorter lists of IDs"
         )
-    return stage
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -61,7 +65,7 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
-    return _route(job).run_task(job, stage_name, task, inputs)
+    return route_of(job).run_task(job, stage_name, task, inputs)
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -84,7 +88,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _select(job: Job, reports: Reports) -> Stage | None:
-    route, given = _route(job), picking.given_pulls(job)
+    route, given = route_of(job), picking.given_pulls(job)
     if not reports and route is picking:
         picking.check_capacity(job)
     if given:
@@ -101,6 +105,6 @@ def _select(job: Job, reports: Reports) -> Stage | None:
     return score.next_stage(job, reports, round, (finalists, *given))
 
 
-def _route(job: Job) -> ModuleType:
+def route_of(job: Job) -> ModuleType:
     """The module with a select's `next_stage` and `run_task`, up to its stage "root"."""
     return by_quota if quota_column(job.request) else for_target if has_target(job.request) else picking

@@ -22,14 +22,16 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import digest_of
+from medoid.coordinator.jobs.placement import with_room
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, Unavailable
+from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, TooLarge, Unavailable
+from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.parameter import is_auto, without_auto
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request, resolve
-from medoid.jobs.tasks import Kind
+from medoid.jobs.tasks import Job, Kind
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
@@ -251,9 +253,20 @@ class Jobs:
                 ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.digest, kind, request, contents
             ),
         )
+        schema, rows = snapshot.schema, snapshot.rows
+        await self._check_memory(
+            record, Job(kind=kind, request=request, schema=schema, rows=rows, attachments=record.attachments)
+        )
         exists, pin = self._data.snapshots.pin(snapshot, job)
         async with self._data.blobs.staged(files) as (in_time, named):
             return record if await self.catalog.create(record, exists + in_time, pin + named) else None
+
+    async def _check_memory(self, record: JobRecord, job: Job) -> None:
+        try:
+            with_room(self._queries.sites.nodes().values(), largest_sure_stage(job))
+        except TooLarge:
+            if record.recompute or not await self.catalog.answered(record.digest):  # that would need none
+                raise
 
     async def _claim(self, record: JobRecord, sealing: float = 0) -> None:
         job, lease = record.info.job, self._context.lease.id
