@@ -30,6 +30,12 @@ six times its size reserved for a seal in place of four, three runs peaked at 66
 Outputs could fill half of the memory, and a lone task all of it, which made one and a half. Moving outputs to disk on demand would
 have been one more state. A fixed tenth for outputs needs none, and holds the main job's on a 32 GB machine.
 
+## Refusing at submission
+
+The first stage, the lookups and the scoring follow from the partitions' sizes. So does the root, if it takes every row. Otherwise
+it takes at least k picks, but its sample may be any size: given points or zero weights can leave the leaves almost nothing to draw.
+We refuse on those lower bounds. A *typical* size would refuse more jobs early, and some that would have run.
+
 ## Why the large job starved
 
 1. Quick tasks ran at niceness 4 and long ones at 14, which is nine parts of a core to one. Now it is two to one.
