@@ -168,6 +168,21 @@ Three leaks showed only on the way. Forgetting `--from` split the URL at its `@`
 description was cut short in mid-credential before it was stored. And the fingerprint was a fast hash of the URL, shown beside the rest of it,
 so a password could be guessed offline.
 
+## A download broke off after its headers
+
+Once in many runs the HTTP fuzzer got 4,395 bytes of a reply and then a broken connection. That is where the second partition starts in its
+snapshot's Parquet file. It had asked for a purge a moment before, and the steward retired the snapshot between the two partitions: each was
+looked up in the catalog afresh. A drop, or the expiry of a deleted snapshot, did the same.
+
+| Option | Verdict |
+|---|---|
+| Pin the snapshot, as a job does | A `read` token and a slow reader could hold up a purge or a drop for days |
+| Read everything before the headers | A snapshot does not fit in memory |
+| Go on from the files where they last were | Chosen. They never change, and stay for half a minute. A purge still ends only when they are gone |
+
+Looking for other ways to fail after the headers found a second: a date beyond Python's years, such as a database's `infinity`, raised
+`OverflowError` in the JSON writer, in a result's columns and in a job's groups. A result without nulls gave it as a bare number.
+
 ## Runs that found nothing
 
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the

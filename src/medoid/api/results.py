@@ -16,6 +16,7 @@ from medoid.api.jobs import RESULT_KEY, Result, StageTrace
 from medoid.jobs.request import with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.tasks import Job
+from medoid.rows.attributes import as_list
 
 R = TypeVar("R", bound=Result)
 
@@ -66,8 +67,8 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
     """The Result in a result table, with its lists filled in."""
     result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
     own = len(RESULT_COLUMNS)
-    result.ids, result.gains, result.represents = (_as_list(column) for column in table.columns[:own])
-    result.columns = {name: _as_list(table[name]) for name in table.column_names[own:]}
+    result.ids, result.gains, result.represents = (as_list(column) for column in table.columns[:own])
+    result.columns = {name: as_list(table[name]) for name in table.column_names[own:]}
     return result
 
 
@@ -88,7 +89,7 @@ def with_public_names(table: pa.Table) -> pa.Table:
 def list_digest(ids: pa.Array | pa.ChunkedArray) -> str:
     """The size and digest of a set of IDs: enough to check, later, that a file holds the same set."""
     distinct = pc.unique(ids).sort()
-    digest = hashlib.sha256(msgspec.json.encode(_as_list(distinct))).hexdigest()
+    digest = hashlib.sha256(msgspec.json.encode(as_list(distinct))).hexdigest()
     return f"{len(distinct)} IDs, sha256 {digest[:32]}"
 
 
@@ -99,14 +100,9 @@ def list_size(digest: str) -> int:
 def json_lines(rows: pa.Table | pa.RecordBatch) -> bytes:
     """One JSON object for each row."""
     fields = {f"f{index}": name for index, name in enumerate(rows.column_names)}
+    columns = map(as_list, rows.columns)
     if all(name.isidentifier() for name in fields.values()):  # structs are faster, but take only plain names
         row = msgspec.defstruct("Row", list(fields), rename=fields, gc=False)
-        return msgspec.json.Encoder().encode_lines(map(row, *map(_as_list, rows.columns)))
-    return msgspec.json.Encoder().encode_lines(rows.to_pylist())
-
-
-def _as_list(column: pa.Array | pa.ChunkedArray) -> list:
-    if column.null_count:
-        return column.to_pylist()
-    # Through NumPy is ten times as fast.
-    return column.to_numpy(zero_copy_only=False).tolist()
+        return msgspec.json.Encoder().encode_lines(map(row, *columns))
+    objects = (dict(zip(fields.values(), values, strict=True)) for values in zip(*columns, strict=True))
+    return msgspec.json.Encoder().encode_lines(objects)

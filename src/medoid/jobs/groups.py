@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.jobs.summary import Group
-from medoid.rows.attributes import is_text
+from medoid.rows.attributes import as_list, is_text
 
 MAX_GROUPS = 2048
 
@@ -39,7 +39,7 @@ def merged(table: pa.Table) -> pa.Table:
 
 def listed(table: pa.Table, of_picks: Sequence[object]) -> list[Group] | None:
     """Largest first. None if there are too many."""
-    points, picks = dict(zip(*table.to_pydict().values(), strict=True)), Counter(of_picks)
+    points, picks = dict(zip(*map(as_list, table.columns), strict=True)), Counter(of_picks)
     if _TOO_MANY in points.values() or len(points.keys() | picks) > MAX_GROUPS:
         return None
     groups = (

@@ -23,6 +23,7 @@ from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
+from medoid.rows.attributes import as_list
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _MOST_ROUNDS = 3
@@ -290,7 +291,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         groups={
             column: found
             for column, of_picks in labels.items()
-            if (found := groups.listed(replies[f"groups.{column}"], of_picks.to_pylist())) is not None
+            if (found := groups.listed(replies[f"groups.{column}"], as_list(of_picks))) is not None
         },
     )
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))

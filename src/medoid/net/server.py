@@ -81,7 +81,9 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
         if transport is None or transport.is_closing() or request.writer.output_size:
             # Nobody listens, or part of a reply has left and only a broken connection can say so.
             if isinstance(error, Error | TimeoutError) or is_hangup(error):
-                log.debug("%s %s broke off: %r", request.method, request.path, error)
+                heard = transport is not None and not transport.is_closing()  # then only the log says why
+                level = logging.WARNING if heard and isinstance(error, Error) else logging.DEBUG
+                log.log(level, "%s %s broke off: %r", request.method, request.path, error)
             else:
                 log.exception("%s %s failed", request.method, request.path)
             if transport:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import TypeAlias
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -35,6 +36,19 @@ def decoded(column: Column) -> Column:
         values = pa.large_string() if is_text(values) else values
         column = column.cast(pa.dictionary(column.type.index_type, values)).cast(values)
     return column.cast(pa.large_string()) if is_text(column.type) else column
+
+
+def as_list(column: Column) -> list:
+    """The values as Python's. A date or time outside its years, 1 to 9999, is given as ISO text."""
+    if pa.types.is_date(column.type) or pa.types.is_timestamp(column.type):
+        times = column.to_numpy(zero_copy_only=False)
+        return [
+            str(np.datetime_as_string(times[row])) if isinstance(value, int) else value
+            for row, value in enumerate(times.tolist())
+        ]
+    if column.null_count or pa.types.is_nested(column.type):
+        return column.to_pylist()
+    return column.to_numpy(zero_copy_only=False).tolist()  # ten times as fast
 
 
 def attribute_type(arrow_type: pa.DataType) -> AttributeType | None:

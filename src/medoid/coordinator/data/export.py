@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterable
 import pyarrow as pa
 
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
+from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.protocol.fetching import fetch, fetch_rows
@@ -37,10 +38,19 @@ async def _share(peers: Peers, partition: PartitionRef) -> pa.Table:
 async def export_rows(
     peers: Peers, snapshots: Snapshots, snapshot: Snapshot, partitions: Iterable[int]
 ) -> AsyncIterator[pa.Table]:
-    """At least one table for each partition, even if it is empty."""
+    """At least one table for each partition, even if it is empty.
+
+    Files never change. So if the snapshot is deleted or retired meanwhile, or the catalog is out of reach,
+    the rows still come from where they last were, for as long as those files stay.
+    """
+    located: list[PartitionRef] = []
     for index in partitions:
-        partition = (await snapshots.partitions(snapshot))[index]  # a slow reader outlasts replaced files
-        share = await _share(peers, partition)
+        try:
+            located = await snapshots.partitions(snapshot)  # a slow reader outlasts replaced files
+        except (NotFound, Unavailable):
+            if not located:
+                raise
+        share = await _share(peers, located[index])
         share = labelled(share.drop_columns(HASH), snapshot.schema.origins)
         step = max(1, share.num_rows * _TABLE_BYTES // max(share.nbytes, 1))
         for start in range(0, max(share.num_rows, 1), step):

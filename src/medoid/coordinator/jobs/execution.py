@@ -1,6 +1,7 @@
 """Carries out a driver's commands: the I/O around the state machine."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import defaultdict
@@ -18,7 +19,7 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.sites import Sites
 from medoid.coordinator.jobs.state import Attempt, World
-from medoid.errors import Busy, Error, Unavailable, from_status
+from medoid.errors import Busy, Error, NotFound, Unavailable, from_status
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.loops import every, running
@@ -191,13 +192,19 @@ class Execution:
         self._end(attempt, news)
 
     async def _follow_files(self) -> None:
-        """Repair and compaction move files under a running job."""
+        """Repair and compaction move files under a running job. A lost snapshot's files stay a while."""
+
+        async def follow() -> None:
+            with contextlib.suppress(NotFound):
+                await self._locate()
+
         await asyncio.sleep(2)
-        await every(2, self._locate)
+        await every(2, follow)
 
     async def _locate(self) -> None:
         self._partitions = await self._data.snapshots.partitions(self._work.snapshot)
         for name, blob in self._work.attachments.items():
             if (file := await self._data.blobs.find(blob)) is None:
-                raise Unavailable(f"the job's file {blob} is gone")
+                # A frame is made again at the next try. A list goes only with its job.
+                raise (Unavailable if name == "frame" else NotFound)(f"the job's file {blob} is gone")
             self._files[name] = file

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.rows.attributes import as_list
 from medoid.rows.filters.operands import NUMBERS, Operand, moment_in
 from medoid.rows.times import ISO_TIME, times_in_text
 
@@ -50,7 +51,7 @@ def check_one_meaning(
                 pc.is_valid(reading.column.values), pc.not_equal(_three_ways(truth), _three_ways(other))
             )
             if len(rows := column.values.filter(differs)):
-                value = rows[0].as_py()
+                (value,) = as_list(rows[:1])
                 shown = repr(value[:50]) if isinstance(value, str) else value
                 raise BadRequest(f"the filter is ambiguous where {column} holds {shown}: {reading.choices}")
 
