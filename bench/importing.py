@@ -1,12 +1,12 @@
-"""Import through three coordinators under TLS, from several importers at once, and say where the CPU goes.
+"""Import through the coordinators under TLS, from several importers at once, and say where the CPU goes.
 
     python -m bench.importing --gigabytes 4 --importers 6 --nodes 16
 
-A coordinator's event loop is one thread, so its CPU time for each GB bounds the rate of any cluster.
+A coordinator's event loop is one thread, so its CPU time for each GB bounds the rate of any cluster. What the
+idle cluster would have used in the same time is taken off. Many importers show whether rows are sent twice.
 """
 
 import argparse
-import json
 import resource
 import subprocess
 import sys
@@ -22,19 +22,24 @@ import medoid
 from bench.cluster import local_cluster
 from bench.corpus import Corpus
 from bench.scale import FILE_BYTES, write_file
+from medoid.cli.status import look
 
 MEDOID = [sys.executable, "-m", "medoid"]
+IDLE_SECONDS = 3
 
 
-def cpu_seconds() -> Counter[str]:
-    status = subprocess.run([*MEDOID, "status", "--json"], capture_output=True).stdout
+def cpu_seconds(processes: dict[psutil.Process, str]) -> Counter[str]:
     seconds: Counter[str] = Counter()
-    for each in json.loads(status)["processes"]:
-        process = psutil.Process(each["pid"])
-        seconds[each["role"]] += sum(process.cpu_times()[:2])
+    for process, role in processes.items():
+        seconds[role] += sum(process.cpu_times()[:2])
         main = next(thread for thread in process.threads() if thread.id == process.pid)
-        seconds[f"{each['role']} loops"] += main.user_time + main.system_time
+        seconds[f"{role} loops"] += main.user_time + main.system_time
     return seconds
+
+
+def received(processes: dict[psutil.Process, str]) -> int:
+    """By the coordinators, with the bodies that they refused and threw away."""
+    return sum(each.io_counters().read_chars for each, role in processes.items() if role == "coordinator")
 
 
 def write_shares(folder: Path, data: Corpus, count: int) -> list[Path]:
@@ -55,15 +60,20 @@ def main() -> None:
     parser.add_argument("--dim", type=int, default=64)
     parser.add_argument("--importers", type=int, default=6)
     parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--partitions", type=int, help="default: as for so many rows")
     options = parser.parse_args()
     data = Corpus(int(options.gigabytes * 1e9 / (4 * options.dim)), options.dim)
     placing = ["--partitions", options.partitions] if options.partitions else ["--expected-rows", len(data)]
 
-    with tempfile.TemporaryDirectory() as folder, local_cluster(options.nodes, "--tls"):
+    cluster = local_cluster(options.nodes, "--tls", "--coordinators", str(options.coordinators))
+    with tempfile.TemporaryDirectory() as folder, cluster:
         shares = write_shares(Path(folder), data, options.importers)
         size = sum(file.stat().st_size for share in shares for file in share.iterdir()) / 1e9
-        before, began = cpu_seconds(), time.monotonic()
+        processes = {psutil.Process(each.pid): each.role for each in look().processes}
+        at_rest = cpu_seconds(processes)
+        time.sleep(IDLE_SECONDS)
+        before, read, began = cpu_seconds(processes), received(processes), time.monotonic()
         children = resource.getrusage(resource.RUSAGE_CHILDREN)
         importers = [
             subprocess.Popen(list(map(str, [*MEDOID, "import", "big", share, *placing])), stdout=sys.stderr)
@@ -74,10 +84,13 @@ def main() -> None:
         assert medoid.Client().collection("big").snapshot("v1").rows == len(data)
         seconds = time.monotonic() - began
         importing = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(children[:2])
-        used = cpu_seconds() - before + Counter(importers=importing)
+        idle = Counter({name: value * seconds / IDLE_SECONDS for name, value in (before - at_rest).items()})
+        used = cpu_seconds(processes) - before - idle + Counter(importers=importing)
+        read = received(processes) - read
 
     print("CPU seconds a GB:", {name: round(value / size, 2) for name, value in sorted(used.items())})
-    print(f"three coordinators' loops would be full at {3000 * size / used['coordinator loops']:.0f} MB/s")
+    print(f"the coordinators received {read / size / 1e9:.2f} times the files' bytes")
+    print(f"{1000 * size / used['coordinator loops']:.0f} MB/s for each coordinator's core")
     print(f"{size:.1f} GB imported in {imported:.1f} s, and a ready snapshot after {seconds:.1f} s")
     print(f"{1000 * size / seconds:.0f} MB/s")
 
