@@ -147,9 +147,9 @@ def planted_optimum(rows):
     return int(np.sort(np.bincount(cluster))[-model.PLANTED_CLUSTERS :].sum())
 
 
-def in_process(shape, rows, partitions):
+def in_process(shape, rows, partitions, release=medoid):
     """A function from a request to its result with no cluster, and so with no fault."""
-    points = medoid.Points(
+    points = release.Points(
         rows.vectors, shape.ids(rows.numbers), rows.attributes(), partitions=partitions, threads=1
     )
 

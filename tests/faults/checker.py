@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+import medoid
 from tests.faults import model
 from tests.faults.check_results import TOLERANCE, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
@@ -58,8 +59,11 @@ class Report:
         return "\n".join([*lines, f"VIOLATIONS {counts}" if counts else "no violation"])
 
 
-def check(ops, *, single_faults=False, workers=1):
-    """With `single_faults`, a patient user must never be refused either."""
+def check(ops, *, single_faults=False, workers=1, earlier=None):
+    """With `single_faults`, a patient user must never be refused either.
+
+    `earlier` maps an earlier version of the algorithm to the `medoid` package that replays its results.
+    """
     report = Report()
     shapes = {op["shape"]["name"]: model.Shape(**op["shape"]) for op in ops if op["kind"] == "collection"}
     _check_history(ops, shapes, report)
@@ -74,7 +78,7 @@ def check(ops, *, single_faults=False, workers=1):
         with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
             found = list(pool.map(_check_snapshot, work, chunksize=4))
     else:
-        found = map(_check_snapshot, work)
+        found = (_check_snapshot(each, earlier) for each in work)
     report.violations += [violation for violations in found for violation in violations]
     report.violations.sort(key=lambda violation: violation.op)
     report.figures = _figures(ops, shapes)
@@ -144,7 +148,7 @@ def _check_collection(shape, ops, report):
                 report.add("1", op, f"it claims {op['rows']} rows, and holds {exports[name]['rows']}")
             continue
         results[name].append(op)
-        first = answers.setdefault((name, json.dumps(op["request"], sort_keys=True)), op)
+        first = answers.setdefault((name, _question(op)), op)
         repeats += first is not op and op["recompute"]
         if any(op[key] != first[key] for key in ("ids", "gains", "represents", "value")):
             report.add("2", op, f"operation {first['op']} got another answer to the same request")
@@ -179,20 +183,27 @@ def _check_listings(ops, report):
             report.add("late", op, f"it has {found}, and should have just {sorted(certain)}")
 
 
-def _check_snapshot(work):
+def _question(op):
+    """All that decides a result, besides its snapshot."""
+    return json.dumps([op["request"], op["algorithm"]], sort_keys=True)
+
+
+def _check_snapshot(work, earlier=None):
     shape, export, results = work
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
     if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
         report.add("1", export, f"vectors or attributes in {export['snapshot']} are not those that were sent")
     if not results:
         return report.violations
-    run, expected = in_process(shape, rows, results[0]["partitions"]), {}
+    releases = {op["algorithm"]: (earlier or {}).get(op["algorithm"], medoid) for op in results}
+    runs = {key: in_process(shape, rows, results[0]["partitions"], each) for key, each in releases.items()}
+    expected = {}
     optimum = planted_optimum(rows) if shape.planted else None
     for op in results:
         complaints = list(check_result(shape, rows, op))
         if not complaints:
-            key = json.dumps(op["request"], sort_keys=True)
-            result = expected[key] = expected.get(key) or run(op["request"])
+            key = _question(op)
+            result = expected[key] = expected.get(key) or runs[op["algorithm"]](op["request"])
             if (op["ids"], op["gains"], op["value"]) != (result.ids, result.gains, result.value):
                 complaints.append(("2", f"in process, {op['request']} gives another answer"))
         if shape.planted and optimum != model.PLANTED_CLUSTERS * model.PLANTED_SIZE:

@@ -20,7 +20,7 @@ from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
     *("snapshot", "snapshot_digest", "partitions", "k", "points", "rounds", "value", "given_value"),
-    *("ids", "gains", "represents", "columns", "certified_share"),
+    *("ids", "gains", "represents", "columns", "certified_share", "algorithm"),
 )
 
 
@@ -75,7 +75,7 @@ class User:
                 shape.collection,
                 shape.dim,
                 attributes=ATTRIBUTES,
-                **{key: getattr(shape, key) for key in options},
+                **{key: getattr(shape, key) for key in options if getattr(shape, key)},
             )
         return reply
 
