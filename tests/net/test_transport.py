@@ -10,7 +10,7 @@ import sys
 import numpy as np
 import pytest
 
-from medoid.errors import NotFound, Unauthorized
+from medoid.errors import NotFound, Unauthorized, Unavailable
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import PATIENCE, Peers, Unreachable
 from medoid.net.security import Security
@@ -59,6 +59,11 @@ async def test_bulk_bytes_arrive_whole_and_aligned(server, peers, size):
 async def test_an_error_keeps_its_class(server, peers):
     with pytest.raises(NotFound, match="no such time"):
         await peers.call(server.url, ECHO, -1.0)
+
+
+async def test_a_call_that_the_release_lacks_can_be_tried_elsewhere(server, peers):
+    with pytest.raises(Unavailable, match="release that has no /rpc/tasks"):
+        await peers.call(server.url, Rpc("tasks.run", float, float), 0.0)
 
 
 async def test_a_call_without_the_secret_is_refused(server, peers):

@@ -12,6 +12,8 @@ class CoordinatorInfo(msgspec.Struct, frozen=True):
     name: str
     machine: str
     url: str
+    algorithm: int = 1
+    """Release 0.1.0 records none."""
 
 
 async def announce(store: Etcd, info: CoordinatorInfo) -> None:

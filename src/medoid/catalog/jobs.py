@@ -133,6 +133,10 @@ def storing(record: JobRecord) -> list[Op]:
     return ops + [PINS.put(_kept_pin(record), f"{info.job} of team {info.team!r}")] * info.kept
 
 
+def driving(job: str, url: str, lease: int) -> Op:
+    return etcd.put(f"drivers/{job}", records.encode(url), lease)
+
+
 def erasing(job: JobRecord | Outline) -> list[Op]:
     """Removes all of an ended job but its record."""
     result = f"results/{job.digest}"
@@ -228,7 +232,7 @@ class JobCatalog:
         key = f"drivers/{job}"
         outcome = await self._etcd.txn(
             [etcd.exists(f"running/{job}"), etcd.at_revision(key, 0)],
-            [etcd.put(key, records.encode(url), lease)],
+            [driving(job, url, lease)],
             [etcd.read(key)],
         )
         return outcome.succeeded or any(entry.lease == lease for entry in outcome.reads[0])

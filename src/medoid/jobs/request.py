@@ -56,6 +56,12 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """A column, each of whose values gets a part of k in proportion to its rows."""
 
 
+def later_options(request: Request) -> list[str]:
+    """Those of a resolved request that the first release does not know."""
+    later = (field.name for field in msgspec.structs.fields(Request) if field.default is UNSET)
+    return [name for name in later if getattr(request, name) is not UNSET]
+
+
 def has_target(request: Request) -> bool:
     """Whether the rows that count may differ from those that can be picked."""
     return bool(request.candidates or request.represent)

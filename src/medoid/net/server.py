@@ -5,12 +5,13 @@ import logging
 import signal
 import socket
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from medoid.errors import Error, Unauthorized
+from medoid.errors import Error, Unauthorized, Unavailable
 from medoid.net.hangups import is_hangup
 from medoid.net.security import Security
 from medoid.net.wire import SLICE, Body, M, R, Rpc, WithBulk, read_body
@@ -28,7 +29,13 @@ def make_app(security: Security) -> web.Application:
     async def ping(_: None, __: memoryview) -> None:
         return None
 
+    async def unknown(request: web.Request) -> web.StreamResponse:
+        """During an upgrade the caller must turn to another process, and a 404 would end its job."""
+        _check_secret(request)
+        raise Unavailable(f"this process runs a release that has no {request.path}")
+
     serve(app, PING, ping)
+    app.router.add_post(replace(PING, name="{any}").path, unknown)  # aiohttp prefers a path that fits exactly
     return app
 
 

@@ -42,7 +42,7 @@ class _Sealed(NamedTuple):
 class Epochs:
     def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
         self._peers = context.peers
-        self._splits = Splits(context.peers, context.members, replicas)
+        self._splits = Splits(context, replicas)
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts

@@ -11,12 +11,14 @@ from medoid.api.collections import Write
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import Collection
-from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
+from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.upgrade import require_upgraded
 from medoid.errors import Busy, NotFound
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
@@ -31,8 +33,9 @@ def purge_id(write: Write) -> str:
 
 
 class Purges:
-    def __init__(self, store: Etcd, clock: Clock, sealer: Sealer, blobs: Blobs, quota: Quota) -> None:
-        self._etcd = store
+    def __init__(self, context: Context, clock: Clock, sealer: Sealer, blobs: Blobs, quota: Quota) -> None:
+        self._context = context
+        self._etcd = context.etcd
         self._clock = clock
         self._sealer = sealer
         self._blobs = blobs
@@ -43,6 +46,7 @@ class Purges:
         self, collection: Collection, purge: str, ids: pa.Array
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
+        await require_upgraded(self._context, "a purge", nodes=True)
         key = f"{collection.uid}/{purge}"
         unfinished = {stored.key for stored in await PURGES.scan(self._etcd, collection.uid + "/")}
         if len(unfinished - {key}) >= MAX_UNFINISHED:

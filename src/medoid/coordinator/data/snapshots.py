@@ -38,6 +38,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.upgrade import not_upgraded
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef, Piece
@@ -73,6 +74,7 @@ class Snapshots:
         collections: Collections,
         quota: Quota,
     ) -> None:
+        self._context = context
         self._etcd = context.etcd
         self._members = context.members
         self._renew_after = min(context.config.snapshot_ttl / 10, 60)
@@ -202,7 +204,7 @@ class Snapshots:
                 self._quota.admit(
                     team if team and not name else collection.owner, catalog=RECORD_BYTES, jobs=0
                 )
-            await self._store_if_wide(uid, record, head.record.schema)
+            record = await self._with_wide_schema_aside(uid, record, head.record.schema)
             # Only the current epoch may get a name: compaction drops what the older ones alone could see.
             when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
             when += [RETIRED.absent(key)] if name else []
@@ -255,10 +257,15 @@ class Snapshots:
     def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
         return [PINS.delete(f"{uid}/{snapshot}/{job}")]
 
-    async def _store_if_wide(self, uid: str, record: SnapshotRecord, schema: Schema) -> None:
-        if isinstance(record.schema, str):
-            key = f"{uid}/{record.schema}"
-            await self._etcd.txn([HEADS.exists(uid), SCHEMAS.absent(key)], [SCHEMAS.put(key, schema)])
+    async def _with_wide_schema_aside(
+        self, uid: str, record: SnapshotRecord, schema: Schema
+    ) -> SnapshotRecord:
+        if len(msgspec.json.encode(schema)) <= _WIDE or await not_upgraded(self._context):
+            return record
+        digest = digest_of(schema)
+        key = f"{uid}/{digest}"
+        await self._etcd.txn([HEADS.exists(uid), SCHEMAS.absent(key)], [SCHEMAS.put(key, schema)])
+        return msgspec.structs.replace(record, schema=digest)
 
     async def _renew(self, stored: Stored[SnapshotRecord]) -> SnapshotRecord | None:
         """An automatic snapshot, taken again. None if its record has changed meanwhile."""
@@ -333,7 +340,7 @@ def _record(
         name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
         epoch=head.epoch,
         splits=head.splits,
-        schema=digest_of(head.schema) if len(msgspec.json.encode(head.schema)) > _WIDE else head.schema,
+        schema=head.schema,
         rows=head.rows,
         digest=rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum),
         created=time.time(),

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from medoid.catalog.data import Collection
 from medoid.catalog.layout import Layout, Partition
+from medoid.coordinator.context import Context
 from medoid.coordinator.data.homes import Homes, deal, fingerprint
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.members import Members
+from medoid.coordinator.upgrade import not_upgraded
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
-from medoid.net.peers import Peers
 from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import COUNT, Count, Piece
 from medoid.rows.placement import Span, splits_for
@@ -26,7 +26,6 @@ from medoid.rows.placement import Span, splits_for
 log = logging.getLogger(__name__)
 
 _AT_ONCE = 128
-_FIRST_ALGORITHM = 2  # nodes from before it do not know ranges, and coordinators always record this figure
 
 
 class Split(NamedTuple):
@@ -46,16 +45,16 @@ class Split(NamedTuple):
 
 
 class Splits:
-    def __init__(self, peers: Peers, members: Members, replicas: Replicas) -> None:
-        self._peers = peers
-        self._members = members
+    def __init__(self, context: Context, replicas: Replicas) -> None:
+        self._context = context
+        self._peers = context.peers
         self._replicas = replicas
 
     async def plan(self, collection: Collection, layout: Layout, epoch: int) -> Split | None:
         """The split that the epoch's rows call for. If it cannot be made now, the next seal tries again."""
         parents = layout.partitions
         times = splits_for(sum(parent.rows for parent in parents), len(parents), collection.split_at)
-        if not times or any(node.algorithm < _FIRST_ALGORITHM for node in self._members.nodes.values()):
+        if not times or await not_upgraded(self._context, nodes=True):
             return None
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 

@@ -21,6 +21,7 @@ from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Surveyor
 from medoid.errors import Error
+from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 
 _ANNOUNCE_EVERY = 1.0
@@ -59,7 +60,7 @@ class PublicApi:
 
     async def _announce(self) -> None:
         config = self._context.config
-        info = coordinators.CoordinatorInfo(config.name, config.machine, config.url)
+        info = coordinators.CoordinatorInfo(config.name, config.machine, config.url, ALGORITHM_VERSION)
         await coordinators.announce(self._context.etcd, info)
         await roster.follow(self._context.etcd)
 

@@ -45,6 +45,14 @@ async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: p
         await catalog.end(msgspec.structs.replace(record, info=info), in_time, unpin + useless + named)
 
 
+def _under_this_algorithm(record: JobRecord) -> JobRecord:
+    """A job that another release accepted starts over. Its new digest matches no output made so far."""
+    if record.algorithm == ALGORITHM_VERSION:
+        return record
+    digest = digest_of(ALGORITHM_VERSION, record.digest)
+    return msgspec.structs.replace(record, algorithm=ALGORITHM_VERSION, digest=digest)
+
+
 class Run:
     def __init__(
         self,
@@ -59,7 +67,7 @@ class Run:
         self._data = data
         self._queries = queries
         self._requests = requests
-        self._record = record
+        self._record = _under_this_algorithm(record)
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._execution: Execution | None = None
         self._obstacle: str | None = None
@@ -139,10 +147,6 @@ class Run:
         record, info = self._record, self._record.info
         if (stored := await self._stored_answer()) is not None:
             return stored
-        if record.algorithm != ALGORITHM_VERSION:
-            raise Error(
-                f"the job was accepted under algorithm {record.algorithm}, which is gone: submit it again"
-            )
         snapshot = await self._data.snapshots.of_job(record)
         attachments = {name: job_blob(info, name) for name in record.attachments}
         if info.kind == "select":

@@ -15,7 +15,7 @@ import pyarrow as pa
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import list_digest
-from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, job_blob
+from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, driving, job_blob
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
@@ -26,11 +26,12 @@ from medoid.coordinator.jobs.placement import with_room
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
+from medoid.coordinator.upgrade import require_upgraded
 from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, TooLarge, Unavailable
 from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.parameter import is_auto, without_auto
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.request import Request, later_options, resolve
 from medoid.jobs.tasks import Job, Kind
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
@@ -130,6 +131,7 @@ class Jobs:
                 raise Conflict(
                     f"the job {stored.key!r} has no result to keep: it was {stored.record.info.state}"
                 )
+            await require_upgraded(self._context, "keeping a job")
             await self._data.snapshots.of_job(stored.record)
             await self.catalog.keep(stored)
         return await self.requests.shown(stored.record)
@@ -174,9 +176,10 @@ class Jobs:
                 continue
             orphaned = driver is None or (driver == url and job not in self._runs)
             if orphaned and (record := await self.catalog.get(job)):
-                if driver:  # an earlier process at this address
-                    await self.catalog.resign(job, url)
                 await self._claim(record)
+                if driver and job not in self._runs:  # the claim is an earlier process's, at this address
+                    await self.catalog.resign(job, url)
+                    await self._claim(record)
 
     async def health(self) -> Health:
         teams = Counter(job.team for job in (await self.catalog.running()).values())
@@ -217,6 +220,8 @@ class Jobs:
         fields["where"] = all_of(asked.where)
         request = Request(**fields)
         request = resolve(request, kind, snapshot.schema)
+        if options := later_options(request):
+            await require_upgraded(self._context, f"a job with {options[0]}")
         lists = await asyncio.to_thread(_lists, asked, snapshot)
         if is_auto(request):
             frame = decode_table(await self._data.blobs.read(await self._queries.frame(snapshot)))
@@ -259,7 +264,11 @@ class Jobs:
         )
         exists, pin = self._data.snapshots.pin(snapshot, job)
         async with self._data.blobs.staged(files) as (in_time, named):
-            return record if await self.catalog.create(record, exists + in_time, pin + named) else None
+            # Claimed at once, since a coordinator of release 0.1.0 would adopt it only to refuse it.
+            lease = self._context.lease.id
+            claim = [driving(job, self._context.config.url, lease)] if lease else []
+            created = await self.catalog.create(record, exists + in_time, pin + named + claim)
+        return record if created else None
 
     async def _check_memory(self, record: JobRecord, job: Job) -> None:
         try:

@@ -1,0 +1,74 @@
+"""A cluster with the records that release 0.1.0 leaves during an upgrade. tests/release runs the real one."""
+
+import asyncio
+import socket
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog import coordinators
+from medoid.catalog.data import SNAPSHOTS
+from medoid.catalog.jobs import JobCatalog
+from medoid.errors import Conflict
+from medoid.jobs.plan import ALGORITHM_VERSION
+
+VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
+
+
+@pytest.fixture
+def deaf_url():
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
+
+
+def in_catalog(cluster, step):
+    async def run():
+        async with cluster.etcd() as store:
+            return await step(store)
+
+    return asyncio.run(run())
+
+
+def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
+    points = cluster.client().create_collection("adopted", dim=4)
+    points.insert(range(300), VECTORS)
+    expected = points.select(5)
+
+    async def accept(store):
+        catalog = JobCatalog(store)
+        done = await catalog.get(expected.job)
+        info = replace(done.info, job="from-before", state="running")
+        await catalog.create(replace(done, info=info, algorithm=1, digest="of algorithm 1"), [], [])
+
+    in_catalog(cluster, accept)
+    result = cluster.client().job("from-before").wait()
+    assert (result.algorithm, result.ids) == (ALGORITHM_VERSION, expected.ids)
+    # Or a coordinator of that release would give this result for its own.
+    assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("of algorithm 1"))
+
+
+def test_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
+    def formats():
+        found = in_catalog(cluster, lambda store: SNAPSHOTS.scan(store, points.info.uid))
+        return {stored.record.name: stored.record.least_format for stored in found}
+
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url)
+    in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
+    points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
+    points.insert(range(300), VECTORS, **{f"a_long_name_{number}": number for number in range(40)})
+    assert points.snapshot("during").partitions == 1
+    job = points.submit(5, snapshot="during")
+    calls = [job.keep, lambda: points.select(5, min_gain=0.1), lambda: points.delete([7], purge=True)]
+    for call in calls:
+        with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
+            call()
+    assert set(formats().values()) == {1}
+    assert points.describe().rows == 300
+
+    cluster.run("nodes", "remove", "laggard")
+    points.insert([300], VECTORS[:1])
+    assert points.snapshot("after").partitions > 1
+    assert job.keep().kept
+    assert formats()["after"] == 2
