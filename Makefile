@@ -3,7 +3,7 @@ EXTRAS ?= test
 PYTHONS ?= 3.11 3.12 3.13 3.14
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest lock wheels
+.PHONY: setup demo test lint pytest lock wheels release-checks
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -42,3 +42,7 @@ lint: setup
 # Most tests start real processes, so each worker gets four cores.
 pytest: setup
 	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+
+# Upgrades from the last release, its docs' examples, and installs from a fresh clone of HEAD.
+release-checks: setup
+	.venv/bin/pytest -q -rs --durations 0 tests/release/check_*.py

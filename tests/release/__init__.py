@@ -1,0 +1,1 @@
+"""Checks to run before a release, with `make release-checks`. They are too slow for `make test`."""

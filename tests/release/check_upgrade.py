@@ -1,0 +1,132 @@
+"""Upgrade a cluster of release 0.1.0 under load, and hold the recorded history against every promise."""
+
+import asyncio
+import shutil
+import signal
+
+import pytest
+
+from medoid.catalog.data import BATCHES
+from tests.faults.rig import MACHINES, Rig
+from tests.release import first
+from tests.release.keepsakes import Keepsakes
+from tests.release.load import Load
+from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
+
+
+def begin(load, keepsakes):
+    keepsakes.make()
+    load.prepare()
+    load.start()
+    load.go_on()
+    keepsakes.back_up(keepsakes.old, load.named_snapshots())
+
+
+def end(load, keepsakes, lose_catalog, single_faults):
+    load.upgraded = True
+    load.go_on()
+    load.finish()
+    load.read_again(load.named_snapshots())
+    load.check_stored_results()
+    keepsakes.check_results()
+    keepsakes.check_rows_and_tokens()
+    keepsakes.check_new_requests()
+    for file, snapshots in keepsakes.backups:
+        lose_catalog()
+        keepsakes.new("catalog", "restore", file, "--with-tokens")
+        load.read_again(snapshots)
+        keepsakes.check_rows_and_tokens()
+    load.check_history(single_faults)
+
+
+def test_after_a_kill_with_writes_unsealed(old, tmp_path):
+    async def unsealed():
+        async with cluster.etcd() as etcd:
+            return await etcd.scan(BATCHES.prefix)
+
+    def lose_catalog():
+        cluster.down()
+        cluster.wipe("etcd")
+        cluster.run("up", code=None)  # it is unhealthy, as the nodes hold another catalog's files
+
+    with Cluster(tmp_path / "cluster") as cluster:
+        Keepsakes(tmp_path, cluster.env).old("up", "--nodes", 6, "--machines", 4)
+        ca_file = str(cluster.home.credentials / "ca.pem")
+        keepsakes = Keepsakes(tmp_path, reaching(cluster.urls, cluster.token, ca_file))
+        load = Load(tmp_path, old, cluster.urls, cluster.token, ca_file)
+        begin(load, keepsakes)
+        for shape in load.shapes[:-1]:
+            load.user(shape).insert([1, 2, 3])
+        cluster.kill("coordinator", "node")
+        assert asyncio.run(unsealed())
+        cluster.kill("etcd")
+        cluster.up()
+        end(load, keepsakes, lose_catalog, single_faults=False)
+        keepsakes.check_purge()
+
+
+class Upgrading(Rig):
+    """Each process runs release 0.1.0 until it is upgraded."""
+
+    def __init__(self, folder):
+        super().__init__(folder, isolated=False)
+        self._upgraded = set()
+
+    def upgrade(self, seats):
+        """As a service manager restarts them."""
+        for seat in seats:
+            seat.process.send_signal(signal.SIGTERM)
+        for seat in seats:
+            seat.process.wait(90)
+        self._upgraded.update(seats)
+        self.start(seats)
+
+    def _command(self, seat):
+        command = super()._command(seat)
+        if seat in self._upgraded:
+            return command
+        if "--takeover-after" in command:
+            at = command.index("--takeover-after")
+            del command[at : at + 2]
+        return first.MEDOID + command[len(MEDOID) :]
+
+
+def whole_machines(rig):
+    return [rig.seats(machine=machine) for machine in ("m1", "m0", "m2", "m3")]
+
+
+def roles_apart(rig):
+    """For coordinators and etcd on machines of their own, in the order that operations.md gives."""
+    nodes = [rig.seats("node", machine) for machine in MACHINES]
+    return [*nodes[:2], *([seat] for seat in rig.seats("coordinator") + rig.seats("etcd")), *nodes[2:]]
+
+
+@pytest.mark.parametrize("order", [whole_machines, roles_apart])
+def test_a_machine_at_a_time(order, old, tmp_path):
+    def lose_catalog():
+        rig.kill(rig.seats())
+        for seat in rig.seats("etcd"):
+            shutil.rmtree(seat.data)
+        rig.start(rig.seats())
+        eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
+
+    with Upgrading(tmp_path) as rig:
+        rig.start(rig.seats())
+        rig.wait_healthy()
+        keepsakes = Keepsakes(tmp_path, reaching(rig.urls, rig.token, rig.ca_file))
+        load = Load(tmp_path, old, rig.urls, rig.token, rig.ca_file)
+        begin(load, keepsakes)
+        for step, seats in enumerate(order(rig)):
+            with load.recorder.operation("fault", (), fault=f"upgrade {[seat.name for seat in seats]}"):
+                rig.upgrade(seats)
+                keepsakes.wait_healthy()
+            load.go_on()
+            if step == 2:
+                keepsakes.check_while_mixed(new_url=rig.urls[0], old_url=rig.urls[-1])
+                keepsakes.back_up(keepsakes.old, load.named_snapshots())
+                keepsakes.back_up(keepsakes.new, load.named_snapshots())
+        end(load, keepsakes, lose_catalog, single_faults=True)
+
+
+def reaching(urls, token, ca_file):
+    return clean_env() | {"MEDOID_URL": ",".join(urls), "MEDOID_TOKEN": token, "MEDOID_CA": ca_file}

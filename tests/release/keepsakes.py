@@ -1,0 +1,126 @@
+"""What a team and an operator have from release 0.1.0's command line: files, tokens, results and backups."""
+
+import json
+import subprocess
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from tests.release import first
+from tests.support.cluster import MEDOID, eventually
+
+_SAMPLE = first.SOURCE / "docs/sample"
+_REQUEST = ["--where", "label != 'bag'", "--exclude", _SAMPLE / "evaluation.txt"]
+_PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
+
+
+class Keepsakes:
+    def __init__(self, folder, env):
+        self._folder, self._env = folder, env
+        self.backups = []
+        """Each backup's file, and the workload's snapshots that it must hold."""
+
+    def old(self, *args, **options):
+        return self._run(first.MEDOID, args, **options)
+
+    def new(self, *args, **options):
+        return self._run(MEDOID, args, **options)
+
+    def _run(self, program, args, code=0, token=None):
+        env = self._env | ({"MEDOID_TOKEN": token} if token else {})
+        command = [*program, *map(str, args)]
+        done = subprocess.run(command, env=env, cwd=self._folder, capture_output=True, text=True, timeout=300)
+        assert code in (None, done.returncode), (
+            f"{args} exited {done.returncode}:\n{done.stdout}{done.stderr}"
+        )
+        return done
+
+    def wait_healthy(self):
+        """As either release's operations.md says, with one wait for the whole cluster."""
+        eventually(lambda: not self.old("status", code=None).returncode, 180, "0.1.0's status to pass")
+        self.new("status", "--wait", "--timeout", 180)
+
+    def processes_up(self):
+        status = json.loads(self.new("status", "--json", code=None).stdout or "{}")
+        return sum(process["up"] for process in status.get("processes", []))
+
+    def make(self):
+        create = ("token", "create", "--team", "curators", "--role", "write")
+        self._token, self._revoked = (self.old(*create).stdout.strip() for _ in range(2))
+        self.old("token", "revoke", self._revoked)
+        self._import("january")
+        self.old("snapshot", "create", "images", "january", token=self._token)
+        outputs = ["--columns", "url,label", "--out", "old.parquet", "--assignments", "assigned.parquet"]
+        select = ["select", "images@january", "-k", 200, *_REQUEST, *outputs, "--json"]
+        self._result = json.loads(self.old(*select, token=self._token).stdout)
+        self._import("february")
+
+    def _import(self, month):
+        files = [
+            _SAMPLE / month / "img_emb",
+            "--metadata",
+            _SAMPLE / month / "metadata",
+            "--id-column",
+            "key",
+        ]
+        self.old("import", "images", *files, "--partitions", 3, token=self._token)
+
+    def back_up(self, run, snapshots):
+        self.backups.append((f"backup-{len(self.backups)}.json", snapshots))
+        run("catalog", "backup", self.backups[-1][0], "--keep", 20)
+
+    def check_while_mixed(self, new_url, old_url):
+        """What 0.1.0 could not follow is refused, or done in a way that it can."""
+        both, self._env = self._env, self._env | {"MEDOID_URL": new_url}
+        for args in (*self._new_requests(), _PURGE):
+            assert "until the upgrade is finished" in self.new(*args, code=2).stderr
+        wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
+        pq.write_table(
+            pa.table({"id": [1, 2, 3], "vector": [[1.0, 2.0]] * 3, **wide}), self._folder / "wide.pq"
+        )
+        self.new("import", "wide", "wide.pq")
+        self.new("snapshot", "create", "wide", "v1")
+        self._env = both | {"MEDOID_URL": old_url}
+        assert len(self.old("select", "wide@v1", "-k", 2).stdout.split()) == 2
+        self._env = both
+
+    def check_new_requests(self):
+        for args in self._new_requests():
+            self.new(*args)
+
+    def _new_requests(self):
+        yield "select", "images@january", "-k", 20, "--balance", "label"
+        yield "jobs", "keep", self._result["job"]
+
+    def check_purge(self):
+        self.new("catalog", "release")
+        self.new(*_PURGE)
+        assert self._rows() == 8000 - len(self._result["ids"])
+        self.new("describe", "images@january", code=2)
+
+    def _rows(self):
+        return json.loads(self.new("describe", "images", "--json").stdout)["rows"]
+
+    def check_results(self):
+        job = self._result["job"]
+        for run in (self.old, self.new):
+            again = ["jobs", "result", job, "--json", "--assignments", "again.parquet"]
+            found = json.loads(run(*again, token=self._token).stdout)
+            assert all(found[name] == self._result[name] for name in ("ids", "gains", "value", "columns"))
+            tables = (pq.read_table(self._folder / name) for name in ("assigned.parquet", "again.parquet"))
+            before, after = (table.sort_by("id") for table in tables)
+            assert before.equals(after)
+            assert job in run("jobs", "list", token=self._token).stdout
+            self._check_report(run, job)
+        self._check_report(self.new, "old.parquet")
+
+    def _check_report(self, run, source):
+        run("report", source, "--out", "report.html", token=self._token)
+        assert self._result["snapshot_digest"] in (self._folder / "report.html").read_text()
+
+    def check_rows_and_tokens(self):
+        score = ["score", "images@january", "--ids", "old.parquet", *_REQUEST, "--recompute", "--json"]
+        found = json.loads(self.new(*score, token=self._token).stdout)
+        assert all(found[name] == self._result[name] for name in ("gains", "value", "snapshot_digest"))
+        assert self._rows() == 8000
+        assert "revoked" in self.new("collection", "list", token=self._revoked, code=2).stderr

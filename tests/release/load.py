@@ -1,0 +1,118 @@
+"""The fault tests' workload, from clients of both releases on the same collections."""
+
+import itertools
+import threading
+from collections import Counter
+
+import medoid
+from medoid.jobs.plan import ALGORITHM_VERSION
+from tests.faults.checker import check
+from tests.faults.history import Recorder, read_history, succeeded
+from tests.faults.user import Access, User, until_done
+from tests.faults.workload import Workload
+from tests.release import first
+from tests.support.cluster import eventually
+
+_NEW_OPTIONS = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
+_FOR_AUTO = {"gamma": 0.3, "threshold": 0.7}
+
+
+def _as_in_first_release(request):
+    plain = {name: value for name, value in request.items() if name not in _NEW_OPTIONS}
+    plain |= {name: number for name, number in _FOR_AUTO.items() if request.get(name) == "auto"}
+    return plain | ({"given": request["given"][:10]} if "given" in request else {})
+
+
+class _User(User):
+    def __init__(self, load, release, *arguments):
+        super().__init__(*arguments)
+        self._load, self._is_old = load, release is not medoid
+        self._labels["client"] = "old" if self._is_old else "new"
+
+    def job(self, request, *arguments, **options):
+        if self._is_old or not self._load.upgraded:
+            request = _as_in_first_release(request)
+        return super().job(request, *arguments, **options)
+
+
+class _Door:
+    """An `Access` whose clients are those of one release."""
+
+    def __init__(self, access, release):
+        self._access, self._release, self.rows = access, release, access.rows
+
+    def client(self, team, **options):
+        access = self._access
+        return self._release.Client(access._admin.urls, access._tokens[team], access._ca_file, **options)
+
+
+class Load(Workload):
+    """Until `upgraded` is set, new clients use only what the changelog allows during an upgrade."""
+
+    def __init__(self, folder, old, urls, token, ca_file):
+        self._history = folder / "history.jsonl"
+        super().__init__(Recorder(self._history), Access(urls, token, ca_file), scale=0.4, pace=0.6)
+        self.shapes = [shape for shape in self.shapes if not shape.split_at]
+        self._old, self._admin = old, medoid.Client(urls, token, ca_file)
+        self._own = threading.local()
+        self.upgraded = False
+
+    def user(self, shape, team=None, patience=None):
+        release = getattr(self._own, "release", self._old)
+        access = _Door(self._access, release)
+        return _User(self, release, self.recorder, shape, access, team or shape.team, patience)
+
+    def start(self):
+        def act(number, release, role):
+            self._own.release = release
+            self._act(number, *role)
+
+        roles = [(self.write, None, None)] * 2 + [(self.write, None, 0.3)]
+        roles += [(self.read, None, None), (self.read, "guests", None), (self.keep_snapshots, None, None)]
+        for number, each in enumerate(itertools.product([self._old, medoid], roles)):
+            self._threads.append(threading.Thread(target=act, args=(number, *each), daemon=True))
+            self._threads[-1].start()
+
+    def go_on(self, jobs=12):
+        """Until so many more jobs have been answered."""
+        enough = self._answered() + jobs
+        eventually(lambda: self._answered() >= enough, 180, f"{jobs} more jobs")
+
+    def _answered(self):
+        return sum(map(len, self._jobs.values()))
+
+    def named_snapshots(self):
+        """Those that have been read, and that nobody deletes."""
+        return [
+            (shape, name)
+            for shape in self.shapes
+            for name, read in list(self._seen[shape.name].items())
+            if read
+        ]
+
+    def read_again(self, snapshots):
+        for shape, name in snapshots:
+            until_done(lambda shape=shape, name=name: self.user(shape).export(name))
+
+    def check_stored_results(self):
+        """Whichever release made a result, it reads as it did."""
+        results = self._results()
+        for op in results:
+            found = self._admin.job(op["job"]).wait()
+            for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm", "columns"):
+                assert getattr(found, name) == op[name], (op["job"], name)
+        for op in [op for op in results if op["algorithm"] == first.ALGORITHM][:12]:
+            assert sum(map(len, self._admin.job(op["job"]).assignments())) == op["points"], op["job"]
+
+    def check_history(self, single_faults):
+        """Each result must be, bit for bit, what the release that it names gives in process."""
+        ops = read_history(self._history)
+        report = check(ops, single_faults=single_faults, earlier={first.ALGORITHM: self._old})
+        pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
+        print(report, f"results by client and algorithm: {dict(pairs)}", sep="\n")
+        assert not report.violations, report
+        assert set(pairs) == set(itertools.product(["old", "new"], [first.ALGORITHM, ALGORITHM_VERSION]))
+
+    def _results(self):
+        ops = read_history(self._history)
+        return [op for op in ops if op["kind"] in ("select", "score") and succeeded(op)]
