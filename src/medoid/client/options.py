@@ -11,7 +11,7 @@ from medoid.client.readers import ReadOptions, Source, open_source, read_ids
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
-from medoid.jobs.request import Request
+from medoid.jobs.request import ObjectiveName, Request, Routing
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import cast_ids
@@ -35,14 +35,14 @@ class IdFile(os.PathLike[str]):
 
 
 class Options(TypedDict, total=False):
-    objective: Literal["cosine", "rbf", "coverage"]
+    objective: ObjectiveName
     gamma: float | Literal["auto"] | None
     threshold: float | Literal["auto"] | None
     seed: int
     where: str | Sequence[str] | None
     weight: str | None
     columns: Sequence[str]
-    routing: Literal["hash", "region"] | None
+    routing: Routing | None
     merge_capacity: int | None
     given: IdLists | None
     exclude: IdLists | None

@@ -13,6 +13,7 @@ from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
 
 Kind = Literal["frame", "frame-input", "select", "score", "assign", "describe"]
+ObjectiveName = Literal["cosine", "rbf", "coverage"]
 Routing = Literal["hash", "region"]
 
 MAX_K = 200_000
@@ -28,7 +29,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """Everything, besides the snapshot and lists of IDs, that decides a result."""
 
     k: int = 0
-    objective: Literal["cosine", "rbf", "coverage"] = "cosine"
+    objective: ObjectiveName = "cosine"
     gamma: float | Literal["auto"] | None = None
     threshold: float | Literal["auto"] | None = None
     """For both, null is the default, which is refused if it does not suit. A result has the number used."""

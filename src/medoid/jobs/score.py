@@ -286,7 +286,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         ),
         random_value_estimate=random_value,
         finalist=winner,
-        map=draw_map(drawn.vectors, pick_vectors, on_sphere=request.objective != "rbf"),
+        map=draw_map(drawn.vectors, pick_vectors, on_sphere=objective_of(request).unit),
         examples=examples.choose(replies[f"examples.{winner}"], _after(given, picks)[ID]),
         groups={
             column: found

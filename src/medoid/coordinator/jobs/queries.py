@@ -1,4 +1,7 @@
-"""Work on a snapshot that has no record of its own: it lasts only as long as its caller waits."""
+"""Where all work on a snapshot starts: a recorded job's, and that of *queries*.
+
+A query, such as a description or a job's assignments, has no record, and lasts only while its caller waits.
+"""
 
 import contextlib
 import secrets
