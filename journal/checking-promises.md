@@ -14,7 +14,7 @@ faults or none, so they miss the races that nobody thought of.
 | 2. The same snapshot and request give the same subset | Yes: snapshots read again, jobs recomputed, every job replayed in process | Other CPUs: `tests/cluster/test_promises.py` |
 | 3. At most k distinct IDs of the snapshot, and an exact value | Yes: recomputed in float64, with gains, columns, weights and given points | |
 | 4. No answer with data missing | Yes: `points` and `represents` recounted; `test_missing_data.py` | |
-| 5. Half of greedy on planted instances | Weakly: tight clusters in 2,000 rows | Stars and decoys: `tests/tree/test_planted.py`, without faults |
+| 5. Half of greedy on planted instances | Weakly: tight clusters in 2,000 rows | Stars and decoys: `tests/tree/test_planted*.py`, without faults |
 | Two or three rounds | Only as the trace reports them | `tests/cluster/test_rounds.py` counts the traffic |
 | The plan ignores nodes and load; every attempt gives the same bytes | By its effect: about half of the jobs retry a task, and all match the replay | Tasks' bytes are not compared |
 | Each partition is scored exactly once | Yes: a planted bug counts one twice | |

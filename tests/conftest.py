@@ -16,6 +16,7 @@ _SLOW_FILES = (
     "test_purge",
     "test_quotas",
     "test_planted",
+    *(f"test_planted_{quarter}" for quarter in (1, 2, 3, 4)),
     "test_promises",
     "test_repair",
     "test_crashes",

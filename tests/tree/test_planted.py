@@ -1,26 +1,10 @@
 """On instances with a known optimum, spread over 1,000 partitions, the subset reaches at least half of it."""
 
-import statistics
-
 import pytest
 
 import medoid
-from bench.planted import FAMILIES, plant
-
-
-def share_of_optimum(family, k, partitions=1000, capacity=None):
-    data = plant(family, k, partitions)
-    points = medoid.Points(data[:], partitions=partitions, threads=2)
-    result = points.select(k, merge_capacity=capacity, **data.objective)
-    assert result.rounds == (2 if capacity is None else 3)
-    return result.value / data.optimum
-
-
-def test_every_family_reaches_half_and_most_reach_nearly_all():
-    # With 32 k picks for each merger, the tree has the full size's proportions.
-    shares = {family: share_of_optimum(family, k=25, capacity=32 * 25) for family in FAMILIES}
-    assert min(shares.values()) >= 0.5, shares
-    assert statistics.median(shares.values()) >= 0.95, shares
+from bench.planted import plant
+from tests.support.planted import share_of_optimum
 
 
 @pytest.mark.parametrize("family", ["hub-13", "hollow-400", "topics-1"])
