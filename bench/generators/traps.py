@@ -21,6 +21,7 @@ from bench.generators.stream import unit
 
 MOST_NUMBERS = 1e9  # in a drawn instance: 2 GB
 ROWS_AT_ONCE = 1 << 15
+TIGHT = 1 / 60  # a tight cluster's width, against a star's
 
 
 @dataclass(frozen=True)
@@ -45,13 +46,17 @@ class Recipe:
     taken: int = 0  # further stars, twice as large, whose hubs are given
     decoys: int = 0  # tight clusters, which any member serves
     decoy_size: int = 2
+    decoy_width: float = 0.0  # against a star's. Up to 0.4 any member still covers it, from many regions
     blobs: int = 0  # large tight clusters, which together hold `blob_share` of the rows
     blob_share: float = 0.5
     blob_role: str = "plain"  # or "given", "filtered", "weightless"
+    crowd: float = 0.0  # the cosine between any two points of the noise
     noise_weight: float = 1.0
     hub_weight: float = 1.0
     tail: float = 0.0  # weights are multiplied by uniform ** -tail; from 0.5 their variance is infinite
     noise_kept: float = 1.0  # the share of the noise that passes the filter
+    filter: str = "where"  # the option that takes it: or "candidates", "represent"
+    balance: int = 0  # the stars, and all else, are dealt to so many equal quotas
 
     def __str__(self) -> str:
         changed = (field.name for field in fields(self) if getattr(self, field.name) != field.default)
@@ -142,6 +147,9 @@ class Trap(Planted):
 
     def centres(self, groups: np.ndarray) -> np.ndarray:
         centres, huddle = super().centres(groups), self.recipe.huddle
+        if crowd := self.recipe.crowd:
+            axis = self.direction("crowd", np.arange(1))
+            centres[groups < 0] = unit(crowd**0.5 * axis + (1 - crowd) ** 0.5 * centres[groups < 0])
         if huddle:
             stars = self.k + self.recipe.hollow + self.recipe.misses + self.recipe.taken
             is_star, axis = (groups >= 0) & (groups < stars), self.direction("huddle", np.arange(1))
@@ -152,10 +160,14 @@ class Trap(Planted):
         groups = self._group_of(ids)
         kinds, starts = self.kinds[groups], self.starts[groups]
         if (kinds == "noise").all():
-            return self.direction("centre", -1 - ids)
+            return self.centres(-1 - ids)
         is_centre = (kinds == "noise") | ((ids == starts) & (kinds != "hollow"))
         is_tight = (kinds == "decoy") | (kinds == "blob")
-        gaps = np.select([is_centre, is_tight, kinds == "miss"], [0, 1 / 60, 1 + 2 * self.recipe.margin], 1)
+        gaps = np.select(
+            [is_centre, kinds == "decoy", is_tight, kinds == "miss"],
+            [0, max(self.recipe.decoy_width, TIGHT), TIGHT, 1 + 2 * self.recipe.margin],
+            1,
+        )
         originals = np.where(is_centre | is_tight, ids, ids - (ids - starts) % self.recipe.clump)
         vectors = self.around(np.where(kinds == "noise", -1 - ids, groups), originals, 1 - gaps * self.gap)
         edits = np.float32(self.recipe.margin * self.gap**0.5 / 4) * self.direction("edit", ids)
@@ -174,37 +186,40 @@ class Trap(Planted):
         return {
             "weight": weight * luck.astype(np.float64) ** -recipe.tail,
             "kept": (~dropped).astype(np.int64),
+            "part": np.where(is_noise, ids, groups) % max(recipe.balance, 1),
         }
 
     def is_given(self) -> np.ndarray:
         """For each group, whether its centre is a given point."""
         return (self.kinds == "taken") | ((self.kinds == "blob") & (self.recipe.blob_role == "given"))
 
-    def request(self, weight: np.ndarray, kept: np.ndarray) -> dict:
+    def request(self, weight: np.ndarray, kept: np.ndarray, part: np.ndarray) -> dict:
         """What defines the value. An option that would change nothing is left out, as a user would."""
         given = self.starts[self.is_given()]
         options = {"weight": "weight"} if (weight != 1).any() else {}
-        options |= {} if kept.all() else {"where": "kept = 1"}
+        options |= {} if kept.all() and self.recipe.filter == "where" else {self.recipe.filter: "kept = 1"}
+        options |= {"balance": "part"} if self.recipe.balance else {}
         return self.objective | options | ({"given": given} if len(given) else {})
 
-    def best_ids(self, weight: np.ndarray, kept: np.ndarray) -> np.ndarray:
+    def best_ids(self, weight: np.ndarray, kept: np.ndarray, part: np.ndarray) -> np.ndarray:
         """The k picks that are worth most, each taken alone: a group's centre, or a heavy point."""
         recipe, groups = self.recipe, self._group_of(np.arange(self.points))
-        counted = weight * kept * ~self.is_given()[groups]
+        counted = weight * (kept | (recipe.filter == "candidates")) * ~self.is_given()[groups]
         spoke = {"coverage": 1, "rbf": recipe.reach, "cosine": 1 - self.gap}[recipe.objective]
         sibling = 0 if recipe.objective == "coverage" else spoke**2
         missed = 0 if recipe.objective == "coverage" else spoke
         member = np.select(
             [self.kinds == kind for kind in ("star", "hollow", "miss")], [spoke, sibling, missed], 1
         )
-        worth = np.where(kept, counted, -1)
+        worth = np.where(kept | (recipe.filter == "represent"), counted, -1)
         centres = self.starts[:-1]
         others = np.bincount(groups, counted)[: len(centres)] - counted[centres]
         worth[centres] += member[:-1] * others
         # A group gets one pick, since a second would serve the same points again.
         best_of_group = np.append(np.maximum.reduceat(np.append(worth, -1), self.starts)[:-1], -1)
         worth[worth < best_of_group[groups]] = -1
-        return np.argsort(-worth, kind="stable")[: self.k]
+        best, parts = np.argsort(-worth, kind="stable"), max(recipe.balance, 1)
+        return np.concatenate([best[part[best] == each][: self.k // parts] for each in range(parts)])
 
     def run(self, threads: int | None = None) -> tuple[float, medoid.Result]:
         """What medoid's picks add over what the best ones add, and its result."""

@@ -52,7 +52,9 @@ class Codes:
     def error(self, distance: float) -> float:
         """What rounding hardly ever adds to a squared distance of that size: three standard deviations."""
         scales = np.sort(np.append(0, spread(self.scale, _CENTRE_SAMPLE)))
-        return 3 * float(scales[len(scales) * 9 // 10]) * math.sqrt(distance * 2 / 3)
+        # A few rows far from the centre may be the ones that matter.
+        step = max(float(scales[len(scales) * 9 // 10]), float(self.scale.max(initial=0)) / 2)
+        return 3 * step * math.sqrt(distance * 2 / 3)
 
     def floats(self) -> np.ndarray:
         """The rows' coordinates in their space."""

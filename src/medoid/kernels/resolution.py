@@ -3,7 +3,7 @@
 import numpy as np
 
 from medoid.kernels import search
-from medoid.kernels.codes import Space, spread
+from medoid.kernels.codes import Codes, Space, spread
 from medoid.kernels.objectives import Objective
 
 _FLOAT_DIMENSIONS = 8
@@ -30,8 +30,7 @@ def resolves(rounded: Space, vectors: np.ndarray, objective: Objective, k: int, 
         return dim > _FLOAT_DIMENSIONS
     points, sites = spread(vectors[::2], _TRIAL_POINTS), spread(vectors[1::2], min(max(k, 1), _TRIAL_SITES))
     point_codes = rounded.encode(points)
-    # Rounding moves a point by a twelfth of a squared step along each axis.
-    blur = point_codes.scale**2 * np.float32(dim / 6)
+    blur = _blur(point_codes, dim)
     if np.sort(blur)[len(blur) // 2] > _TOLERANCE * objective.reach / 4:
         return False
     nearest, seen = search.nearest(point_codes, rounded.encode(sites, threads), threads)
@@ -40,3 +39,13 @@ def resolves(rounded: Space, vectors: np.ndarray, objective: Objective, k: int, 
     loss, blurred = objective.loss(true), objective.loss(np.where(seen > 0, true + blur, true))
     hidden = np.where((seen == 0) & (true > 0), loss, blurred - loss)
     return not objective.smooth or hidden.cumsum(dtype=float)[-1] <= _TOLERANCE * loss.cumsum(dtype=float)[-1]
+
+
+def too_coarse(codes: Codes, objective: Objective, loss: np.ndarray) -> np.ndarray:
+    """The rows that int8 moves by a good part of the distance within which a pick would lower their loss."""
+    return objective.loss(_blur(codes, codes.values.shape[1]) * np.float32(2 / _TOLERANCE)) >= loss
+
+
+def _blur(codes: Codes, dim: int) -> np.ndarray:
+    """Rounding moves each point of a pair by a twelfth of a squared step along each axis."""
+    return codes.scale**2 * np.float32(dim / 6)

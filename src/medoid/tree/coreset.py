@@ -7,7 +7,7 @@ from enum import IntEnum
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.demand import Demand, Urn
+from medoid.greedy.demand import Demand, Residual, Urn
 from medoid.kernels.codes import Codes, Space
 from medoid.kernels.resolution import fit_space
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
@@ -90,7 +90,10 @@ class Sample:
         if self.space.centre is not None:
             return self
         trial = self.codes.values[Urn(self.rows["weight"] * self.rows["opening"]).draw(_TRIAL_ROWS)[0]]
-        return self.moved_to(fit_space(trial, problem.objective, picks, problem.threads), problem.threads)
+        moved = self.moved_to(fit_space(trial, problem.objective, picks, problem.threads), problem.threads)
+        if moved.space.centre is None:
+            return moved
+        return self if problem.may_hide_hubs(Residual.of(moved.demand(), problem.objective)[0]) else moved
 
     def moved_to(self, space: Space, threads: int = 1) -> "Sample":
         if space.centre is self.space.centre:

@@ -1,5 +1,6 @@
 """What every task of one job knows."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,9 +9,11 @@ from medoid.greedy.demand import Demand, Residual
 from medoid.kernels import search
 from medoid.kernels.codes import Space, scramble, spread
 from medoid.kernels.objectives import Objective
-from medoid.kernels.resolution import fit_space, resolves
+from medoid.kernels.resolution import fit_space, resolves, too_coarse
+from medoid.tree.tuning import TUNING
 
 _TRIAL_ROWS = 8192
+_TRIAL_PICKS = 4096
 _BLOCK = 1 << 14
 
 
@@ -56,7 +59,27 @@ class Problem:
         if space.centre is None:
             return opening, unit, space
         trial = vectors[opening.urn.draw(_TRIAL_ROWS)[0]]
-        if resolves(space, trial, objective, k, threads):
+        if not resolves(space, trial, objective, k, threads):
+            space = fit_space(trial, objective, k, threads)
+            opening, unit = self.opening(vectors, weight, space)
+        if space.centre is None or not self.may_hide_hubs(opening):
             return opening, unit, space
-        space = fit_space(trial, objective, k, threads)
+        space = Space(space.unit, None)
         return *self.opening(vectors, weight, space), space
+
+    def may_hide_hubs(self, rounded: Residual) -> bool:
+        """Whether the rows that int8 is too coarse for hold a good part of what random picks earn.
+
+        Rounding grows with the distance from the centre. So it can suit nearly every row, and any trial of
+        them, and still ruin the few that a hub serves.
+        """
+        hidden = math.fsum(rounded.at_stake[too_coarse(rounded.codes, self.objective, rounded.loss)].tolist())
+        if not hidden:
+            return False
+        rows, times = rounded.urn.draw(TUNING.trial_rows, self.salt(8))
+        picks = np.setdiff1d(rounded.urn.draw(min(self.k, _TRIAL_PICKS), self.salt(9))[0], rows)
+        before = rounded.take(rows, times)
+        after = before.served(rounded.codes[picks], self.threads)[0] if len(picks) else before
+        own_row = math.fsum(before.at_stake.tolist()) / rounded.urn.count
+        earned = math.fsum((before.at_stake - after.at_stake).tolist())
+        return hidden > TUNING.hidden_share * (earned + own_row)

@@ -10,14 +10,15 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.greedy.demand import Demand, Residual, Urn
-from medoid.greedy.greedy import greedy
+from medoid.greedy.greedy import Picks, greedy
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, spread
-from medoid.kernels.resolution import resolves
+from medoid.kernels.objectives import Objective
 from medoid.tree import finalists, root
 from medoid.tree.coreset import ROW, Candidates, Sample
 from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
+from medoid.tree.solve import solve
 from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
@@ -36,22 +37,18 @@ class Target:
     def __len__(self) -> int:
         return len(self.vectors)
 
-    def space(self, problem: Problem, sites: int) -> Space:
-        """Centred on the target, since only candidates near it matter."""
-        exact, trial = Space(problem.objective.unit, None), spread(self.vectors, _TRIAL_ROWS)
-        if self.vectors.size * sites <= _FLOAT_WORK:
-            return exact
-        rounded = Space.around(trial, exact.unit)
-        return rounded if resolves(rounded, trial, problem.objective, problem.k, problem.threads) else exact
-
-    def opening(self, problem: Problem, space: Space) -> tuple[Residual, float]:
-        return problem.opening(self.vectors, self.weight, space)
+    def opening(self, problem: Problem, sites: int) -> tuple[Residual, float, Space]:
+        """For a search of so many sites. Centred on the target, since only candidates near it matter."""
+        space = Space(problem.objective.unit, None)
+        if self.vectors.size * sites > _FLOAT_WORK:
+            space = Space.around(spread(self.vectors, _TRIAL_ROWS), space.unit)
+        return problem.fitted_opening(self.vectors, self.weight, space)
 
     def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
         """About `count` rows, or all. Those that random picks serve well, as in a huge cluster, get fewer."""
         if len(self) <= count:
             return self
-        opening, _ = self.opening(problem, self.space(problem, len(self)))
+        opening, _, _ = self.opening(problem, len(self))
         urn = opening.urn
         if urn.count > count:
             seeds = opening.codes[urn.draw(min(problem.k, _SEEDS), problem.salt(1))[0]]
@@ -67,8 +64,8 @@ def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarra
     some = Target(target.vectors[rows], target.weight[rows] * times)
     if not len(some):
         return 0.0, 0.0
-    space = some.space(problem, len(picks) + (0 if problem.given is None else len(problem.given)))
-    opening, unit = some.opening(problem, space)
+    sites = len(picks) + (0 if problem.given is None else len(problem.given))
+    opening, unit, space = some.opening(problem, sites)
     after = (
         opening.served(space.encode(picks, problem.threads), problem.threads)[0] if len(picks) else opening
     )
@@ -79,7 +76,7 @@ def anchors(problem: Problem, target: Target) -> np.ndarray:
     """The vectors of up to k rows."""
     if not len(target):
         return target.vectors
-    sample = _sample(problem, target, target.space(problem, len(target)))
+    sample, _ = _sample(problem, target, len(target))
     rows = Candidates(pa.nulls(len(target)), target.vectors)
     return target.vectors[root.choose(problem, rows, sample, is_paired=True)[0].index]
 
@@ -91,26 +88,26 @@ def leaf_picks(
     everything, threads = np.arange(len(vectors)), problem.threads
     if len(vectors) <= 2 * count or not len(target):
         return everything[: 2 * count]
-    space = target.space(problem, len(vectors))
-    codes, (demand, _) = space.encode(vectors, threads), target.opening(problem, space)
-    found, distance = search.top(space.encode(anchors, threads), codes, _NEIGHBOURS, threads)
+    sample, space = _sample(problem, target, len(vectors))
+    found, distance = search.top(
+        space.encode(anchors, threads), space.encode(vectors, threads), _NEIGHBOURS, threads
+    )
     nearest = found[:, 0]
     if count < problem.k:
-        # All leaves would pick near the same few centres. So these stand in for the other leaves' picks.
-        demand, _ = demand.served(codes[np.unique(nearest)], threads)
         # One that is far nearer than the next is the likeliest to be the nearest of all.
         lead = (distance[:, 0] + 1e-30) / (distance[:, min(_NEIGHBOURS, len(vectors)) - 1] + 1e-30)
         nearest = nearest[np.argsort(lead, kind="stable")[:count]]
-    picks = greedy(
-        codes,
-        Demand(demand.codes, demand.weight, demand.loss),
-        problem.objective,
-        count,
-        effort=TUNING.merger_effort,
-        care=evidence.care(),
-        threads=threads,
-    )
-    return np.union1d(picks.index, nearest)
+
+    def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
+        rows, _ = Residual.of(demand, objective)
+        if count < problem.k:
+            # All leaves would pick near the same few centres. So these stand in for the other leaves' picks.
+            rows, _ = rows.served(codes[np.unique(found[:, 0])], threads)
+        demand, effort = Demand(rows.codes, rows.weight, rows.loss), TUNING.merger_effort
+        return greedy(codes, demand, objective, count, effort=effort, care=evidence.care(), threads=threads)
+
+    candidates = Candidates(pa.nulls(len(vectors)), vectors)
+    return np.union1d(solve(problem, candidates, sample, problem.k, run).picks.index, nearest)
 
 
 def choose(
@@ -120,7 +117,7 @@ def choose(
     if not len(candidates) or not len(target):
         first = np.arange(min(problem.k, len(candidates)))
         return {"root": candidates[first]}, Evidence(problem.objective, problem.k, 1.0)
-    sample = _sample(problem, target, space := target.space(problem, len(candidates)))
+    sample, space = _sample(problem, target, len(candidates))
     picks, judges = root.choose(problem, candidates, sample)
     places = anchors(problem, target) if known_anchors is None else known_anchors
     nearest = _nearest(space.encode(places, problem.threads), candidates, space, problem.threads)
@@ -139,11 +136,12 @@ def _nearest(places: Codes, candidates: Candidates, space: Space, threads: int) 
     return rows[np.sort(np.unique(rows, return_index=True)[1])]
 
 
-def _sample(problem: Problem, target: Target, space: Space) -> Sample:
-    opening, _ = problem.opening(target.vectors, None, space)
+def _sample(problem: Problem, target: Target, sites: int) -> tuple[Sample, Space]:
+    """The target as demand, and the space that suits it."""
+    opening, _, space = target.opening(problem, sites)
     rows = np.zeros(len(target), ROW)
     rows["weight"], rows["opening"] = target.weight, opening.loss
-    return root.unrounded(problem, target.vectors, Sample(opening.codes, space, rows))
+    return root.unrounded(problem, target.vectors, Sample(opening.codes, space, rows)), space
 
 
 def _total(values: np.ndarray) -> float:

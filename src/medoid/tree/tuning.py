@@ -75,6 +75,10 @@ class Tuning:
     """Of the pairs that matter, both across regions and within one. So two thirds meet."""
     doubtful_share: float = 0.15
     """Of the rows that picks seem to cover in int8. On ordinary data it is a few in a hundred."""
+    hidden_share: float = 0.05
+    """Of what random picks earn. Rows that int8 is too coarse for may hold so much, as outliers do."""
+    most_pool_edges: int = 1 << 27
+    """Copies of an offer take no place in the root's pool, until it has so many edges: 3 GB."""
 
     # Mergers and the root.
     flat_rows: int = 400_000
