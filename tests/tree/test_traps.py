@@ -1,8 +1,13 @@
 """Each kind of instance that has misled the tree, small enough for a test and forced through three rounds."""
 
+from dataclasses import replace
+
 import pytest
 
 from bench.generators.traps import Recipe, Trap
+from medoid.tree import finalists, sizes
+
+NEXT_TO_NOTHING = {"objective": "cosine", "cosine": 0.5, "huddle": 0.999997, "taken": 1, "noise_weight": 0.0}
 
 KINDS = {
     "decoys that every leaf sees": {"star": 1000, "decoys": 600, "decoy_size": 120},
@@ -27,10 +32,8 @@ KINDS = {
         "huddle": 0.95,
         "rows": 120_000,
     },
-    "next to nothing left to gain": {
-        **{"objective": "cosine", "cosine": 0.5, "star": 200},
-        **{"huddle": 0.999997, "taken": 1, "noise_weight": 0.0},
-    },
+    "next to nothing left to gain": NEXT_TO_NOTHING | {"star": 200},
+    "stars far from a crowd": {"rows": 100_000, "cosine": 0.9999, "star": 100, "crowd": 0.999},
 }
 
 
@@ -40,3 +43,38 @@ def test_the_tree_reaches_most_of_greedy(kind):
     share, result = Trap(recipe).run(threads=2)
     assert result.rounds == 3
     assert share >= 0.7
+
+
+@pytest.mark.parametrize("options", [{}, {"filter": "represent"}], ids=str)
+@pytest.mark.parametrize(
+    "kind",
+    [NEXT_TO_NOTHING, {"objective": "rbf", "cosine": 0.99999, "reach": 0.1, "crowd": 0.999}],
+    ids=["next to nothing left to gain", "stars far from a crowd"],
+)
+def test_every_route_sees_when_int8_is_too_coarse(kind, options):
+    assert Trap(Recipe(rows=30_000, k=10, star=60, **kind, **options)).run(threads=2)[0] >= 0.9
+
+
+LARGE_K_KINDS = {
+    "wide decoys that every region offers": {
+        **{"star": 20, "cosine": 0.55, "partitions": 100},
+        **{"decoys": 120, "decoy_size": 50, "decoy_width": 0.52},
+    },
+    "spokes just over the threshold": {"star": 50, "margin": 0.001, "decoys": 300, "decoy_size": 28},
+    "near misses before many fair offers": {
+        **{"star": 10, "margin": 0.002},
+        **{"misses": 90, "decoys": 6000, "decoy_size": 7},
+    },
+}
+
+
+@pytest.mark.parametrize("kind", LARGE_K_KINDS)
+def test_the_root_of_edges_reaches_most_of_greedy(kind, monkeypatch):
+    """With the pool and the regions of a large k, and no other finalist to save it."""
+    monkeypatch.setattr(finalists, "contenders", lambda problem, sets, judges: {"root": sets["root"]})
+    large = {"root_picks": 0, "small_pool": 0, "least_pool": 0, "picks_per_region": 8, "cells_per_region": 4}
+    monkeypatch.setattr(sizes, "TUNING", replace(sizes.TUNING, whole_rows=1000, **large))
+    recipe = Recipe(rows=80_000, k=300, partitions=16, cosine=0.6, merge_capacity=40_000)
+    share, result = Trap(replace(recipe, **LARGE_K_KINDS[kind])).run(threads=2)
+    assert any("by their edges" in stage.reason for stage in result.trace)
+    assert share >= 0.87

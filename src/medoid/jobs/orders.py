@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from medoid.tree.copies import MARKS
 from medoid.tree.leaf import Quota
 
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
@@ -114,6 +115,8 @@ class MergeReport(msgspec.Struct, frozen=True, array_like=True):
 
     packed_worth: bytes
     packed_edges: bytes = b""
+    packed_marks: bytes = b""
+    """Only in a search for hubs."""
 
     @property
     def worth(self) -> np.ndarray:
@@ -122,6 +125,10 @@ class MergeReport(msgspec.Struct, frozen=True, array_like=True):
     @property
     def edges(self) -> np.ndarray:
         return np.frombuffer(self.packed_edges, "<u4")
+
+    @property
+    def marks(self) -> np.ndarray:
+        return np.frombuffer(self.packed_marks, "<u4").reshape(-1, MARKS)
 
 
 class RootOrder(msgspec.Struct, frozen=True, array_like=True):

@@ -13,6 +13,7 @@ from medoid.jobs.orders import Intake, LeafBuckets, LeafOrder, LeafReport, Merge
 from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.tree.copies import is_copy
 from medoid.tree.costs import Costs
 from medoid.tree.evidence import Evidence
 from medoid.tree.packing import Load, deal, dues
@@ -131,6 +132,10 @@ class _Leaves:
     def buckets(self) -> LeafBuckets:
         return LeafBuckets(len(self.reports[0].counts))
 
+    def bar(self, k: int) -> float:
+        """More than an average pick gains, and more than a row gains from itself."""
+        return math.fsum(leaf.left for leaf in self.reports) * max(self.earned / k, 1.5 / max(self.rows, 1))
+
     def pull(self, buckets: tuple[int, int], leaves: tuple[int, int] | None = None) -> Pull:
         return Pull(self.stage, leaves or (0, len(self.reports)), buckets)
 
@@ -240,8 +245,7 @@ class _Planner:
         demand, sampled = counts[:, :, 1].sum(axis=0, dtype=np.int64), leaves.rows
         offered = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool)
         least = min(sizes.k, TUNING.least_offers)
-        # More than an average pick gains, and more than a row gains from itself.
-        bar = math.fsum(leaf.left for leaf in reports) * max(evidence.earned / sizes.k, 1.5 / max(sampled, 1))
+        bar = leaves.bar(sizes.k)
         earned, unit, work, homes = evidence.earned, leaves.unit, [], set()
         for load, due in zip(loads, dues(loads, counts[:, :, 0], needs), strict=True):
             pulls = [leaves.pull(buckets.routed(*load.buckets))]
@@ -274,15 +278,7 @@ class _Planner:
 
     def root_over_mergers(self, leaves: _Leaves, mergers: list[MergeReport]) -> Stage:
         offered = np.array([len(merger.worth) for merger in mergers])
-        taken = offered.tolist()
-        if self.sizes.by_region:
-            # Every merger's first offer is taken, because it may bring judges.
-            worth = np.concatenate([merger.worth for merger in mergers])
-            worth[offered.cumsum() - offered] = np.inf
-            best = np.argsort(-worth, kind="stable")[: self.sizes.pool]
-            taken = np.bincount(
-                np.repeat(np.arange(len(mergers)), offered)[best], minlength=len(mergers)
-            ).tolist()
+        taken = (self._pool(leaves, mergers, offered) if self.sizes.by_region else offered).tolist()
         pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
         reason, rows = f"the best of {offered.sum():,} offers, judged ", leaves.rows
         if self.sizes.needs_edges(leaves.rows):
@@ -296,6 +292,20 @@ class _Planner:
                 reason + "on the leaves' sample",
             )
         return self._root(leaves, pulls, Intake(len(pulls), sum(taken), rows), len(mergers), cost, reason)
+
+    def _pool(self, leaves: _Leaves, mergers: list[MergeReport], offered: np.ndarray) -> np.ndarray:
+        """How many offers the root takes from each region. Copies of a possible hub come on top."""
+        sizes, count = self.sizes, self.sizes.pool
+        # Every merger's first offer is taken, because it may bring judges.
+        worth = np.concatenate([merger.worth for merger in mergers])
+        worth[offered.cumsum() - offered] = np.inf
+        best = np.argsort(-worth, kind="stable")
+        if len(marks := np.concatenate([merger.marks for merger in mergers])):
+            good = best[: min(np.count_nonzero(worth > leaves.bar(sizes.k) / leaves.unit), sizes.capacity)]
+            if len(edges := np.concatenate([merger.edges for merger in mergers])):
+                good = good[edges[good].cumsum(dtype=np.int64) <= TUNING.most_pool_edges]
+            count = max(count, int(np.count_nonzero((~is_copy(marks[good])).cumsum() <= count)))
+        return np.bincount(np.repeat(np.arange(len(mergers)), offered)[best[:count]], minlength=len(mergers))
 
     def _root(
         self,

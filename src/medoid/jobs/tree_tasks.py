@@ -1,6 +1,7 @@
 """The tasks of the tree: tables in, the algorithm of `medoid.tree`, tables out."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from medoid.kernels.codes import Space
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import HASH, VECTOR, to_matrix
-from medoid.tree import by_hash, by_region, edges, finalists, merge, root, wire
+from medoid.tree import by_hash, by_region, copies, edges, finalists, merge, root, wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.evidence import Evidence
 from medoid.tree.frame import Frame
@@ -97,7 +98,8 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
     worth, counts = (worth / order.unit).astype("<f4"), _NONE
     table = candidates[offers.picks.index].to_table().append_column("worth", pa.array(worth))
     if order.room:
-        found = edges.edges_of(problem, offers.codes, offers.sample, order.room)
+        as_searched = replace(problem, objective=offers.objective)
+        found = edges.edges_of(as_searched, offers.codes, offers.sample, order.room)
         counts, losses = found.counts, wire.shorten(found.gains * np.float32(-found.unit / order.unit))
         packed = encode_table(wire.Packer(candidates, judges, 8).buckets([_NONE], sample_at=0))
         table = table.append_column("rows", wire.blobs(found.rows, counts))
@@ -106,7 +108,8 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
         table = table.append_column(
             "judges", pa.array([bytes(packed)] + [b""] * (len(table) - 1), pa.large_binary())
         )
-    report = MergeReport(worth.tobytes(), counts.astype("<u4").tobytes())
+    marks = copies.marks(offers) if care and job.request.routing == "region" else _NONE
+    report = MergeReport(worth.tobytes(), counts.astype("<u4").tobytes(), marks.tobytes())
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
 

@@ -73,5 +73,5 @@ def offers(
                 return picks
             wanted = min(_GROWTH * wanted, problem.k)
 
-    found = solve(problem, candidates, sample, count, run)
+    found = solve(problem, candidates, sample, count, run, head=-(-first // 2))
     return found, np.maximum.accumulate(found.picks.gain[::-1])[::-1]
