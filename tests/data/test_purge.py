@@ -2,10 +2,19 @@
 
 import json
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
+from medoid.api.purges import PurgeInfo
+from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.purges import Purge
+from medoid.catalog.tables import Stored
+from medoid.coordinator.steward.held import Held
+from medoid.coordinator.steward.remnants import Remnants
+from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import Forbidden, NotFound, Unavailable
 from tests.data.helpers import copies
 from tests.golden import folder, history
@@ -123,3 +132,24 @@ def test_a_purge_of_old_data_waits_for_a_backup_that_does_not_say_whose_files_it
     assert [cluster.client().job(each["job"]).info.state for each in recorded] == ["done", "refused"]
     cluster.run("catalog", "release")
     eventually(lambda: "purges" not in cluster.run("status", code=None).stdout, what="the purge")
+
+
+async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanwhile():
+    file, held = "catalog-blob-1", AsyncMock()
+    survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()})
+    remnants = Remnants(SimpleNamespace(etcd=None), survey, held)
+    remnants._record = AsyncMock()
+    info = PurgeInfo(purge="p", collection="c", state="collecting")
+    stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
+
+    async def state():
+        await remnants.step(stored, None, Listing(floor=1, catalog="catalog", abandoned=set()))
+        return remnants._record.call_args.args[1].state
+
+    held.read.return_value = [Held("backup", UNKNOWN, frozenset([file]))]
+    assert await state() == "waiting"
+    held.read.return_value = []
+    survey.holdings["new"].names.add(survey.holdings["old"].names.pop())
+    assert await state() == "collecting"
+    survey.holdings["new"].names.clear()
+    assert await state() == "done"

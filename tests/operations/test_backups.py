@@ -9,6 +9,7 @@ import pytest
 from medoid.catalog.backups import decode
 from medoid.catalog.data import BLOBS
 from medoid.errors import Conflict, NotFound, Unauthorized
+from tests.data.helpers import copies
 from tests.operations.load import DIM, answer, fill, under_load
 from tests.support.cluster import eventually
 
@@ -69,6 +70,36 @@ def test_a_restore_finds_its_files_after_garbage_collection_and_moves(start_clus
         cluster.client(token).collections()
     assert "has been used" in cluster.run("catalog", "restore", backup, code=2).stderr
     cluster.wait_healthy()
+
+
+def test_files_that_only_a_backup_needs_are_drained_and_repaired(start_cluster, tmp_path):
+    cluster, backup = start_cluster(nodes=3, coordinators=1), tmp_path / "backup.json"
+    dropped = fill(cluster.client(), "dropped")
+    expected = answer(dropped)
+    cluster.run("catalog", "backup", backup)
+    dropped.drop()
+
+    # Each step destroys copies on the cluster's word that others exist.
+    old = ["node-0", "node-1", "node-2"]
+    cluster.up(nodes=7).run("nodes", "drain", *old)
+    cluster.wipe(*old, "node-3")
+    cluster.run("nodes", "remove", *old, "node-3")
+    cluster.wait_healthy()
+    for nodes in ["node-4", "node-5"], ["node-6"], ["node-4", "node-5"]:
+        cluster.wipe(*nodes)
+        cluster.up().wait_healthy()
+
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", backup)
+    restored = cluster.client().collection("dropped")
+    assert answer(restored) == expected
+
+    restored.drop()
+    cluster.kill("node")
+    for path in copies(cluster, "segment"):
+        path.unlink()
+    cluster.up().wait_healthy()
+    assert f"Make a new backup: files of {decode(backup.read_bytes()).id} " in cluster.run("status").stdout
 
 
 def test_a_damaged_backup_or_missing_files_are_refused_and_nothing_is_written(start_cluster, tmp_path):

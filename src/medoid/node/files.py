@@ -51,6 +51,7 @@ class Files:
         serve(app, calls.TAKE_IN, self._take_in)
         serve(app, calls.READ, self._read)
         serve(app, calls.COPY, self._copy)
+        serve(app, calls.IDENTIFY, self._identify)
         serve(app, calls.REMOVE, self._remove)
         serve(app, calls.INVENTORY, self._inventory)
         serve(app, calls.LIFETIMES, segments.lifetimes)
@@ -104,6 +105,9 @@ class Files:
             async with self._board.room(2 * file.size):
                 packed = await self._shelf.work(pack, await fetch(self._shelf.peers, file))
                 await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
+
+    async def _identify(self, name: str, _: memoryview) -> tuple[int, str]:
+        return await self._shelf.work(self._disk.identify, name)
 
     async def _remove(self, remove: calls.Remove, _: memoryview) -> None:
         await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)

@@ -230,6 +230,8 @@ SPREAD = Rpc("spread", Spread, list[str])
 TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
 READ = Rpc("read", Read, list[list[int]])
 COPY = Rpc("copy", Copy, type(None))
+IDENTIFY = Rpc("identify", str, tuple[int, str])
+"""The size and digest of the file with this name."""
 REMOVE = Rpc("remove", Remove, type(None))
 INVENTORY = Rpc("inventory", str, Inventory)
 LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])

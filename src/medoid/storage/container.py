@@ -72,6 +72,7 @@ class Container:
         found = xxh3_128_digest(self._header[:-_DIGEST])
         if found != self._header[-_DIGEST:] or digest not in (None, found.hex()):
             raise Damaged("its header has the wrong digest")
+        self.digest = found.hex()
         if version > FORMAT:
             raise Error(f"a file has format {version}; this release reads up to {FORMAT}")
 

@@ -126,6 +126,11 @@ class Disk:
         with self._open(name) as (descriptor, size):
             return _reader(descriptor, size, digest).sections(sections)
 
+    def identify(self, name: str) -> tuple[int, str]:
+        """A file's size and digest, on the word of its header."""
+        with self._open(name) as (descriptor, size):
+            return size, _reader(descriptor, size, None).digest
+
     def verify(self, name: str, digest: str | None = None) -> None:
         """Check every byte, in little memory."""
         with self._open(name) as (descriptor, size):

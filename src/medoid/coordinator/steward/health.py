@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Sequence
+from itertools import chain
 
 import msgspec
 
@@ -10,6 +11,7 @@ from medoid.api.operations import Gauge, Health
 from medoid.catalog import foreign
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Table
+from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
@@ -29,6 +31,8 @@ class _Count(msgspec.Struct, frozen=True, kw_only=True):
     short: list[int]
     """How many files have no copy, one, and two."""
     on_draining: dict[str, int]
+    broken_backups: list[str] = []
+    """Some of those that need a file with no copy."""
 
 
 _BLOB_COUNT = Table("blob-count", _Count)  # by the steward, while there are many
@@ -38,9 +42,8 @@ async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now:
     if len(listing.blobs) < MANY_BLOBS:
         op = _BLOB_COUNT.delete("")
     else:
-        op = _BLOB_COUNT.put(
-            "", await _count(survey, listing.blobs, await _short_of_copies(survey, listing.blobs), now)
-        )
+        short = await _short_of_copies(survey, listing.blobs + listing.exposed)
+        op = _BLOB_COUNT.put("", await _count(survey, listing.blobs, listing, short, now))
     await store.txn((), [op])
 
 
@@ -54,13 +57,13 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
         ]
     )
     listing = await survey.take(blobs=not counts)
-    if short := await _short_of_copies(survey, listing.files):
+    if short := await _short_of_copies(survey, listing.files + listing.exposed):
         # A copy may have been on its way, or its file on the way out.
         await asyncio.sleep(_SECOND_LOOK)
         listing = await survey.take(blobs=not counts)
-        again = await _short_of_copies(survey, listing.files)
+        again = await _short_of_copies(survey, listing.files + listing.exposed)
         short = {name: count for name, count in again.items() if name in short}
-    counts.append(await _count(survey, listing.files, short, now))
+    counts.append(await _count(survey, listing.files, listing, short, now))
     files, by_copies = (
         sum(each.files for each in counts),
         [sum(of) for of in zip(*(each.short for each in counts), strict=True)],
@@ -74,6 +77,8 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
         health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.")
+    if broken := [backup for each in counts for backup in each.broken_backups]:
+        health.notes.append(f"Make a new backup: files of {_some(broken)} have no copy within reach")
     if listing.unreadable:
         health.problems.append(f"The list of files cannot be read for {_some(listing.unreadable)}.")
     if lag > _LAGGING:
@@ -98,19 +103,28 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
     return health
 
 
-async def _count(survey: Survey, files: Sequence[Listed], short: dict[str, int], now: int) -> _Count:
-    on_draining, size = {name: 0 for name, node in survey.nodes.items() if node.draining}, 0
-    async for listed in breathing(files):
+async def _count(
+    survey: Survey, files: Sequence[Listed], listing: Listing, short: dict[str, int], now: int
+) -> _Count:
+    """Of some of the listing's files, and of those that only backups need."""
+    uncounted, size, broken = int(listing.holds_unreadable), 0, set()
+    on_draining = {name: uncounted for name, node in survey.nodes.items() if node.draining}
+    by_copies = Counter(short.values())
+    async for listed in breathing(chain(files, listing.exposed)):
         size += listed.file.size
+        # No row is lost with such a file, and nothing can mend it: it must not keep the cluster unhealthy.
+        if isinstance(listed.record, Held) and short.get(listed.file.name) == 0:
+            broken.add(listed.record.backup)
+            by_copies[0] -= 1
         for name in on_draining.keys() & listed.file.holders if on_draining else ():
             on_draining[name] += 1
-    by_copies = Counter(short.values())
     return _Count(
         at=now,
         files=len(files),
         size=size,
         short=[by_copies[n] for n in range(COPIES)],
         on_draining=on_draining,
+        broken_backups=sorted(broken),
     )
 
 

@@ -15,7 +15,7 @@ from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, UNHELD, Purge, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
-from medoid.coordinator.steward.garbage import Held, HeldFiles
+from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.net.loops import all_of
 from medoid.protocol.files import HOLDING, Holding
@@ -30,6 +30,8 @@ class _Watch:
 
     suspects: dict[str, set[str]] = field(default_factory=dict)
     """For each node that has answered, the unlisted files that it had then, and that may hold the rows."""
+    uncleared: set[str] = field(default_factory=set)
+    """Suspects that outlasted a step. A backup may keep them, and then repair copies them to other nodes."""
     guilty: set[str] = field(default_factory=set)
     """Segments that were searched, and do."""
 
@@ -55,7 +57,7 @@ class Remnants:
             there = held.names.union(held.damaged)
             if node not in watch.suspects:
                 watch.suspects[node] = {name for name in there if name.startswith(kinds)}
-            watch.suspects[node] = (watch.suspects[node] & there) - listed
+            watch.suspects[node] = ((watch.suspects[node] | watch.uncleared) & there) - listed
         holds = await self._held.read()
         await all_of(self._search(purge, wanted, watch, node, holds) for node in answering)
         own = [each for each in holds if each.uid == purge.uid]
@@ -65,6 +67,7 @@ class Remnants:
         for node in answering:
             watch.suspects[node] = watch.suspects[node].difference(*innocent)
         suspects = set().union(*(watch.suspects[node] for node in answering))
+        watch.uncleared |= suspects
         keeping = [each for each in holds if each.uid == UNKNOWN and each.files & suspects]
         away = [node for node in self._survey.holdings.keys() - answering if watch.suspects.get(node, True)]
         info = replace(

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -12,19 +13,22 @@ from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock, floor_allows
 from medoid.catalog.data import BATCHES, BLOBS, HEADS, Batch, Collection, File, Head
+from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
+from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
-from medoid.coordinator.steward.throttle import in_waves
+from medoid.coordinator.steward.throttle import in_waves, pace
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.fetching import deadline
-from medoid.protocol.files import COPY, Copy
+from medoid.protocol.files import COPY, IDENTIFY, Copy
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +58,10 @@ class Repair:
                 continue
             if not self._is_settled(listed) and (nodes := self._nodes_to_ask(listed, gone)):
                 plans.append((self._survey.copies(listed.file), listed, nodes))
+        async for listed in breathing(listing.exposed):
+            nodes = [name for name in self._nodes_to_ask(listed, gone) if name not in listed.file.holders]
+            if nodes and (copies := self._survey.copies(listed.file)):
+                plans.append((copies, listed, nodes))
         if not plans:
             return bool(rehomed)
         plans = sorted(plans, key=lambda plan: plan[0])[:_MOST_PLANNED]
@@ -62,6 +70,10 @@ class Repair:
 
         async def mend(listed: Listed, nodes: list[str]) -> None:
             nonlocal progress
+            if isinstance(listed.record, Held):
+                copied = await self._copy_held(listed.file, nodes, stamp)
+                progress |= copied
+                return
             file = await self._copy(listed.file, nodes, stamp)
             progress |= file is not None
             if file and file != listed.file:
@@ -71,9 +83,11 @@ class Repair:
                     moved[listed.record.uid][listed.file] = file
 
         async with self._clock.stamp() as stamp:
+            purging = await self._being_purged() if listing.exposed else set()
             work = [
                 (self._survey.nodes[nodes[0]].box, listed.file.size, partial(mend, listed, nodes))
                 for _, listed, nodes in plans
+                if not (isinstance(listed.record, Held) and listed.record.uid in purging)
             ]
             await in_waves(work, _RATE, _LANES)
             for collection, _ in listing.layouts:
@@ -160,6 +174,27 @@ class Repair:
         if all(name in file.holders and survey.has(name, file) for name in done):
             return None
         return replace(file, holders=tuple(dict.fromkeys([*file.holders, *done])))
+
+    async def _being_purged(self) -> set[str]:
+        """The collections whose unlisted files a purge is hunting down. Ask under a stamp: one that starts
+        its hunt later waits for the floor, and so sees the new copies.
+        """
+        purges = [stored.record for stored in await PURGES.scan(self._context.etcd)]
+        uids = {purge.uid for purge in purges if purge.info.state == "collecting"}
+        return uids and uids | {UNKNOWN}
+
+    async def _copy_held(self, file: File, nodes: Sequence[str], stamp: int) -> bool:
+        """A restore finds a file by its name on any node, so there is nothing to record."""
+        survey, start = self._survey, time.monotonic()
+        source = survey.nodes[random.choice([name for name in file.holders if survey.has(name, file)])]
+        try:
+            size, digest = await self._context.peers.call(source.url, IDENTIFY, file.name)
+        except Error as error:
+            log.warning("%s cannot identify %s: %s", source.name, file.name, error)
+            return False
+        copied = await self._copy(replace(file, size=size, digest=digest), nodes, stamp)
+        await pace(start, size, _RATE, _LANES)  # the wave did not know its size
+        return copied is not None
 
     async def _commit(self, stored: Stored, file: File, stamp: int) -> None:
         key, record = stored.key, stored.record

@@ -20,8 +20,9 @@ from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.expiry import Expiry
-from medoid.coordinator.steward.garbage import Garbage, HeldFiles
+from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count
+from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.remnants import Remnants
@@ -47,18 +48,18 @@ class Steward:
         self._clock = clock
         self._layouts = layouts
         blobs = Mirror(context.etcd, BLOBS)
-        self._survey = Survey(context, clock, layouts, blobs)
-        self._health_survey = Survey(context, clock, layouts, blobs)
+        held = HeldFiles(context.etcd, replicas)
+        self._survey = Survey(context, clock, layouts, blobs, held)
+        self._health_survey = Survey(context, clock, layouts, blobs, held)
         self._health_lock = asyncio.Lock()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
-        held = HeldFiles(context.etcd, replicas)
         self._garbage = Garbage(context, clock, held, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         erasure = Erasure(context, clock, replicas, layouts, self._stocktaker, self._expiry)
-        survey = Survey(context, clock, layouts, blobs)
+        survey = Survey(context, clock, layouts, blobs, held=None)
         self.purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
         self._ticked = time.monotonic()
         self._resigned_until = 0.0

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
@@ -10,12 +11,15 @@ import msgspec
 from medoid.catalog import foreign
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
+from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
+from medoid.protocol.copies import COPIES
 from medoid.protocol.files import INVENTORY, Space
 from medoid.protocol.nodes import NodeInfo
 
@@ -24,8 +28,8 @@ _ASKED_AT_ONCE = 64
 
 class Listed(msgspec.Struct, frozen=True, gc=False):
     file: File
-    record: Stored | Collection
-    """The record that lists it; for a segment, its collection."""
+    record: Stored | Collection | Held
+    """The record that lists it; for a segment, its collection; or else a backup that needs it."""
     homes: tuple[str, ...] = ()
 
 
@@ -43,6 +47,11 @@ class Listing:
     unreadable: list[str] = field(default_factory=list)
     """Collections whose layout could not be read: their segments are missing here."""
     unsealed: list[Batch] = field(default_factory=list)
+    exposed: list[Listed] = field(default_factory=list)
+    """Files that only backups need, and that lack copies on nodes that stay. A backup knows only their names,
+    so they have no size or digest here, and their holders are the nodes that last showed them."""
+    holds_unreadable: bool = False
+    """So some may be missing from `exposed`."""
 
 
 @dataclass
@@ -62,7 +71,10 @@ class Holdings:
 
 
 class Survey:
-    def __init__(self, context: Context, clock: Clock, layouts: Layouts, blobs: Mirror[File]) -> None:
+    def __init__(
+        self, context: Context, clock: Clock, layouts: Layouts, blobs: Mirror[File], held: HeldFiles | None
+    ) -> None:
+        self._held = held
         self._context = context
         self._clock = clock
         self._layouts = layouts
@@ -77,6 +89,11 @@ class Survey:
 
     async def take(self, blobs: bool = True) -> Listing:
         """List the catalog, then bring `nodes` and `holdings` up to date."""
+        holds: list[Held] | None
+        try:  # first, so that the nodes already have every file that they name
+            holds = await self._held.read() if blobs and self._held else []
+        except Unavailable:
+            holds = None
         listing = await self._list()
         if blobs:
             listing.blobs = [
@@ -96,6 +113,8 @@ class Survey:
         self._shown = {
             name: (nodes[name].machine, held.names) for name, held in holdings.items() if held.answers
         }
+        listing.holds_unreadable = holds is None
+        listing.exposed = await self._exposed(holds, listing) if holds else []
         return listing
 
     @property
@@ -121,6 +140,24 @@ class Survey:
             if (node := shown.get(name)) and file.name in node[1]:
                 machines.add(node[0])
         return len(machines)
+
+    async def _exposed(self, holds: list[Held], listing: Listing) -> list[Listed]:
+        listed, needed_by = {each.file.name for each in listing.files}, dict[str, Held]()
+        for hold in sorted(holds, key=lambda hold: hold.uid != UNKNOWN):  # one that knows the collection wins
+            needed_by.update(dict.fromkeys(hold.files - listed, hold))
+            await asyncio.sleep(0)
+        holders, unlisted = defaultdict[str, list[NodeInfo]](list), set(needed_by)
+        for node, held in self.holdings.items():
+            async for name in breathing(unlisted & held.names):
+                holders[name].append(self.nodes[node])
+        exposed = []
+        async for name, hold in breathing(needed_by.items()):
+            nodes = holders[name]
+            safe = {node.machine for node in nodes if node.name in self._shown and not node.draining}
+            # A node of release 0.1.0 cannot say what a file's digest is, so nothing can be copied from it.
+            if len(safe) < COPIES and (not nodes or any(node.algorithm > 1 for node in nodes)):
+                exposed.append(Listed(File(name, 0, "", tuple(node.name for node in nodes)), hold))
+        return exposed
 
     async def _list(self) -> Listing:
         store = self._context.etcd

@@ -13,6 +13,11 @@ _WAVE = 5.0  # seconds after which what is done is committed, and the rest plann
 _BOXES_AT_ONCE = 256
 
 
+async def pace(start: float, size: int, rate: float, lanes: int) -> None:
+    """Rest until one of a box's lanes has had the time for `size` bytes."""
+    await asyncio.sleep(start + size * lanes / rate - time.monotonic())
+
+
 async def in_waves(work: Iterable[tuple[str, int, Step]], rate: float, lanes: int) -> None:
     """Do a few seconds of `work`, each item a box, a size and a step, at `rate` bytes a second a box."""
     queues = defaultdict(list)
@@ -26,6 +31,6 @@ async def in_waves(work: Iterable[tuple[str, int, Step]], rate: float, lanes: in
                 if (start := time.monotonic()) > stop:
                     return
                 await step()
-                await asyncio.sleep(start + size * lanes / rate - time.monotonic())
+                await pace(start, size, rate, lanes)
 
     await all_of(lane(queue) for queue in map(iter, queues.values()) for _ in range(lanes))
