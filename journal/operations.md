@@ -55,6 +55,19 @@ Tokens stay out by default, since one may have been revoked after the backup.
 
 A restore cannot find other backups' holds, since the records that named them were lost with the catalog. So it holds every file that it finds.
 
+**Files that only a backup needs** had no record, so repair passed them over. The manual said to make a new backup after changing machines.
+But the backup that matters is the one from before a mistake, and a drain reported success while taking its last copies away.
+
+| Option | |
+|---|---|
+| Keep a record with holders for each such file | Hundreds of thousands of records, which a restore would not read: it finds files by name |
+| Put sizes and digests into the holds | Does nothing for the holds of 0.1.0, or for the one that a restore makes |
+| **Count copies from the nodes' inventories, and ask a holder for the digest** | Chosen. A file's header vouches for itself, and nothing is committed |
+
+With no record there is no compare-and-swap to fence a delete, so a surplus copy stays until its backup is released. A file with no copy is a note
+in `status`, not a problem: nothing could mend it, and scripts wait for health. A purge looked at each node's files once, and would have missed a
+copy that arrived later. It now follows a suspect to other nodes, and repair leaves the collection's held files alone while it collects.
+
 ## Quiet logs
 
 A run at full size left 184 tracebacks. On one box, under TLS and with no fault, cancelled jobs gave two kinds. aiohttp logs any exception that
