@@ -24,10 +24,12 @@ from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.jobs.tree_tasks import problem_of
 from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
+from medoid.kernels.exact import cover
+from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR
+from medoid.tree import few, root, small, target, wire
 from medoid.tree import finalists as ranking
-from medoid.tree import root, small, target, wire
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.costs import Costs
 from medoid.tree.frame import Frame
@@ -129,13 +131,20 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
     rows, weight, allowed = Candidates.of(whole), whole["weight"].to_numpy(), whole["allowed"].to_numpy()
-    members = strata.members(np.searchsorted(own, whole["number"].to_numpy()), len(own))
-    tables, turns = [whole.select([ID, VECTOR])[:0]], [np.empty(0)]
-    for (place, group, problem), some in zip(_groups(job, inputs, groups, own), members, strict=True):
+    number, quota = whole["number"].to_numpy(), groups["picks"].to_numpy()
+    sizes, due = np.bincount(number, minlength=len(groups)), groups["rows"].to_numpy()
+    if len(wrong := own[(sizes != due * groups["is_whole"].to_numpy())[own]]):
+        raise Error(f"a group came with {sizes[wrong[0]]:,} rows where the census counted {due[wrong[0]]:,}")
+
+    found = _in_one_call(job, inputs, rows.vectors, weight, number, groups)
+    tables, numbers = [rows[found].to_table()], [number[found]]
+    rest = np.setdiff1d(own, numbers[0])
+    places = np.full(len(groups), len(rest))
+    places[rest] = np.arange(len(rest))
+    members = strata.members(places[number], len(rest))
+    for (place, group, problem), some in zip(_groups(job, inputs, groups, rest), members, strict=True):
         if not group.is_whole:
             picks = _of_coresets(job, inputs, problem, pa.concat_tables(each[str(place)] for each in buckets))
-        elif len(some) != group.rows:
-            raise Error(f"a group came with {len(some):,} rows where the census counted {group.rows:,}")
         elif has_target(job.request):
             points = some[weight[some] > 0]
             demand = target.Target(rows.vectors[points], weight[points])
@@ -145,12 +154,37 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
         if len(picks) != group.picks:
             raise Error(f"a group got {len(picks):,} picks where its quota is {group.picks:,}")
         tables.append(picks.to_table())
-        # The groups take turns, so that the head of the list keeps the proportions.
-        turns.append((np.arange(group.picks) + 0.5) / (1 if job.request.balance else group.picks))
-    number = np.repeat(own, groups["picks"].to_numpy()[own])
-    table = pa.concat_tables(tables).append_column(GROUP, groups[GROUP].take(number))
-    table = table.append_column(RANK[0], [np.concatenate(turns)]).append_column(RANK[1], [number])
-    return Output(pack({"root": table}))
+        numbers.append(np.full(len(picks), place))
+
+    # The groups take turns, so that the head of the list keeps the proportions.
+    order = np.argsort(of_picks := np.concatenate(numbers), kind="stable")
+    table, of_picks = pa.concat_tables(tables).take(order), of_picks[order]
+    turn = np.arange(len(order)) - of_picks.searchsorted(of_picks) + 0.5
+    table = table.append_column(GROUP, groups[GROUP].take(of_picks))
+    table = table.append_column(RANK[0], [turn if job.request.balance else turn / quota[of_picks]])
+    return Output(pack({"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}))
+
+
+def _in_one_call(
+    job: Job, inputs: Inputs, vectors: np.ndarray, weight: np.ndarray, number: np.ndarray, groups: pa.Table
+) -> np.ndarray:
+    """The picked rows of those groups that need no search of their own."""
+    if has_target(job.request) or not len(number):
+        return np.empty(0, np.int64)
+    problem, loss = problem_of(job, inputs), np.ones(len(number), np.float32)
+    if problem.given is not None:
+        related = number, _given_numbers(inputs, groups)
+        closeness = cover(problem.objective, vectors, problem.given, None, problem.threads, related).closeness
+        loss[:] = problem.objective.loss(2 - 2 * closeness if problem.objective.unit else -closeness)
+    order, sizes = problem.shuffled(len(number)), np.bincount(number, minlength=len(groups))
+    order = order[sort_by_cell(number[order], len(groups))]
+    quota = groups["picks"].to_numpy()[sizes > 0]
+    found = few.picks(problem, few.Groups(vectors, weight, loss, order, sizes[sizes > 0], quota))
+    return found[found >= 0]
+
+
+def _given_numbers(inputs: Inputs, groups: pa.Table) -> np.ndarray:
+    return strata.numbers(unpack(inputs.pulled[-1][0])["given"], groups[GROUP])
 
 
 def _groups(
@@ -160,17 +194,14 @@ def _groups(
     problem, some = problem_of(job, inputs), groups.take(numbers)
     given: Sequence[np.ndarray | None] = [None] * len(some)
     if problem.given is not None:
-        places = strata.numbers(unpack(inputs.pulled[-1][0])["given"], some[GROUP])
-        given = [problem.given[rows] for rows in strata.members(places, len(some))]
+        given = [problem.given[rows] for rows in strata.members(_given_numbers(inputs, some), len(some))]
     listed = map(Group, *(some[name].to_pylist() for name in Group._fields))
     for number, group, own in zip(numbers.tolist(), listed, given, strict=True):
         yield number, group, replace(problem, k=group.picks, given=own)
 
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
-    with small.in_turn(len(rows) ** 2):
-        found = small.picks(problem, rows.vectors, weight)
-    if found is not None:
+    if (found := small.picks(problem, rows.vectors, weight)) is not None:
         return rows[found]
     sample = root.with_own_demand(
         problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])

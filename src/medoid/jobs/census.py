@@ -10,12 +10,12 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.jobs import eligible
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import has_target, quota_column
+from medoid.jobs.request import has_target, objective_of, quota_column
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.jobs.two_levels import flat_sizes
-from medoid.tree import apportion
+from medoid.tree import apportion, few
 from medoid.tree.costs import Costs
 
 MAX_GROUPS = 100_000
@@ -125,6 +125,10 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
         is_whole.append(quota is None)
         sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001
+    counts_of = served["rows"].to_numpy(), served["picks"].to_numpy()
+    if not has_target(job.request):
+        is_quick = few.suits(objective_of(job.request), *counts_of) & np.array(is_whole, bool)
+        seconds = np.where(is_quick, few.seconds(*counts_of, dim), seconds)
 
     wanted = max(
         min(int(seconds.cumsum()[-1:].sum() / _TASK_SECONDS), _USUAL_TASKS), sent * dim // _TASK_NUMBERS

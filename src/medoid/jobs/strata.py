@@ -15,13 +15,10 @@ from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Objective
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.schema import VECTOR, to_matrix
-from medoid.tree.small import in_turn
 
 GROUP = "$group"
 RANK = ("$turn", "$number")
 """Picks that come from several tasks are listed in the order of these columns."""
-
-_SETUP_PICKS = 256  # a row costs as much to prepare as to compare with so many picks
 
 
 def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
@@ -56,18 +53,8 @@ def cover(
 ) -> Cover:
     """A point whose group has no pick is like one of a job with no picks."""
     vectors, centres = to_matrix(points[VECTOR]), to_matrix(picks[VECTOR])
-    if GROUP not in points.column_names:
-        return exact.cover(objective, vectors, centres, weights, threads)
-    values = pa.chunked_array([picks[GROUP].unique()])
-    gains, nearest = np.zeros(len(picks)), np.full(len(points), -1, np.int32)
-    closeness = np.full(len(points), -np.inf)
-    similarity = closeness.copy() if objective.unit else np.zeros(len(points))
-    groups = (members(numbers(table, values), len(values)) for table in (points, picks))
-    for rows, own in zip(*groups, strict=True):
-        if len(rows):
-            weight = None if weights is None else weights[rows]
-            with in_turn(len(rows) * (len(own) + _SETUP_PICKS)):
-                part = exact.cover(objective, vectors.take(rows, axis=0), centres[own], weight, threads)
-            gains[own], nearest[rows] = part.gains, own[part.nearest]
-            similarity[rows], closeness[rows] = part.similarity, part.closeness
-    return Cover(gains, nearest, similarity, closeness)
+    groups = None
+    if GROUP in points.column_names:
+        values = pa.chunked_array([picks[GROUP].unique()])
+        groups = numbers(points, values), numbers(picks, values)
+    return exact.cover(objective, vectors, centres, weights, threads, groups)

@@ -10,6 +10,9 @@ from medoid.kernels.objectives import Coverage, Objective, Rbf
 
 _AXES_SAMPLE = 4096
 
+Groups = tuple[np.ndarray, np.ndarray]
+"""A number from 0 up for each point, and for each pick. A point meets only the picks that have its number."""
+
 
 @dataclass(frozen=True)
 class Cover:
@@ -24,9 +27,14 @@ class Cover:
 
 
 def cover(
-    objective: Objective, points: np.ndarray, picks: np.ndarray, weights: np.ndarray | None, threads: int = 1
+    objective: Objective,
+    points: np.ndarray,
+    picks: np.ndarray,
+    weights: np.ndarray | None,
+    threads: int = 1,
+    groups: Groups | None = None,
 ) -> Cover:
-    return _pass(objective, points, picks, weights, np.full(len(points), -np.inf), True, threads)
+    return _pass(objective, points, picks, weights, np.full(len(points), -np.inf), True, threads, groups)
 
 
 def gains_over(
@@ -59,8 +67,11 @@ def _pass(
     closeness: np.ndarray,
     in_turn: bool,
     threads: int,
+    groups: Groups | None = None,
 ) -> Cover:
-    axes = _main_axes(points, picks, objective.unit)
+    point_group, pick_group = _renumbered(*groups) if groups else np.empty((2, 0), np.int32)
+    largest = picks[pick_group == np.bincount(pick_group).argmax()] if len(pick_group) else picks
+    axes = _main_axes(points, largest, objective.unit)
     half = points.dtype == picks.dtype == np.float16
     points, picks = (
         np.ascontiguousarray(rows).view(np.uint16) if half else np.ascontiguousarray(rows, np.float32)
@@ -70,9 +81,16 @@ def _pass(
     nearest, scores, gains = np.empty(len(points), np.int32), np.empty(len(points)), np.empty(len(picks))
     # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
     loop = loops(_loops.portable).cover
-    form = _native_form(objective)
-    loop(points, picks, axes, weights, *form, in_turn, closeness, nearest, scores, gains, threads)
+    form, outputs = native_form(objective), (closeness, nearest, scores, gains)
+    loop(points, picks, axes, weights, point_group, pick_group, *form, in_turn, *outputs, threads)
     return Cover(gains, nearest, closeness if objective.unit else scores, closeness)
+
+
+def _renumbered(of_points: np.ndarray, of_picks: np.ndarray) -> Groups:
+    """Each group by the place of one of its picks; -1 if it has none."""
+    number = np.full(max(of_points.max(initial=0), of_picks.max(initial=0)) + 1, -1, np.int32)
+    number[of_picks] = np.arange(len(of_picks))
+    return number[of_points], number[of_picks]
 
 
 def _main_axes(points: np.ndarray, picks: np.ndarray, unit: bool) -> np.ndarray:
@@ -100,8 +118,8 @@ def _normalise(rows: np.ndarray) -> None:
     rows /= np.sqrt(np.einsum("ij,ij->i", rows, rows)).clip(1e-15)[:, None]
 
 
-def _native_form(objective: Objective) -> tuple[int, float]:
-    """The number that cover.cpp knows the objective by, and its parameter."""
+def native_form(objective: Objective) -> tuple[int, float]:
+    """The number that the native loops know the objective by, and its parameter."""
     match objective:
         case Rbf(gamma):
             return 1, gamma

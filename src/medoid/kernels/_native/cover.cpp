@@ -33,6 +33,7 @@ struct Pass {
   static constexpr double kFar = 1.5;           // of the grid's radius: a place that a coarser grid would serve better
   static constexpr int64_t kSmallestGroup = 24;
   static constexpr int64_t kLargestGroup = 8192;
+  static constexpr size_t kSharedPairs = 1 << 22;  // from which the threads share one group's points
   static constexpr int64_t kEncodingCost = 1500;  // in screened pairs for each pick, with a margin
 
   MEDOID_INLINE double score(double close) const {
@@ -156,6 +157,23 @@ struct Pass {
     }
   }
 
+  // A point meets only the picks that have its number. No group's number reaches the count of picks.
+  void scan_groups(const int32_t* point_group, const int32_t* pick_group, int threads) {
+    std::vector<Rows> point_rows(picks.count), pick_rows(picks.count);
+    for (int32_t pick = 0; pick < picks.count; pick++) pick_rows.at(pick_group[pick]).push_back(pick);
+    for (int32_t point = 0; point < points.count; point++)
+      if (size_t(point_group[point]) < point_rows.size()) point_rows[point_group[point]].push_back(point);
+    Rows small;
+    for (int32_t group = 0; group < picks.count; group++)
+      if (point_rows[group].size() * pick_rows[group].size() > kSharedPairs)
+        scan(point_rows[group], pick_rows[group], threads);
+      else if (!point_rows[group].empty() && !pick_rows[group].empty())
+        small.push_back(group);
+    parallel(small.size(), threads, [&](Tasks& tasks) {
+      for (int64_t task; tasks.next(task);) scan(point_rows[small[task]], pick_rows[small[task]], 1);
+    });
+  }
+
   // Finishes the points that crowd around one pick, each crowd on a grid of its own, and returns the others.
   // Without this, every pair inside a tight cluster would pass the screen.
   Rows split_off(const Grid& grid, const Gridded& gridded, const Rows& open, const Gridded& later,
@@ -226,11 +244,12 @@ struct Pass {
 // `closeness` is each point's cover so far: a cosine, minus a squared distance, or minus infinity for none.
 // If `in_turn`, it and `nearest` follow the picks; if not, every pick's gain is over that same cover.
 // The columns of `axes` are finite, and best the data's main axes. They and `weights` may be empty.
+// So may both lists of groups. If not, a point meets only the picks of its group.
 // `scores` gets each point's final score.
 template <class Stored>
-void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights, int kind, double parameter,
-           bool in_turn, Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<double> gains,
-           int threads) {
+void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights,
+           In<int32_t> point_group, In<int32_t> pick_group, int kind, double parameter, bool in_turn,
+           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<double> gains, int threads) {
   const size_t count = points.shape(0);
   require(points.shape(1) == picks.shape(1) && points.shape(1) >= 1 && points.shape(1) <= 4096, "wrong dimension");
   require(std::max(count, picks.shape(0)) < INT32_MAX - kTilePicks, "too many rows");
@@ -238,6 +257,7 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
   require(weights.size() == 0 || weights.size() == count, "one weight for each point");
   require(closeness.size() == count && nearest.size() == count && scores.size() == count, "wrong output shape");
   require(gains.size() == picks.shape(0) && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
+  require(!pick_group.size() || (pick_group.size() == gains.size() && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
   Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, axes, Score(kind), parameter,
                     weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data()};
@@ -245,7 +265,10 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
     nearest(point) = -1;
     pass.scores[point] = pass.score(closeness(point));
   }
-  pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
+  if (pick_group.size())
+    pass.scan_groups(point_group.data(), pick_group.data(), threads);
+  else
+    pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
   std::copy(pass.scores.begin(), pass.scores.end(), scores.data());
   for (size_t pick = 0; pick < gains.size(); pick++) gains(pick) = pass.gains[pick].value();
 }

@@ -20,6 +20,8 @@ struct Codes {
     require(width > 0 && width * sizeof(Code) % 4 == 0, "rows must be whole words");
     require(rows <= std::numeric_limits<int32_t>::max(), "too many rows");
   }
+  Codes(const Code* values, const float* scale, const float* norm, int64_t rows, int64_t width)
+      : values(values), scale(scale), norm(norm), rows(rows), width(width) {}
   const Code* row(int64_t index) const { return values + index * width; }
 };
 

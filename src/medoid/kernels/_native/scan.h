@@ -1,0 +1,129 @@
+// Every pair of a point and a site, and what searches keep of them.
+#pragma once
+#include "tile.h"
+
+MEDOID_BEGIN
+
+// Streams all sites past each panel of points. A Search sees every tile, in order of site.
+template <class Search, class Code, class... Outputs>
+void scan(const Codes<Code>& points, const Codes<Code>& sites, int threads, Outputs... outputs) {
+  require(points.width == sites.width, "points and sites differ in width");
+  const int64_t size = panel_rows(points.rows, threads);
+  parallel(divide_up(points.rows, size), threads, [&](Tasks& tasks) {
+    Panel<Code> panel(points);
+    Strip<Code> strip(sites);
+    Search search(sites.rows, outputs...);
+    for (int64_t task; tasks.next(task);) {
+      panel.fill(task * size, std::min(size, points.rows - task * size));
+      search.start(task * size, panel.rows);
+      for (int64_t site = 0; site < sites.rows; site += kStrip) {
+        strip.fill(site);
+        for (int first = 0; first < panel.rows; first += kBlock) {
+          Floats distance[kStrip][2];
+          distance_tile(panel, first, strip, distance);
+          search.see(first, site, distance);
+        }
+      }
+      search.finish(task * size, panel.rows);
+    }
+  });
+}
+
+MEDOID_INLINE Floats least(const Floats (&distance)[kStrip][2], int half) {
+  Floats low = distance[0][half];
+  MEDOID_UNROLL for (int i = 1; i < kStrip; i++) low = lesser(low, distance[i][half]);
+  return low;
+}
+
+struct Nearest {
+  int32_t* index_out;
+  float* distance_out;
+  int32_t index[kPanel];
+  float best[kPanel];
+
+  Nearest(int64_t, int32_t* index, float* distance) : index_out(index), distance_out(distance) {}
+  void start(int64_t, int) {
+    std::fill_n(index, kPanel, -1);
+    std::fill_n(best, kPanel, kInfinity);
+  }
+  MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+      const int lane = first + half * kLanes;
+      const Floats before = load(best + lane), low = greater(least(distance, half), Floats{});
+      if (!below(low, before)) continue;
+      Ints slot = splat(kStrip - 1);
+      MEDOID_UNROLL for (int i = kStrip - 2; i >= 0; i--) slot = distance[i][half] <= low ? splat(i) : slot;
+      store(index + lane, low < before ? slot + site : load(index + lane));
+      store(best + lane, lesser(low, before));
+    }
+  }
+  void finish(int64_t point, int count) {
+    std::copy_n(index, count, index_out + point);
+    std::copy_n(best, count, distance_out + point);
+  }
+};
+
+// Keeps a sorted list in each lane. A new distance sinks to its place, and the rest of the list moves down.
+struct Top {
+  const int64_t sites, wanted;
+  int32_t* index_out;
+  float* distance_out;
+  std::vector<int32_t> index;  // [vector of lanes][rank][lane]
+  std::vector<float> best;
+
+  Top(int64_t sites, int64_t wanted, int32_t* index, float* distance)
+      : sites(sites), wanted(wanted), index_out(index), distance_out(distance) {}
+  void start(int64_t, int) {
+    index.assign(kPanel * wanted, -1);
+    best.assign(kPanel * wanted, kInfinity);
+  }
+  static void insert(float* best, int32_t* index, int64_t rank, const float* values, int32_t site) {
+    const Floats value = greater(load(values), Floats{});
+    Floats here = load(best + rank * kLanes);
+    for (; below(value, here); rank--) {
+      const Floats above = rank ? load(best + (rank - 1) * kLanes) : splat(-1.0f);
+      const Ints moved = value < above ? load(index + (rank ? rank - 1 : 0) * kLanes) : splat(site);
+      store(index + rank * kLanes, value < here ? moved : load(index + rank * kLanes));
+      store(best + rank * kLanes, lesser(here, greater(above, value)));
+      here = above;
+    }
+  }
+  MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+      const int64_t list = (first + half * kLanes) * wanted;
+      if (!below(least(distance, half), load(&best[list + (wanted - 1) * kLanes]))) continue;
+      float values[kStrip][kLanes];
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) store(values[i], distance[i][half]);
+      for (int i = 0; i < std::min<int64_t>(kStrip, sites - site); i++)
+        insert(&best[list], &index[list], wanted - 1, values[i], site + i);
+    }
+  }
+  void finish(int64_t point, int count) {
+    for (int lane = 0; lane < count; lane++)
+      for (int64_t rank = 0; rank < wanted; rank++) {
+        const int64_t from = (lane / kLanes * wanted + rank) * kLanes + lane % kLanes;
+        index_out[(point + lane) * wanted + rank] = index[from];
+        distance_out[(point + lane) * wanted + rank] = best[from];
+      }
+  }
+};
+
+// Writes a matrix with a row for each site.
+struct Every {
+  const int64_t sites, points;
+  float *matrix, *corner = nullptr;
+  int count = 0;
+
+  Every(int64_t sites, int64_t points, float* matrix) : sites(sites), points(points), matrix(matrix) {}
+  void start(int64_t point, int rows) { corner = matrix + point, count = rows; }
+  MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
+    float values[kStrip][kBlock];
+    MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
+      for (int half = 0; half < 2; half++) store(values[i] + half * kLanes, greater(distance[i][half], Floats{}));
+    for (int i = 0; i < std::min<int64_t>(kStrip, sites - site); i++)
+      std::copy_n(values[i], std::min(kBlock, count - first), corner + (site + i) * points + first);
+  }
+  void finish(int64_t, int) {}
+};
+
+MEDOID_END

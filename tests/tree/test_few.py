@@ -1,0 +1,76 @@
+"""The search that serves many groups in one call."""
+
+import numpy as np
+import pytest
+
+import medoid
+from bench.corpus import Corpus
+from bench.generators.stream import unit
+from medoid.kernels._native import KERNELS
+from medoid.kernels.objectives import Cosine, Coverage, Rbf
+from medoid.tree import few
+from medoid.tree.problem import Problem
+
+
+@pytest.mark.parametrize("objective", [Cosine(), Rbf(0.8), Coverage(0.5)])
+def test_every_kernel_and_thread_count_gives_the_same_picks(monkeypatch, objective):
+    random = np.random.default_rng(0)
+    sizes, k = np.array([1, 9, 77, 1024, 1500, 1100, 33_000]), np.array([1, 9, 5, 70, 7, 65, 2])
+    count = sizes.sum()
+    weight = random.lognormal(0, 2, count) * (random.random(count) > 0.1)
+    loss = random.random(count, np.float32) ** 0.1 * (random.random(count) > 0.1)
+    groups = few.Groups(Corpus(count, 21)[:count], weight, loss, random.permutation(count), sizes, k)
+    found = []
+    for threads, name in enumerate(KERNELS[:-1], 1):
+        monkeypatch.setenv("MEDOID_KERNEL", name)
+        found.append(few.picks(Problem(objective, 0, 3, None, threads), groups).tolist())
+    assert all(each == found[0] for each in found)
+    rows, picks = np.split(groups.order, sizes.cumsum()), np.split(found[0], k.cumsum())
+    for own, chosen, suits in zip(rows, picks, few.suits(objective, sizes, k), strict=False):
+        assert len(np.intersect1d(own, chosen)) == len(chosen) if suits else (chosen == -1).all()
+
+
+def stars(random, spokes, noise):
+    """Eight hubs, each far better than any of its spokes, among noise."""
+    hubs, around = unit(random.normal(size=(8, 64))), unit(random.normal(size=(8 * spokes + noise, 64)))
+    around[: 8 * spokes] = hubs.repeat(spokes, axis=0) + 0.5 * around[: 8 * spokes]
+    return np.vstack([hubs, around]), {"objective": "rbf", "gamma": 8.0}
+
+
+def easy_cluster(random):
+    """All that there is to choose lies in a two-hundredth of the rows."""
+    vectors = 1 + 1e-3 * random.normal(size=(60_000, 16))
+    vectors[:300] = random.normal(size=(7, 16))[random.integers(7, size=300)] + vectors[:300] - 1
+    return vectors, {}
+
+
+def narrow(random):
+    """Far from the other group, and finer than int8 can show from there."""
+    return 100 + Corpus(3000, 16)[:3000] / 10, {"objective": "rbf", "gamma": 100.0}
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [lambda r: stars(r, 100, 2000), lambda r: stars(r, 40, 20_000), easy_cluster, narrow],
+    ids=["stars", "rare stars", "easy cluster", "narrow"],
+)
+def test_a_hard_group_is_as_good_as_a_job_of_its_own(shape):
+    random = np.random.default_rng(0)
+    vectors, options = shape(random)
+    vectors, other = vectors.astype(np.float32), random.normal(size=(4000, vectors.shape[1]))
+    # The other group's weights are too large to share a float32 with this one's.
+    label = np.repeat([0, 1], [len(vectors), len(other)])
+    attributes = {"label": label, "w": np.where(label, 1e90, 1.0)}
+    points = medoid.Points(np.vstack([vectors, other], dtype=np.float32), attributes=attributes, threads=2)
+    result = points.select(16, balance="label", weight="w", **options)
+    value = sum(gain for row, gain in zip(result.ids, result.gains, strict=True) if not label[row])
+    alone = medoid.select(vectors, 8, threads=2, **options)
+    assert value - alone.random_value_estimate >= 0.97 * (alone.value - alone.random_value_estimate)
+
+
+def test_given_points_count_in_their_own_group_only():
+    random = np.random.default_rng(0)
+    cluster, label = np.tile(np.repeat([0, 1, 2], [900, 400, 200]), 2), np.arange(3000) // 1500
+    vectors = (np.eye(16)[cluster] + 0.05 * random.normal(size=(3000, 16))).astype(np.float32)
+    result = medoid.Points(vectors, attributes={"label": label}).select(4, balance="label", given=[0])
+    assert sorted((label[row], cluster[row]) for row in result.ids) == [(0, 1), (0, 2), (1, 0), (1, 1)]
