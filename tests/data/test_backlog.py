@@ -1,5 +1,7 @@
 """Pushing back on writers when sealing lags."""
 
+import asyncio
+
 import pytest
 
 from medoid.catalog.data import BATCHES, Batch, Collection, File
@@ -30,8 +32,12 @@ async def test_three_epochs_behind_an_import_waits_but_a_small_insert_does_not(m
     backlog, batches = Backlog(None), waiting(48)
     await backlog.refresh()
     await backlog.wait_for_room(COLLECTION, 1000)
+    part = asyncio.create_task(backlog.wait_for_room(COLLECTION, 16 << 20, is_part=True))
+    await asyncio.sleep(0.3)
     with pytest.raises(Busy):
         await backlog.wait_for_room(COLLECTION, 16 << 20)
+    assert not part.done()  # refusing it would only have it sent again
     batches.pop()
     await backlog.refresh()
+    await part
     await backlog.wait_for_room(COLLECTION, 16 << 20)

@@ -34,6 +34,8 @@ from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"
 AUTOMATIC = "auto-"
 """How the names of automatic snapshots start, and no others."""
+PART_WAITS = 30.0
+"""Seconds for which a part of an import may wait for the sealing of earlier ones."""
 MAX_DELETE = 1_000_000
 _SOURCE_LENGTH = 1024
 _DIGESTED = "sha256:"

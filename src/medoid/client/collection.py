@@ -15,6 +15,7 @@ import pyarrow as pa
 from medoid.api.collections import (
     MAX_DELETE,
     NAME_PATTERN,
+    PART_WAITS,
     BeginImport,
     CollectionInfo,
     CreateSnapshot,
@@ -122,6 +123,7 @@ class Collection:
     def send_rows(self, rows: pa.Table, query: Mapping[str, Any], patience: float | None = None) -> Written:
         """One write of checked rows; `query` holds the fields of Write. Most callers want `insert`."""
         body = memoryview(encode_table(rows)).cast("B")
+        usual = _USUAL_SECONDS + PART_WAITS * ("part" in query)
         return self._call(
             "POST",
             "rows",
@@ -130,7 +132,7 @@ class Collection:
             body=body,
             headers={"Content-Type": ARROW},
             patience=patience,
-            expect=_USUAL_SECONDS + len(body) / _SLOWEST_UPLOAD,
+            expect=usual + len(body) / _SLOWEST_UPLOAD,
         )
 
     def delete(

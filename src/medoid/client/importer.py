@@ -5,6 +5,7 @@ The cluster remembers which parts have landed, so the same input, sent again, ca
 
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ import pyarrow as pa
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
+from medoid.client.window import Window
 from medoid.errors import HIDDEN, BadRequest
 from medoid.rows.checks import BadRow
 
@@ -22,7 +24,7 @@ Feed = Callable[[], Iterable[Part]]
 """One file's checked rows and skipped rows, cut the same way every time."""
 
 _READERS = 6
-_IN_FLIGHT = 4  # parts for each coordinator
+_IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
 _PARTS_PER_FEED = 1 << 20
 PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
@@ -59,7 +61,7 @@ class Import:
         self._info = collection.begin_import(BeginImport(fingerprint=begin.fingerprint, source=source))
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
-        self._slots = threading.Semaphore(self._senders)
+        self._window = Window(self._senders)
         self._lock = threading.Lock()
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
@@ -106,9 +108,9 @@ class Import:
                 if part in self._landed or not len(rows):
                     self._count(len(rows), resumed=len(rows))
                     continue
-                self._slots.acquire()
+                self._window.enter()
                 if self._failures:
-                    return self._slots.release()
+                    return self._window.leave()
                 self._wrote = True
                 senders.submit(self._send, part, rows)
         except Exception as error:
@@ -116,13 +118,14 @@ class Import:
 
     def _send(self, part: int, rows: pa.Table) -> None:
         try:
-            query = {"import_id": self._info.import_id, "part": part}
+            query, began = {"import_id": self._info.import_id, "part": part}, time.monotonic()
             self._collection.send_rows(rows, query, self._transport.patience * PATIENCE_FACTOR)
+            self._window.answered(rows.nbytes, time.monotonic() - began)
             self._count(len(rows), sent=rows.nbytes)
         except Exception as error:
             self._failures.append(error)
         finally:
-            self._slots.release()
+            self._window.leave()
 
     def _count(self, rows: int, resumed: int = 0, sent: int = 0) -> None:
         with self._lock:

@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 
+from medoid.api.collections import PART_WAITS
 from medoid.catalog.data import BATCHES, Batch, Collection
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
@@ -69,8 +70,9 @@ class Backlog:
             or _fullness(self._partitions(collection), *self._totals[collection.uid]) >= 0.5
         )
 
-    async def wait_for_room(self, collection: Collection, size: int) -> None:
-        give_up = time.monotonic() + _LONGEST_WAIT
+    async def wait_for_room(self, collection: Collection, size: int, is_part: bool = False) -> None:
+        """An import would only send its part again, so that waits longer."""
+        give_up = time.monotonic() + (PART_WAITS if is_part else _LONGEST_WAIT)
         while True:
             count, small, bulk = self._totals.get(collection.uid, (0, 0, 0))
             if (

@@ -92,7 +92,7 @@ class Intake:
         `along` is more for the transaction that commits the write.
         """
         uid = stored.record.uid
-        await self._backlog.wait_for_room(stored.record, size)
+        await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
         for attempt in range(_ATTEMPTS):
             collection = stored.record
