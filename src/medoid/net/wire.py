@@ -56,15 +56,16 @@ class Body:
                 yield part[start : start + SLICE]
 
 
-async def read_into(
-    stream: StreamReader, buffer: memoryview, heard: Callable[[], None] | None = None
+async def read_exactly(
+    stream: StreamReader, size: int, heard: Callable[[], None] | None = None
 ) -> memoryview:
     """Receive into one buffer, which is several times faster than joining the chunks afterwards.
 
     `heard` is called whenever some bytes arrive.
     """
+    buffer = np.empty(size, np.uint8).data
     filled = 0
-    while filled < len(buffer):
+    while filled < size:
         chunk, _ = await stream.readchunk()
         if not chunk and stream.at_eof():
             raise ConnectionResetError("the body ended early")
@@ -78,6 +79,6 @@ async def read_into(
 async def read_body(
     stream: StreamReader, size: int | None, kind: type[M], heard: Callable[[], None] | None = None
 ) -> tuple[M, memoryview]:
-    body = await read_into(stream, np.empty(size or 0, np.uint8).data, heard)
+    body = await read_exactly(stream, size or 0, heard)
     end = 8 + int.from_bytes(body[:8], "little")
     return msgspec.msgpack.decode(body[8:end], type=kind), body[end + -end % _ALIGN :]

@@ -7,10 +7,9 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from medoid.coordinator.http.allowance import Allowance
-from medoid.coordinator.http.buffers import Buffers
 from medoid.coordinator.http.metrics import RECEIVED
 from medoid.errors import BadRequest, TooLarge
-from medoid.net.wire import read_into
+from medoid.net.wire import read_exactly
 
 MAX_BODY = 256 << 20
 MAX_HELD_FOR_TEAM = 1 << 30
@@ -21,7 +20,6 @@ _SLOWEST = 64 << 10  # bytes a second, after the first minute
 class Bodies:
     def __init__(self) -> None:
         self._allowance = Allowance("large requests", MAX_HELD_FOR_TEAM, MAX_HELD)
-        self._buffers = Buffers()
 
     @contextlib.asynccontextmanager
     async def receive(self, request: web.Request, team: str) -> AsyncIterator[memoryview]:
@@ -33,8 +31,7 @@ class Bodies:
             raise TooLarge(f"the body has {size:,} bytes; the limit is {MAX_BODY:,}")
         with self._allowance.hold(team, size):
             try:
-                async with asyncio.timeout(60 + size / _SLOWEST):
-                    body = await read_into(request.content, self._buffers.take(size))
+                body = await asyncio.wait_for(read_exactly(request.content, size), 60 + size / _SLOWEST)
             except (TimeoutError, ConnectionError):
                 raise BadRequest("the body did not arrive in full") from None
             RECEIVED.labels(team).inc(size)
