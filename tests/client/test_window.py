@@ -30,10 +30,10 @@ def run(importers, rate, delay, seconds=200):
 
 
 @pytest.mark.parametrize("importers", [1, 5, 25])
-def test_importers_fill_the_cluster_but_not_its_coordinators_memory(importers):
+def test_importers_keep_the_cluster_busy_with_a_short_queue(importers):
     rate, most = run(importers, rate=35, delay=lambda _: 0.8)
     assert rate > 0.95 * 35
-    assert most * PART < 3 << 30
+    assert most <= max(MOST, 7 * 35)  # seconds of work
 
 
 @pytest.mark.parametrize("delay", [lambda _: 5, lambda now: 0.1 if now < 10 else 2], ids=["far", "slowed"])

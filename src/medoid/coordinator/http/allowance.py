@@ -16,13 +16,18 @@ class Allowance:
         self._in_all = in_all
         self._held: Counter[str] = Counter()
 
+    def has_room(self, team: str, size: int) -> bool:
+        size = min(size, self._for_team)  # what could never fit may still go alone
+        return size <= _SMALL or (
+            self._held[team] + size <= self._for_team and self._held.total() + size <= self._in_all
+        )
+
     @contextlib.contextmanager
     def hold(self, team: str, size: int) -> Iterator[None]:
         """Count `size` bytes against the team until the block ends, or refuse for now."""
-        size = min(size, self._for_team)  # what could never fit may still go alone
-        full = self._held[team] + size > self._for_team or self._held.total() + size > self._in_all
-        if full and size > _SMALL:
+        if not self.has_room(team, size):
             raise Busy(f"this coordinator is holding too many {self._what}: try again shortly")
+        size = min(size, self._for_team)
         self._held[team] += size
         try:
             yield

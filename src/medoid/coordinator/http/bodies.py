@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -15,11 +16,17 @@ MAX_BODY = 256 << 20
 MAX_HELD_FOR_TEAM = 1 << 30
 MAX_HELD = 3 << 30
 _SLOWEST = 64 << 10  # bytes a second, after the first minute
+_MOST_READ_AHEAD = 1 << 30  # of all the parts that wait
+_READ_AHEAD = 8 << 20  # what aiohttp buffers of a body that nobody reads
+_LONGEST_WAIT = 20.0  # seconds; a client gives up a connection that takes nothing for 30
+_LOOK_EVERY = 0.02
 
 
 class Bodies:
     def __init__(self) -> None:
         self._allowance = Allowance("large requests", MAX_HELD_FOR_TEAM, MAX_HELD)
+        self._waiting = Allowance("parts of imports", _MOST_READ_AHEAD, _MOST_READ_AHEAD)
+        self._lines = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @contextlib.asynccontextmanager
     async def receive(self, request: web.Request, team: str) -> AsyncIterator[memoryview]:
@@ -29,6 +36,8 @@ class Bodies:
             raise BadRequest("the request needs an uncompressed body with a Content-Length")
         if size > MAX_BODY:
             raise TooLarge(f"the body has {size:,} bytes; the limit is {MAX_BODY:,}")
+        if "part" in request.query:
+            await self._wait_for_room(team, size)
         with self._allowance.hold(team, size):
             try:
                 body = await asyncio.wait_for(read_exactly(request.content, size), 60 + size / _SLOWEST)
@@ -36,3 +45,11 @@ class Bodies:
                 raise BadRequest("the body did not arrive in full") from None
             RECEIVED.labels(team).inc(size)
             yield body
+
+    async def _wait_for_room(self, team: str, size: int) -> None:
+        """A body that is refused still arrives, and then again. One that waits is held back by TCP."""
+        if self._lines[team].locked() or not self._allowance.has_room(team, size):
+            with self._waiting.hold(team, min(size, _READ_AHEAD)), contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_LONGEST_WAIT), self._lines[team]:
+                    while not self._allowance.has_room(team, size):
+                        await asyncio.sleep(_LOOK_EVERY)
