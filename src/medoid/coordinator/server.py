@@ -12,6 +12,7 @@ from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
+from medoid.coordinator.memory import keep_freed_pages
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
@@ -19,6 +20,7 @@ from medoid.protocol.nodes import JOIN
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
+    keep_freed_pages()
     async with Peers(config.security, KEEP_CONNECTIONS) as peers, open_session(config.security) as session:
         etcd = Etcd(config.etcd, session)
         members = Members(etcd, peers)
