@@ -102,8 +102,8 @@ writes open and 24 places to copy each: both releases, importing at once, stalle
 
 - *One coordinator for each importer:* no copies, and about a minute for the whole load, but no failover either.
 - **One large write at a time may have copies, and each further copy waits twice as long:** 425 MB/s on three coordinators, against 119.
-  A paused coordinator's writes still move, one after another. The coordinators still received 47 GB for 23 GB taken in. Part of that is
-  writes in flight when we stopped; the rest is not explained. 25 listed coordinators were not tried again.
+  A paused coordinator's writes still move, one after another. The coordinators still received 47 GB for 23 GB taken in. Those were
+  [refused bodies](import-speed.md#bodies-that-arrived-twice).
 
 **Where the main job's 9.4 s go.** Its CPU time would fill 3 s.
 

@@ -33,9 +33,39 @@ of the commit "Let a node check and cut each large write", as it was before it w
 At 6.2 s a GB three loops are full at 484 MB/s, against 124 before. That is a bound and not a rate that was reached: this box also ran the importers, etcd
 and all nodes, which took 48 to 130 CPU s a GB. The loops' figure includes their idle rounds during the run, so a faster run should cost a little less.
 
-What is left in the loop is TLS in, TLS out and a copy. We guessed that fresh pages were much of it, and had glibc keep freed memory (`mallopt`). With 4 GB, 24 nodes,
-96 partitions and the data in memory, that gave 6.5 s a GB (5.4 to 6.5) against 7.3 (5.7 to 12.8): within the noise, so it was left out. The box then reached 170 to 215 MB/s
-in five runs of six. For a clear margin over 500 MB/s the bytes must bypass the loop, by one of the options not built.
+## Bodies that arrived twice
+
+On real machines 25 importers reached 425 MB/s, and the coordinators received twice the data. We had put that down to copies of slow writes. But each importer
+kept 12 parts of 16 MiB open, 4.8 GB in all, and three coordinators hold 3 GiB for a team. A body that gets a 429 still arrives, is decrypted and thrown away,
+and is sent again within a second. So was one that had waited 3 s for sealing. Six importers never showed it.
+
+| Option | |
+|---|---|
+| `Expect: 100-continue` | The plain answer, but urllib3 does not wait for it. Not built. |
+| A fixed, smaller number of open parts | Slows a lone importer, and one far away. Not built. |
+| **A window that follows the delay** | In a model, 25 importers keep at most 224 parts open, even with 25 coordinators listed (1,200 before), and one still opens 48. Alone it is not enough: when all start at once, their quickest answer has already queued. |
+| **A part waits, unread, for room** | TCP holds the sender back. Alone, it would let 25 coordinators hand the nodes 19 GB at once. |
+
+A part is also no longer copied to another coordinator for being slow, in its first 40 s. A silent coordinator is left as before.
+
+`python -m bench.importing --gigabytes 5 --importers 25 --nodes 18 --partitions 100`, with the data in memory, on an otherwise idle 32-core AMD EPYC.
+Three alternating runs. The idle cluster's CPU time is taken off, and Arrow is 1.06 times these files.
+
+| | Received, over the files' bytes | MB/s for a coordinator's core | MB/s on this box |
+|---|---|---|---|
+| before | 2.55 (1.99 to 2.83) | 98 (65 to 132) | 143 (105 to 183) |
+| after | 1.06 (1.06 to 1.07) | 202 (199 to 214) | 199 (178 to 211) |
+
+## What a byte still costs
+
+In a profile, encryption takes a fifth of the loop's time, and so do the sockets. Copies take a tenth, and the interpreter a third. The first touch
+of each body's pages took 12 to 26%.
+
+- *A pool of buffers* (the commit "Use the memory of large request bodies again") only moved those faults. glibc raises its threshold for `mmap` when a
+  large block is freed. None was any more, so it mapped each TLS buffer afresh: 4.7 s a GB with the pool and without.
+- **Having glibc keep freed pages** (`mallopt`): 4.2 s. These are single runs on a busy box. An earlier trial gave 6.5 against 7.3, within its noise.
+
+To go well past 600 MB/s, add coordinators. Tickets for writing straight to the nodes would open every node's port to users, to save what one more coordinator gives.
 
 ## What had to be kept
 
