@@ -1,7 +1,7 @@
 """How many parts of an import may be unanswered at once.
 
-More than the cluster can take only wait there, or are refused and sent again. A queue shows as answers that come
-later than the quickest did. As in TCP Vegas, the window grows while they are prompt and shrinks otherwise.
+More than the cluster can take only wait there, or are refused and sent again. A queue shows as answers that
+come later than the quickest did. As in TCP Vegas, the window grows while they are prompt, or else shrinks.
 """
 
 import math
