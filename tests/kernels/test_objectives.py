@@ -3,6 +3,7 @@ from typing import get_args
 import numpy as np
 import pytest
 
+import medoid
 from medoid.cli.selecting import select
 from medoid.errors import BadRequest
 from medoid.jobs.request import ObjectiveName, Request, objective_of
@@ -40,6 +41,14 @@ def test_exact_scoring_sums_what_greedy_maximises(objective):
     distances = ((vectors[20:, None] - vectors[:20]) ** 2).sum(axis=2).min(axis=1)
     value = cover(objective, stored[20:], stored[:20], None).gains.sum()
     assert value == pytest.approx(objective.score(distances).sum(), rel=1e-9)
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_the_loop_for_small_groups_maximises_the_same(name):
+    vectors = np.random.default_rng(0).normal(size=(40, 4)).astype(np.float32)
+    points = medoid.Points(vectors, attributes={"group": np.zeros(40, int)})
+    best = max(points.score([row], objective=name).value for row in range(40))
+    assert points.select(1, objective=name, balance="group").value == pytest.approx(best, rel=1e-6)
 
 
 def test_the_command_line_offers_every_objective():

@@ -6,7 +6,7 @@ import numpy as np
 
 from medoid.kernels._native import _loops, loops
 from medoid.kernels.codes import spread
-from medoid.kernels.objectives import Coverage, Objective, Rbf
+from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 
 _AXES_SAMPLE = 4096
 
@@ -121,8 +121,10 @@ def _normalise(rows: np.ndarray) -> None:
 def native_form(objective: Objective) -> tuple[int, float]:
     """The number that the native loops know the objective by, and its parameter."""
     match objective:
+        case Cosine():
+            return 0, 0.0
         case Rbf(gamma):
             return 1, gamma
         case Coverage(threshold):
             return 2, threshold
-    return 0, 0.0
+    raise NotImplementedError(f"the native loops have no formula for {objective}: see docs/arithmetic.md")
