@@ -45,4 +45,4 @@ pytest: setup
 
 # Upgrades from the last release, its docs' examples, and installs from a fresh clone of HEAD.
 release-checks: setup
-	.venv/bin/pytest -q -rs --durations 0 tests/release/check_*.py
+	.venv/bin/pytest -q -x -rs --durations 0 tests/release/check_*.py

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+from functools import partial
 
 import pytest
 
@@ -55,7 +56,7 @@ def test_after_a_kill_with_writes_unsealed(old, tmp_path):
         keepsakes = Keepsakes(tmp_path, reaching(cluster.urls, cluster.token, ca_file))
         load = Load(tmp_path, old, cluster.urls, cluster.token, ca_file)
         begin(load, keepsakes)
-        for shape in load.shapes[:-1]:
+        for shape in (shape for shape in load.shapes if not shape.planted):
             load.user(shape).insert([1, 2, 3])
         cluster.kill("coordinator", "node")
         assert asyncio.run(unsealed())
@@ -122,9 +123,10 @@ def test_a_machine_at_a_time(order, old, tmp_path):
                 keepsakes.wait_healthy()
             load.go_on()
             if step == 2:
-                keepsakes.check_while_mixed(new_url=rig.urls[0], old_url=rig.urls[-1])
-                keepsakes.back_up(keepsakes.old, load.named_snapshots())
-                keepsakes.back_up(keepsakes.new, load.named_snapshots())
+                new_url, _, old_url = rig.urls
+                keepsakes.check_while_mixed(new_url, old_url)
+                for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
+                    keepsakes.back_up(partial(run, url=url), load.named_snapshots())
         end(load, keepsakes, lose_catalog, single_faults=True)
 
 

@@ -26,8 +26,9 @@ class Keepsakes:
     def new(self, *args, **options):
         return self._run(MEDOID, args, **options)
 
-    def _run(self, program, args, code=0, token=None):
-        env = self._env | ({"MEDOID_TOKEN": token} if token else {})
+    def _run(self, program, args, code=0, token=None, url=None):
+        own = {"MEDOID_TOKEN": token, "MEDOID_URL": url}
+        env = self._env | {name: value for name, value in own.items() if value}
         command = [*program, *map(str, args)]
         done = subprocess.run(command, env=env, cwd=self._folder, capture_output=True, text=True, timeout=300)
         assert code in (None, done.returncode), (
@@ -71,18 +72,15 @@ class Keepsakes:
 
     def check_while_mixed(self, new_url, old_url):
         """What 0.1.0 could not follow is refused, or done in a way that it can."""
-        both, self._env = self._env, self._env | {"MEDOID_URL": new_url}
         for args in (*self._new_requests(), _PURGE):
-            assert "until the upgrade is finished" in self.new(*args, code=2).stderr
+            assert "until the upgrade is finished" in self.new(*args, code=2, url=new_url).stderr
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(
             pa.table({"id": [1, 2, 3], "vector": [[1.0, 2.0]] * 3, **wide}), self._folder / "wide.pq"
         )
         self.new("import", "wide", "wide.pq")
-        self.new("snapshot", "create", "wide", "v1")
-        self._env = both | {"MEDOID_URL": old_url}
-        assert len(self.old("select", "wide@v1", "-k", 2).stdout.split()) == 2
-        self._env = both
+        self.new("snapshot", "create", "wide", "v1", url=new_url)
+        assert len(self.old("select", "wide@v1", "-k", 2, url=old_url).stdout.split()) == 2
 
     def check_new_requests(self):
         for args in self._new_requests():

@@ -1,13 +1,16 @@
 """The fault tests' workload, from clients of both releases on the same collections."""
 
+import dataclasses
 import itertools
 import threading
 from collections import Counter
 
 import medoid
 from medoid.jobs.plan import ALGORITHM_VERSION
+from tests.faults import model
 from tests.faults.checker import check
 from tests.faults.history import Recorder, read_history, succeeded
+from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
 from tests.faults.workload import Workload
 from tests.release import first
@@ -51,8 +54,10 @@ class Load(Workload):
 
     def __init__(self, folder, old, urls, token, ca_file):
         self._history = folder / "history.jsonl"
-        super().__init__(Recorder(self._history), Access(urls, token, ca_file), scale=0.4, pace=0.6)
-        self.shapes = [shape for shape in self.shapes if not shape.split_at]
+        access = Access(urls, token, ca_file)
+        super().__init__(Recorder(self._history), access, scale=0.4, pace=0.6, extremes=True)
+        # Release 0.1.0 cannot split, and many partitions would only make this slow.
+        self.shapes = [shape for shape in self.shapes if not shape.split_at and shape.partitions < 100]
         self._old, self._admin = old, medoid.Client(urls, token, ca_file)
         self._own = threading.local()
         self.upgraded = False
@@ -62,13 +67,18 @@ class Load(Workload):
         access = _Door(self._access, release)
         return _User(self, release, self.recorder, shape, access, team or shape.team, patience)
 
+    def tenant(self, number, patience=None):
+        shape = model.reused_shape(f"{self._prefix}-reused-{number}")
+        return Tenant(self, dataclasses.replace(shape, split_at=None), patience)
+
     def start(self):
         def act(number, release, role):
             self._own.release = release
-            self._act(number, *role)
+            self._act(number, *role) if role else self._reuse(number, None)
 
         roles = [(self.write, None, None)] * 2 + [(self.write, None, 0.3)]
         roles += [(self.read, None, None), (self.read, "guests", None), (self.keep_snapshots, None, None)]
+        roles += [None]  # one who creates, imports and drops
         for number, each in enumerate(itertools.product([self._old, medoid], roles)):
             self._threads.append(threading.Thread(target=act, args=(number, *each), daemon=True))
             self._threads[-1].start()
@@ -96,7 +106,8 @@ class Load(Workload):
 
     def check_stored_results(self):
         """Whichever release made a result, it reads as it did."""
-        results = self._results()
+        names = {shape.name for shape in self.shapes}
+        results = [op for op in self._results() if op["collection"] in names]
         for op in results:
             found = self._admin.job(op["job"]).wait()
             for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm", "columns"):
