@@ -15,6 +15,7 @@ import sys
 from dataclasses import asdict, fields
 
 from bench.generators.traps import Recipe, Trap, draw
+from medoid.errors import TooLarge
 
 GOAL = 0.55  # promise 5 says a half
 KEPT = 0.8  # of a recipe's fields, in a variation
@@ -36,13 +37,17 @@ def varied(recipe: Recipe, seed: int, fixed: dict) -> Recipe:
 
 
 def measure(recipe: Recipe, threads: int | None) -> dict[Recipe, float]:
-    """The recipe's share; nothing if its groups do not fit."""
+    """The recipe's share; nothing if its groups do not fit, or the job is refused."""
     try:
         trap = Trap(recipe)
     except ValueError as error:
         print(f"skipped, since {error}: {recipe}", flush=True)
         return {}
-    share, result = trap.run(threads)
+    try:
+        share, result = trap.run(threads)
+    except TooLarge as error:
+        print(f"refused, since {error}: {recipe}", flush=True)
+        return {}
     print(f"{share:.3f} {result.rounds}r {result.seconds:6.1f} s  {recipe}", flush=True)
     return {recipe: share}
 

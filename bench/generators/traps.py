@@ -46,11 +46,13 @@ class Recipe:
     taken: int = 0  # further stars, twice as large, whose hubs are given
     decoys: int = 0  # tight clusters, which any member serves
     decoy_size: int = 2
-    decoy_width: float = 0.0  # against a star's. Up to 0.4 any member still covers it, from many regions
+    decoy_width: float = (
+        0.0  # against a star's. Up to 0.5 a member still covers most of it, from many regions
+    )
     blobs: int = 0  # large tight clusters, which together hold `blob_share` of the rows
     blob_share: float = 0.5
     blob_role: str = "plain"  # or "given", "filtered", "weightless"
-    crowd: float = 0.0  # the cosine between any two points of the noise
+    crowd: float = 0.0  # the cosine between any two points of the noise; every group shrinks to match
     noise_weight: float = 1.0
     hub_weight: float = 1.0
     tail: float = 0.0  # weights are multiplied by uniform ** -tail; from 0.5 their variance is infinite
@@ -79,7 +81,7 @@ def draw(seed: int, /, **fixed) -> Recipe:
     rows = one_of(
         "rows", *(n for n in (1_200_000, 2_000_000, 4_000_000, 8_000_000) if n * dim <= MOST_NUMBERS)
     )
-    k = one_of("k", *(k for k in (1, 10, 30, 100, 100, 300, 1000, 2000, 5000) if k <= rows // 200))
+    k = one_of("k", *(k for k in (1, 10, 30, 100, 100, 300, 1000, 2000, 5000, 13_000) if k <= rows // 90))
     one_of("partitions", 0, 0, 0, 4, 64, 1000)
     objective = one_of("objective", "coverage", "coverage", "rbf", "cosine")
     tightness = (0.9, 0.95) if objective == "rbf" else (0.5, 0.6, 0.71, 0.71, 0.85)
@@ -113,6 +115,12 @@ def draw(seed: int, /, **fixed) -> Recipe:
     if objective == "coverage":
         one_of("margin", 0.04, 0.04, 0.002)
         one_of("misses", 0, 0, min(k, int(room / 40 / star)))
+    if objective != "cosine" and not recipe["huddle"]:
+        one_of("crowd", 0.0, 0.0, 0.0, 0.99, 0.999)
+    one_of("decoy_width", 0.0, 0.0, 0.2, 0.45)
+    one_of("routing", "region", "region", "region", "hash")
+    one_of("filter", "where", "where", "where", "where", "candidates", "represent")
+    one_of("balance", 0, 0, 0, 0, *(parts for parts in (1, 10) if k % parts == 0))
     return Recipe(**recipe)
 
 
@@ -122,7 +130,7 @@ class Trap(Planted):
     def __init__(self, recipe: Recipe) -> None:
         super().__init__(recipe.rows, recipe.dim, recipe.seed, "float16")
         self.recipe, self.k = recipe, recipe.k
-        self.gap = (1 - recipe.cosine) * (1 - recipe.huddle)  # 1 - a spoke's cosine to its hub
+        self.gap = (1 - recipe.cosine) * (1 - recipe.huddle) * (1 - recipe.crowd)  # 1 - a spoke's cosine
         sizes = {
             "star": recipe.star * (recipe.k / np.arange(1, recipe.k + 1)) ** recipe.taper,
             "hollow": np.full(recipe.hollow, 2 * recipe.star),
@@ -208,9 +216,8 @@ class Trap(Planted):
         spoke = {"coverage": 1, "rbf": recipe.reach, "cosine": 1 - self.gap}[recipe.objective]
         sibling = 0 if recipe.objective == "coverage" else spoke**2
         missed = 0 if recipe.objective == "coverage" else spoke
-        member = np.select(
-            [self.kinds == kind for kind in ("star", "hollow", "miss")], [spoke, sibling, missed], 1
-        )
+        kinds = [self.kinds == kind for kind in ("star", "hollow", "miss", "decoy")]
+        member = np.select(kinds, [spoke, sibling, missed, spoke**recipe.decoy_width], 1)
         worth = np.where(kept | (recipe.filter == "represent"), counted, -1)
         centres = self.starts[:-1]
         others = np.bincount(groups, counted)[: len(centres)] - counted[centres]

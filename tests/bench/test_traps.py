@@ -29,7 +29,7 @@ def floor_over_greedy(trap: Trap) -> float:
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_floor_is_close_to_greedy(seed):
-    trap = Trap(draw(seed, rows=4000, dim=(32, 64, 128)[seed % 3], k=10))
+    trap = Trap(draw(seed, rows=4000, dim=(32, 64, 128)[seed % 3], k=10, filter="where", balance=0))
     loosest = 0.6 if trap.recipe.objective == "cosine" else 0.9
     assert loosest < floor_over_greedy(trap) < 1.02
 
@@ -40,6 +40,15 @@ def test_a_printed_recipe_gives_the_same_rows_in_any_order():
     order = np.random.default_rng(0).permutation(4000)
     assert again == recipe
     assert np.array_equal(Trap(again)[order], Trap(recipe)[:][order])
+
+
+@pytest.mark.parametrize(
+    "options", [{"filter": "candidates"}, {"filter": "represent"}, {"balance": 3}], ids=str
+)
+def test_the_floor_keeps_to_targets_and_quotas(options):
+    # Heavy points of the noise compete with the stars, and half of them fail the filter.
+    recipe = Recipe(rows=2000, k=12, star=4, taper=0.5, tail=0.5, noise_kept=0.5, **options)
+    assert Trap(recipe).run(threads=1)[0] == pytest.approx(1)
 
 
 def test_an_easy_trap_is_solved_with_every_option_in_play():

@@ -33,7 +33,7 @@ KINDS = {
         "rows": 120_000,
     },
     "next to nothing left to gain": NEXT_TO_NOTHING | {"star": 200},
-    "stars far from a crowd": {"rows": 100_000, "cosine": 0.9999, "star": 100, "crowd": 0.999},
+    "stars far from a crowd": {"rows": 100_000, "cosine": 0.9, "star": 100, "crowd": 0.999},
 }
 
 
@@ -48,7 +48,7 @@ def test_the_tree_reaches_most_of_greedy(kind):
 @pytest.mark.parametrize("options", [{}, {"filter": "represent"}], ids=str)
 @pytest.mark.parametrize(
     "kind",
-    [NEXT_TO_NOTHING, {"objective": "rbf", "cosine": 0.99999, "reach": 0.1, "crowd": 0.999}],
+    [NEXT_TO_NOTHING, {"objective": "rbf", "cosine": 0.99, "reach": 0.1, "crowd": 0.999}],
     ids=["next to nothing left to gain", "stars far from a crowd"],
 )
 def test_every_route_sees_when_int8_is_too_coarse(kind, options):
