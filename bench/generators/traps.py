@@ -218,10 +218,10 @@ class Trap(Planted):
         missed = 0 if recipe.objective == "coverage" else spoke
         kinds = [self.kinds == kind for kind in ("star", "hollow", "miss", "decoy")]
         member = np.select(kinds, [spoke, sibling, missed, spoke**recipe.decoy_width], 1)
-        worth = np.where(kept | (recipe.filter == "represent"), counted, -1)
-        centres = self.starts[:-1]
+        worth, centres = counted.copy(), self.starts[:-1]
         others = np.bincount(groups, counted)[: len(centres)] - counted[centres]
         worth[centres] += member[:-1] * others
+        worth[(kept == 0) & (recipe.filter != "represent")] = -1
         # A group gets one pick, since a second would serve the same points again.
         best_of_group = np.append(np.maximum.reduceat(np.append(worth, -1), self.starts)[:-1], -1)
         worth[worth < best_of_group[groups]] = -1
