@@ -8,6 +8,7 @@ import numpy as np
 
 from medoid.tree.copies import MARKS
 from medoid.tree.leaf import Quota
+from medoid.tree.tuning import TUNING
 
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 
@@ -44,6 +45,8 @@ class LeafBuckets:
 class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     quota: Quota
     buckets: int
+    room: tuple[int, int]
+    """This leaf's part of the sampled rows that one task has the memory for: rounded, and unrounded."""
 
 
 class LeafReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -62,6 +65,8 @@ class LeafReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The weight that is left to gain, of which its own answer earns the share `earned`."""
     heaviest: float = 0.0
     """The largest weight in its sample."""
+    recall: float = TUNING.recall
+    """The share of a hub's spokes that will meet it. It is less than that only for want of memory."""
     width: int = 1
     packed_counts: bytes = b""
     packed_needs: bytes = b""

@@ -16,7 +16,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.tree.copies import is_copy
 from medoid.tree.costs import Costs
 from medoid.tree.evidence import Evidence
-from medoid.tree.packing import Load, deal, dues
+from medoid.tree.packing import Load, deal, dues, parted
 from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 
@@ -129,6 +129,14 @@ class _Leaves:
         return math.fsum(leaf.earned * leaf.left for leaf in self.reports) / left if left else 1.0
 
     @property
+    def shortfall(self) -> str:
+        """For the trace, if memory has cut the search for hubs short."""
+        recall = math.fsum(leaf.recall for leaf in self.reports) / len(self.reports)
+        if round(recall, 2) >= TUNING.recall:
+            return ""
+        return f"; for want of memory only {recall:.0%} of a hub's rows meet it, so small hubs may be missed"
+
+    @property
     def buckets(self) -> LeafBuckets:
         return LeafBuckets(len(self.reports[0].counts))
 
@@ -148,7 +156,9 @@ class _Planner:
 
     def leaves(self, name: str, holders: int) -> Stage:
         sizes, quota = self.sizes, self.sizes.quota(holders)
-        order = LeafOrder(quota, sizes.buckets(quota))
+        buckets = sizes.buckets(quota)
+        rounded, unrounded = (self._most_rows(buckets, each) // holders for each in (False, True))
+        order = LeafOrder(quota, buckets, (rounded, unrounded))
         attachments = (*self._frame(order.buckets), *eligible.id_lists(self.job))
         params, pulls = msgspec.msgpack.encode(order), given_pulls(self.job)
         cost = cache(
@@ -177,7 +187,7 @@ class _Planner:
     def root_over_leaves(self, leaves: _Leaves) -> Stage:
         intake = Intake(1, leaves.picks, leaves.sampled)
         cost = self.costs.picking(intake.picks, intake.rows or intake.picks, 1.5, leaves.is_unrounded)
-        reason = f"one task can take all the picks, of {leaves.candidates:,} eligible rows"
+        reason = f"one task can take all the picks, of {leaves.candidates:,} eligible rows{leaves.shortfall}"
         return self._root(leaves, [leaves.pull(leaves.buckets.coreset)], intake, 0, cost, reason)
 
     def mergers(self, leaves: _Leaves) -> Stage:
@@ -193,6 +203,8 @@ class _Planner:
             # What leaves could not judge is never dropped to fit. The mergers take more instead.
             capacity *= 2
             loads = deal(counts[:, :, 0], capacity, capacity)
+        room = self._most_rows(leaves.buckets.count, leaves.is_unrounded)
+        loads = parted(loads, counts[:, :, 0], counts[:, :, 1].sum(axis=0, dtype=np.int64), room)
         evidence = Evidence(objective_of(self.job.request), sizes.k, leaves.earned)
         work = (
             self._regional(leaves, loads, counts, evidence)
@@ -217,7 +229,8 @@ class _Planner:
             tasks=tasks,
             picks=leaves.picks,
             demand=sum(order.intake.rows for _, order in work),
-            reason=f"{evidence}; {len(tasks):,} mergers take the picks of {leaves.candidates:,} rows",
+            reason=f"{evidence}; {len(tasks):,} mergers take the picks of {leaves.candidates:,} rows"
+            + leaves.shortfall,
         )
 
     def _hashed(self, leaves: _Leaves, loads: list[Load]) -> list[tuple[list[Pull], MergeOrder]]:
@@ -245,7 +258,7 @@ class _Planner:
         demand, sampled = counts[:, :, 1].sum(axis=0, dtype=np.int64), leaves.rows
         offered = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool)
         least = min(sizes.k, TUNING.least_offers)
-        bar = leaves.bar(sizes.k)
+        bar, has_edges = leaves.bar(sizes.k), self._has_edges(leaves)
         earned, unit, work, homes = evidence.earned, leaves.unit, [], set()
         for load, due in zip(loads, dues(loads, counts[:, :, 0], needs), strict=True):
             pulls = [leaves.pull(buckets.routed(*load.buckets))]
@@ -261,9 +274,7 @@ class _Planner:
                 ]
             intake = Intake(len(pulls), load.rows, int(demand[slice(*load.buckets)].sum()))
             offers = min(load.rows, max(int(offered * due) + 1, least))
-            room = int(_EDGE_LEEWAY * sizes.edges * max(due, offers / offered) + 1) * sizes.needs_edges(
-                sampled
-            )
+            room = int(_EDGE_LEEWAY * sizes.edges * max(due, offers / offered) + 1) * has_edges
             part, is_home = intake.rows / max(sampled, 1), load.buckets not in homes
             work.append(
                 (
@@ -281,7 +292,7 @@ class _Planner:
         taken = (self._pool(leaves, mergers, offered) if self.sizes.by_region else offered).tolist()
         pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
         reason, rows = f"the best of {offered.sum():,} offers, judged ", leaves.rows
-        if self.sizes.needs_edges(leaves.rows):
+        if self._has_edges(leaves):
             rows = sum(int(merger.edges[:count].sum()) for merger, count in zip(mergers, taken, strict=True))
             cost = self.costs.root_of_graph(sum(taken), rows, leaves.rows)
             reason += f"by their edges to a sample of {leaves.rows:,} rows, which is too large to send"
@@ -293,6 +304,20 @@ class _Planner:
             )
         return self._root(leaves, pulls, Intake(len(pulls), sum(taken), rows), len(mergers), cost, reason)
 
+    def _most_rows(self, buckets: int, is_unrounded: bool) -> int:
+        """The demand that any merger has the memory for."""
+        return self.costs.most_rows(self.sizes.most_merger_picks(buckets), is_unrounded)
+
+    def _has_edges(self, leaves: _Leaves) -> bool:
+        sizes = self.sizes
+        fits = leaves.rows <= self.costs.most_rows(self._most_pool, leaves.is_unrounded)
+        return sizes.needs_edges(leaves.rows) or (sizes.by_region and not fits)
+
+    @property
+    def _most_pool(self) -> int:
+        """With the copies."""
+        return min(TUNING.most_copies * self.sizes.pool, self.sizes.capacity)
+
     def _pool(self, leaves: _Leaves, mergers: list[MergeReport], offered: np.ndarray) -> np.ndarray:
         """How many offers the root takes from each region. Copies of a possible hub come on top."""
         sizes, count = self.sizes, self.sizes.pool
@@ -301,7 +326,7 @@ class _Planner:
         worth[offered.cumsum() - offered] = np.inf
         best = np.argsort(-worth, kind="stable")
         if len(marks := np.concatenate([merger.marks for merger in mergers])):
-            good = best[: min(np.count_nonzero(worth > leaves.bar(sizes.k) / leaves.unit), sizes.capacity)]
+            good = best[: min(np.count_nonzero(worth > leaves.bar(sizes.k) / leaves.unit), self._most_pool)]
             if len(edges := np.concatenate([merger.edges for merger in mergers])):
                 good = good[edges[good].cumsum(dtype=np.int64) <= TUNING.most_pool_edges]
             count = max(count, int(np.count_nonzero((~is_copy(marks[good])).cumsum() <= count)))

@@ -27,12 +27,10 @@ from medoid.jobs import (
 )
 from medoid.jobs.request import has_target, quota_column
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.tree.costs import TASK_MEMORY
 
 ALGORITHM_VERSION = 2
 """Raised by any change that alters some task's output."""
-
-TASK_MEMORY = 16 * 2**30
-"""The most that one task may need."""
 
 CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""

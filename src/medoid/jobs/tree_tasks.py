@@ -24,6 +24,7 @@ from medoid.tree.evidence import Evidence
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, coreset
 from medoid.tree.problem import Problem
+from medoid.tree.ration import rationed
 from medoid.tree.tuning import TUNING
 
 _NONE = np.empty(0, np.int64)
@@ -51,6 +52,15 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
 
     frame = Frame.of(inputs.attachments["frame"], problem.objective.unit)
     core = coreset(problem, share.vectors, weight, order.quota, frame.space)
+    router = by_region.Router(frame, order.buckets, problem.threads)
+
+    def route(core: Coreset) -> tuple[np.ndarray, ...]:
+        if job.request.routing == "hash":
+            return np.zeros(len(core.sample), np.int64), np.arange(len(core.sample))
+        return _visits(problem, frame, router, core, order)
+
+    room = order.room[core.sample.space.centre is None]
+    core, recall = rationed(problem, core, room, order.quota.leaves, route)
     # Numbers that no other leaf uses, and that leave few gaps.
     core.sample.rows["number"] = np.arange(len(core.sample)) * len(job.rows) + task.partition
     packer = wire.Packer(share, core.sample, core.bits)
@@ -59,7 +69,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         bucket = by_hash.route(rows[HASH].to_numpy()[core.picks], problem.seed, order.buckets)
         visits, needs = (_NONE, _NONE, _NONE), np.empty(0)
     else:
-        bucket, visits, needs = _by_region(problem, frame, share, core, order)
+        bucket, visits, needs = _by_region(problem, frame, router, share, core, order)
     counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, visits[0])], axis=1)
     routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], visits[1], visits[2], counts)
 
@@ -80,6 +90,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         earned=core.evidence.earned,
         left=core.left,
         heaviest=float(core.sample.rows["weight"].max(initial=0)),
+        recall=recall,
     )
     table = pa.concat_tables([routed, rest])
     return Output(table, msgspec.msgpack.encode(report.with_counts(counts, needs)), np.arange(len(table) + 1))
@@ -172,14 +183,24 @@ def _after_mergers(
     return {"root": offers[picks], "merger": offers[merged[: problem.k]]}, judges
 
 
+def _visits(
+    problem: Problem, frame: Frame, router: by_region.Router, core: Coreset, order: LeafOrder
+) -> tuple[np.ndarray, ...]:
+    codes = core.sample.moved_to(frame.space, problem.threads).codes
+    return router.visits(codes, core.sample.rows["role"], order.quota.visits, core.evidence)
+
+
 def _by_region(
-    problem: Problem, frame: Frame, share: Candidates, core: Coreset, order: LeafOrder
+    problem: Problem,
+    frame: Frame,
+    router: by_region.Router,
+    share: Candidates,
+    core: Coreset,
+    order: LeafOrder,
 ) -> tuple[np.ndarray, tuple[np.ndarray, ...], np.ndarray]:
     """Each pick's region, the sample's visits, and each region's need."""
-    router, sample = by_region.Router(frame, order.buckets, problem.threads), core.sample
-    codes = sample.moved_to(frame.space, problem.threads).codes
-    region, row, role = visits = router.visits(codes, sample.rows["role"], order.quota.visits, core.evidence)
-    need = (sample.rows["weight"] * sample.rows["phantom"])[row] * (role == Role.HOME)
+    region, row, role = visits = _visits(problem, frame, router, core, order)
+    need = (core.sample.rows["weight"] * core.sample.rows["phantom"])[row] * (role == Role.HOME)
     picked = frame.space.encode(share.vectors[core.picks], problem.threads)
     return router.home(picked), visits, np.bincount(region, need, order.buckets)
 

@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+TASK_MEMORY = 16 * 2**30
+"""The most that one task may need."""
+
 _BASE_MEMORY = 96 << 20
 _GRAPH_BYTES = 600  # for each candidate, in greedy's graph of pairs
 _ROW_BYTES = 400  # for each row of demand, besides its numbers: its fields, its visits and its edges
@@ -26,17 +29,20 @@ class Costs:
         return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.004
 
     def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
-        memory = (
-            _BASE_MEMORY
-            + picks * pick_memory(self.dim)
-            + rows * ((14 if is_unrounded else 4) * self.dim + _ROW_BYTES)
-        )
+        memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)
         greedy = (max(picks, rows) * 2e-6 + min(picks, 20_000) * 1e-5) * (0.5 + 1.5 * effort)
         return memory + self.given_rows * 10 * self.dim, greedy * self._width
+
+    def most_rows(self, picks: int, is_unrounded: bool) -> int:
+        """The demand that a task with so many picks has room for."""
+        return (TASK_MEMORY - self.picking(picks, 0, 0)[0]) // self._row_memory(is_unrounded)
 
     def root_of_graph(self, picks: int, edges: int, numbers: int) -> tuple[int, float]:
         memory = 2 * _BASE_MEMORY + picks * 14 * self.dim + edges * _EDGE_BYTES + min(numbers, 2 * edges) * 56
         return memory, edges * 6e-8 + 0.5 * self._width
+
+    def _row_memory(self, is_unrounded: bool) -> int:
+        return (14 if is_unrounded else 4) * self.dim + _ROW_BYTES
 
     @property
     def _width(self) -> float:

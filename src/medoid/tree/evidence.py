@@ -23,6 +23,8 @@ class Evidence:
     k: int
     earned: float
     """The share of the weight left to gain that k picks are known to earn."""
+    recall: float = TUNING.recall
+    """The share of a hub's spokes that a search must bring to it."""
 
     @property
     def is_safe(self) -> bool:
@@ -46,7 +48,7 @@ class Evidence:
 
     def care(self, part: float = 1.0) -> Care | None:
         """For a greedy that has this part of the sample."""
-        return None if self.is_safe else Care(self.radius, TUNING.recall, math.ceil(self.rows * part))
+        return None if self.is_safe else Care(self.radius, self.recall, math.ceil(self.rows * part))
 
     def __str__(self) -> str:
         known = f"a set in hand earns {self.earned:.2g} of what is left to gain"

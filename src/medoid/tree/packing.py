@@ -32,6 +32,19 @@ def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
     return loads
 
 
+def parted(loads: list[Load], counts: np.ndarray, demand: np.ndarray, room: int) -> list[Load]:
+    """The loads, with those whose buckets together have more than `room` of demand taken apart."""
+    parts = []
+    for load in loads:
+        if demand[slice(*load.buckets)].sum() <= room:
+            parts.append(load)
+            continue
+        for bucket in range(*load.buckets):
+            if rows := int(counts[slice(*load.leaves), bucket].sum()):
+                parts.append(Load(load.leaves, (bucket, bucket + 1), rows))
+    return parts
+
+
 def dues(loads: list[Load], counts: np.ndarray, needs: np.ndarray) -> list[float]:
     """The part of the root's input that each load may fill: half by its rows, half by its buckets' needs.
 

@@ -126,6 +126,11 @@ class Sizes:
         )
         return min(self.capacity, -(-picks // max(wanted, 2)))
 
+    def most_merger_picks(self, buckets: int) -> int:
+        """What one task may have to take if the leaves send every row."""
+        rows = int(self.shares.sum())
+        return min(rows, self.capacity, 2 * self.merger_picks(rows, buckets) if self.by_region else rows)
+
     @property
     def _least_mergers(self) -> int:
         """A merger compares every offer with every row to list the edges, so its offers must be few."""

@@ -67,6 +67,8 @@ class Tuning:
     """Pairs that score less are not searched for beyond the usual."""
     rows_per_hub: int = 48
     """Sampled rows for a pick that is worth so much that it must not be missed."""
+    least_rows_per_hub: int = 12
+    """What will do if the mergers lack the memory. A hub then still shows twice what our picks do."""
     evidence: float = 5
     """Rows of a leaf's own that such a pick must have. It then shows two or more in nine cases of ten."""
     evidence_edges: int = 1 << 25
@@ -77,8 +79,9 @@ class Tuning:
     """Of the rows that picks seem to cover in int8. On ordinary data it is a few in a hundred."""
     hidden_share: float = 0.05
     """Of what random picks earn. Rows that int8 is too coarse for may hold so much, as outliers do."""
+    most_copies: int = 32
     most_pool_edges: int = 1 << 27
-    """Copies of an offer take no place in the root's pool, until it has so many edges: 3 GB."""
+    """Copies of an offer come on top of the root's pool, until it is so many times larger or has 3 GB."""
 
     # Mergers and the root.
     flat_rows: int = 400_000
