@@ -45,7 +45,7 @@ def test_the_tree_reaches_most_of_greedy(kind):
     assert share >= 0.7
 
 
-@pytest.mark.parametrize("options", [{}, {"filter": "represent"}], ids=str)
+@pytest.mark.parametrize("options", [{}, {"filter": "represent"}, {"balance": 1}], ids=str)
 @pytest.mark.parametrize(
     "kind",
     [NEXT_TO_NOTHING, {"objective": "rbf", "cosine": 0.99, "reach": 0.1, "crowd": 0.999}],

@@ -4,8 +4,6 @@ import numpy as np
 
 from medoid.greedy.demand import Demand
 from medoid.greedy.greedy import greedy
-from medoid.kernels.codes import spread
-from medoid.kernels.resolution import fit_space
 from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
 
@@ -20,8 +18,7 @@ def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarr
     if len(vectors) >= _FULL_EFFORT_ROWS or not objective.smooth:
         return None
     order = problem.shuffled(len(vectors))
-    space = fit_space(spread(vectors, _TRIAL_ROWS), objective, k, threads)
-    rows, _ = problem.opening(vectors[order], weight[order], space)
+    rows, _, _ = problem.fitted_opening(vectors[order], weight[order], None)
     effort = max(len(vectors) / _FULL_EFFORT_ROWS, _LEAST_EFFORT)
     demand = Demand(rows.codes, rows.weight, rows.loss)
     others = rows.take(np.arange(k, len(rows))[:_TRIAL_ROWS])
