@@ -15,7 +15,7 @@ import sys
 from dataclasses import asdict, fields
 
 from bench.generators.traps import Recipe, Trap, draw
-from medoid.errors import TooLarge
+from medoid.errors import BadRequest
 
 GOAL = 0.55  # promise 5 says a half
 KEPT = 0.8  # of a recipe's fields, in a variation
@@ -45,11 +45,21 @@ def measure(recipe: Recipe, threads: int | None) -> dict[Recipe, float]:
         return {}
     try:
         share, result = trap.run(threads)
-    except TooLarge as error:
+    except BadRequest as error:
         print(f"refused, since {error}: {recipe}", flush=True)
         return {}
     print(f"{share:.3f} {result.rounds}r {result.seconds:6.1f} s  {recipe}", flush=True)
     return {recipe: share}
+
+
+def report(shares: dict[Recipe, float], drawn: dict[Recipe, float]) -> bool:
+    """Whether all reach the goal. The median is of those that were drawn, not found by climbing."""
+    if not shares:
+        sys.exit("no instance was run")
+    worst, under = min(shares, key=shares.__getitem__), sum(share < GOAL for share in shares.values())
+    print(f"{len(shares)} instances, {under} under {GOAL}; median {statistics.median(drawn.values()):.3f}")
+    print(f"worst {shares[worst]:.3f}: python -m bench.worst {worst}")
+    return not under
 
 
 def main() -> None:
@@ -64,16 +74,10 @@ def main() -> None:
     shares: dict[Recipe, float] = {}
     for recipe in recipes:
         shares |= measure(recipe, options.threads)
-    if not shares:
-        sys.exit("no instance was run")
-    median, next_seed = statistics.median(shares.values()), recipes[-1].seed + 1
-    for seed in range(next_seed, next_seed + options.climb):
+    drawn, next_seed = dict(shares), recipes[-1].seed + 1
+    for seed in range(next_seed, next_seed + options.climb * bool(shares)):
         shares |= measure(varied(min(shares, key=shares.__getitem__), seed, fixed), options.threads)
-    worst = min(shares, key=shares.__getitem__)
-    under = sum(share < GOAL for share in shares.values())
-    print(f"{len(shares)} instances, {under} under {GOAL}; median {median:.3f} before climbing")
-    print(f"worst {shares[worst]:.3f}: python -m bench.worst {worst}")
-    sys.exit(under > 0)
+    sys.exit(not report(shares, drawn))
 
 
 if __name__ == "__main__":

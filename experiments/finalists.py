@@ -3,9 +3,11 @@
     python -m experiments.finalists
 
 The jobs are the quality suite's generated, thinned ones at k = 300, forced through the tree on both routes.
+The exit code is 1 if one does.
 """
 
 import itertools
+import sys
 from collections import Counter
 from unittest import mock
 
@@ -34,3 +36,4 @@ for data in (data for data in suite.SMALL if K in data.ks):
         listed = ", ".join(f"{n} {share:.4f}" for n, share in shares.items())
         print(f"{data.name} {case.label} {routing} {result.rounds}r: {listed}", flush=True)
 print(f"{beaten} of {winners.total()} answers were beaten; the best set came from {dict(winners)}")
+sys.exit(beaten > 0)
