@@ -38,7 +38,14 @@ a thousand times too small in one locale or the other; now a cell such as `0,25`
 ambiguous form stays text. And IDs that a spreadsheet has rounded to `1.23457E+18` would silently replace each other, so
 they are refused.
 
-A row of totals is still read as a point, since nothing tells it from one. A note names the `Total` that made its IDs text.
+A later pass over six samples, in 281 ways, found four more:
+
+| found | now |
+|---|---|
+| With semicolons, `1.200` became 1.2 when the only cells with a decimal comma were like `1.000,50` | Those show the decimal mark too, and `1.200` stays text |
+| `1,200` and `10/01/2024` made a column text without a word | A note names the cell |
+| Excel's `sep=,` was taken as the header of a file with two columns | It is always skipped |
+| A row of totals became a point, with only a note | Among numbered rows it is refused. Among words, `total` may have a vector of its own |
 
 ## Pairing shards
 
@@ -86,17 +93,25 @@ Hiding only known parameters (`sig`, `X-Amz-Signature`) would keep messages more
 for all, and knows nothing of arrays with metadata beside them. Arrow does parse all Parquet, Arrow and CSV, including the sample of a CSV file,
 for which Python's `csv` had a limit of 128 KiB a cell.
 
+Tried on the 64 inputs that `test_as_saved.py` must read, with each of its formats in turn, a dataset had the right number of rows for 25, a wrong one for 17,
+and failed on 22. It read 33 of the 54 that must be refused. Arrow's own types for CSV make `007` and `7` one ID, and so two hashes past 2^63.
+
 Of 70 further inputs, most of them written by pandas, polars, DuckDB, `datasets`, `deltalake` and PyTorch, none gave wrong vectors, but one missing
 shard went unreported, and 15 were refused needlessly or without their cause. The commonest were mended: `np.float32(0.5)` in cells, `ids.npy` beside the
 vectors, a file for each point. Still refused: structured arrays, GloVe's text, archives, and JSON objects from IDs to objects.
 
 A second batch of 43 aimed at silent faults, and 18 got through with at most a note. Eleven are refused now: layers or epochs taken as shards, a file beside
 its compressed copy, shards as `.txt`, boxes or token IDs under another name, a mask given as a list of IDs. Four get a note: rows or IDs in a hidden folder,
-bfloat16 saved as uint16, and an ID column inside an `.npy` array. Three show only in the line that says what was read, since nothing tells them from good
-input: a transposed array, logits where no other column is named like vectors, and a last dimension under another name.
+bfloat16 saved as uint16, and an ID column inside an `.npy` array. Three showed only in the line that says what was read, which nobody checks:
+
+- Logits. A model's output often has them beside a vector for each token, and they were taken. They must now be named.
+- A transposed array. Past 4,096 points, or beside any IDs or metadata, it was always refused. Columns of length 1 give away most of the rest, and a shape such
+  as 768 by 2,003 gets a note. Refusing by shape alone would refuse 64 vectors of 300.
+- A last dimension under another name is an attribute, as its header says. Nothing tells it from a score.
 
 The readers grew from 1,660 lines to 2,700, more than was hoped. Arrow's formats and Hive's columns took under 100 of those. Most went to the shapes of JSON,
-headerless CSV, the rules for folders, and messages.
+headerless CSV, the rules for folders, and messages. A search for twins found only the rule for an ID's type, in four copies, and the note on text among numbers,
+in two: some 30 lines. To shrink further, kinds of input would have to go.
 
 Damaging each of these inputs at random found that Arrow aborts the process, with no exception, when asked for the statistics of a Parquet column whose footer is
 damaged. They were used to tell empty columns; the values are now read instead, and only when shards disagree on a type.

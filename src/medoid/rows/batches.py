@@ -165,8 +165,8 @@ def choose_vectors(columns: Mapping[str, Likeness | None], named: str | None) ->
     if not choices or ranked[choices[0]] == Likeness.DOUBTFUL:
         doubtful = [name for name, like in ranked.items() if like == Likeness.DOUBTFUL]
         raise NoVectors(
-            f"{listed(doubtful)} may hold token IDs, boxes or bytes (uint8), and is taken as vectors only if "
-            "--vector-column names it"
+            f"{listed(doubtful)} may hold token IDs, boxes, logits or bytes (uint8), and is taken as vectors "
+            "only if --vector-column names it"
             if doubtful
             else f"no column holds lists of numbers; the columns are {listed(list(columns))}"
         )

@@ -1,6 +1,7 @@
 """The shapes in which writers wrap a vector, and how much a column looks like one of vectors."""
 
 import re
+from collections.abc import Iterator
 from enum import IntEnum
 
 import numpy as np
@@ -12,14 +13,14 @@ from medoid.rows.attributes import Column, attribute_type, is_text
 from medoid.rows.vectors import LIST_TYPES, check_dim, is_vector_type
 
 VECTOR_WORD = re.compile("(?i)emb|vec|feat")
-_NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?)$")
+_NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?|logits)$")
 SPARK_FIELDS = ["type", "size", "indices", "values"]
 
 
 class Likeness(IntEnum):
     CERTAIN = 0  # floats
     POSSIBLE = 1  # integers, text such as "[1, 2]", or numbered columns
-    DOUBTFUL = 2  # token IDs, boxes, or the bytes of floats: read only when the user names the column
+    DOUBTFUL = 2  # token IDs, boxes, logits, or the bytes of floats: read only when the user names the column
     UNREADABLE = 3  # text, bytes, or a vector for each token, which may yet be what the user means
 
 
@@ -56,6 +57,23 @@ def odd_end(matrix: np.ndarray) -> str | None:
     return next(
         (end for end, values in ends.items() if all_whole(values) and values.max() > values.min()), None
     )
+
+
+def doubts(first: np.ndarray, bare_rows: int | None) -> Iterator[str]:
+    """About an input's first vectors. `bare_rows` counts them all, unless a column vouches for its rows."""
+    if end := odd_end(first[:256]):
+        yield f"the {end} value of each vector is an integer, as an ID or a label would be"
+    dim, advice = first.shape[1], "each row must be one vector"
+    if bare_rows is None or not 1 < bare_rows < dim:
+        return
+    if len(first) == bare_rows and _are_unit(first.T) and not _are_unit(first):
+        raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {advice}")
+    if bare_rows % 64 == 0 and dim % 16:  # as widths nearly always are, and counts seldom
+        yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
+
+
+def _are_unit(rows: np.ndarray) -> bool:
+    return np.allclose(np.linalg.norm(rows.astype(np.float64), axis=1), 1, atol=0.005)
 
 
 def is_spark_vector(arrow_type: pa.DataType) -> bool:

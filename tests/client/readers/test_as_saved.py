@@ -370,6 +370,11 @@ REFUSED = {
     "gzip without its ending": bad(lambda: raw("d/a.csv", gzip.compress(b"e0,e1\n1,2")), "gzip"),
     "pickled IDs": bad(lambda: np.savez(made("d/a.npz"), ids=np.array(NAMES, object), v=X), "pickled"),
     "transposed": bad(lambda: np.savez(made("d/a.npz"), ids=IDS, v=X.T), r"\(12,\).*\(6, 12\)"),
+    "transposed unit vectors": bad(lambda: npy("d/a.npy", X.T / np.linalg.norm(X, axis=1)), "is transposed"),
+    "logits beside a vector for each token": bad(
+        lambda: parquet("d/a.parquet", logits=ROWS, last_hidden_state=[[v, v] for v in ROWS]), "'logits' may"
+    ),
+    "a row of totals": bad(lambda: table("d/a.csv", [("id", "v"), *PAIRS, ("Total", ROWS[0])]), "'Total'"),
     "a pickle": bad(lambda: raw("a.pkl", b"\x80\x04\x95"), "pickle", path="a.pkl"),
     "a Git LFS pointer": bad(
         lambda: text("d/a.parquet", ["version https://git-lfs.github.com/spec/v1"]), "LFS"
@@ -427,10 +432,35 @@ def test_lists_that_would_let_ids_through(caplog):
     assert "left out: 'd/_more'" in caplog.text
 
 
-def test_a_row_of_totals_is_pointed_out(caplog):
-    table("d/a.csv", [("id", "v"), *PAIRS, ("Total", ROWS[0])])
-    read()
-    assert "'id' is text, since among its numbers is 'Total'" in caplog.text
+@pytest.mark.parametrize(
+    ("values", "says"),
+    [
+        ([*IDS[1:], "about 7"], "among its numbers is 'about 7'"),
+        ([f"{1200 * n:,}" for n in range(12)], "'1,200' is no plain number"),
+        (["10/01/2024"] * 12, "'10/01/2024' is no plain number or ISO date"),
+        (["10 Jan 2024"] * 12, "'10 Jan 2024' is no plain number or ISO date"),
+    ],
+)
+def test_numbers_and_dates_that_stay_text_are_pointed_out(caplog, values, says):
+    table("d/a.csv", [("x", "v"), *zip(values, ROWS, strict=True)])
+    assert read()["x"] == list(map(str, values))
+    assert f"'x' is text, since {says}" in caplog.text
+
+
+def test_points_that_mark_thousands_are_not_decimal_points():
+    text("d/a.csv", ["sep=;", "v;n;score", "[1, 2];1.200;1.000,50"])
+    assert read()["n"] == ["1.200"]
+
+
+def test_excels_line_that_names_the_delimiter():
+    text("a.csv", ["sep=,", "id,gain", "7,1.5"])
+    assert read_ids("a.csv", "int64").to_pylist() == [7]
+
+
+def test_a_shape_that_may_be_transposed_is_pointed_out(caplog):
+    npy("d/a.npy", np.random.default_rng(0).normal(size=(64, 101)))
+    assert len(read()[ID]) == 64
+    assert "64 vectors of 101 values may be transposed" in caplog.text
 
 
 @pytest.mark.parametrize("option", ["--assignments", "--out"])

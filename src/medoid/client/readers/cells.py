@@ -20,6 +20,8 @@ _VECTOR_START = re.compile(
     rf"[\[{{]+\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,|{NUMBER}{_GAP}{NUMBER}{_GAP}{NUMBER}"
 )
 _NOT_IN_A_VECTOR = re.compile(r"[^\s0-9eE+\-.,;|\[\](){}…]")
+_THOUSANDS = r"-?[0-9]{1,3}([,.'\s][0-9]{3})+([.,][0-9]+)?"
+_LOCAL_DATE = r"[0-9]{1,4}(?P<gap>[./ -])([0-9]{1,2}|[A-Za-z]{3,9})(?P=gap)[0-9]{2,4}( .*)?"
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
 _MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
@@ -34,7 +36,7 @@ _PATTERNS: dict[AttributeType, str] = {
 }
 
 
-def kind_of(cells: pa.Array, decimal_comma: bool) -> AttributeType | None:
+def kind_of(cells: pa.Array, decimal_comma: bool = False) -> AttributeType | None:
     """The narrowest type for these cells. None if all are missing."""
     values = _values(cells, decimal_comma).drop_null()
     if not len(values):
@@ -49,7 +51,7 @@ def kind_of(cells: pa.Array, decimal_comma: bool) -> AttributeType | None:
     return "string"
 
 
-def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool) -> pa.Array:
+def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool = False) -> pa.Array:
     if kind == "string":
         return pc.if_else(pc.equal(cells, ""), None, cells)
     try:
@@ -58,16 +60,15 @@ def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool
         raise BadRequest(f"attribute {name!r} is {kind}: {error}") from None
 
 
-def odd_one_out(cells: pa.Array, decimal_comma: bool) -> str | None:
-    """Where most cells are numbers, the first that is not."""
+def why_text(name: str, cells: pa.Array, decimal_comma: bool = False) -> dict[str, str]:
+    """A note, if most cells of this column of text look like numbers or dates."""
     values = _values(cells, decimal_comma)
-    numeric = pc.match_substring_regex(values, f"^{NUMBER}$")
-    others = cells.filter(pc.invert(numeric))
-    return others[0].as_py() if 0 < len(others) < numeric.true_count else None
-
-
-def made_text(name: str, odd: str) -> str:
-    return f"column {name!r} is text, since among its numbers is {odd[:40]!r}"
+    others = cells.filter(pc.invert(pc.match_substring_regex(values, f"^{NUMBER}$")))
+    if len(others) and re.fullmatch(f"{_THOUSANDS}|{_LOCAL_DATE}", odd := others[0].as_py().strip()):
+        return {name: f"column {name!r} is text, since {odd[:40]!r} is no plain number or ISO date"}
+    if 0 < 2 * len(others) < len(values) - values.null_count:
+        return {name: f"column {name!r} is text, since among its numbers is {others[0].as_py()[:40]!r}"}
+    return {}
 
 
 def is_number(cell: str) -> bool:

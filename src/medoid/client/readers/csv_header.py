@@ -18,7 +18,7 @@ from medoid.rows.vector_shapes import all_whole
 _TOP_CHARACTERS = 1 << 20
 _TOP_LINES = 200
 _DELIMITERS = ",;\t|"
-_DECIMAL_COMMA = re.compile(r"(?![+-]?[1-9][0-9]{0,2},[0-9]{3}$)[+-]?[0-9]+,[0-9]+([eE][+-]?[0-9]+)?")
+_DECIMAL_COMMA = re.compile(r"[+-]?(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]+(\.[0-9]{3})*,[0-9]+([eE][+-]?[0-9]+)?")
 
 
 class FirstLine(NamedTuple):
@@ -43,12 +43,10 @@ def read_first_line(file: File) -> FirstLine:
     for skipped, line in enumerate(lines):
         delimiter = "\t" if "\t" in line and file.suffix == ".tsv" else _delimiter(line)
         # numpy.savetxt writes the header as a comment too, but that is as wide as the rows.
-        is_remark = (
-            re.match("# |sep=", line)
-            and len(lines) > skipped + 1
-            and not _same_width(line, lines[skipped + 1])
+        is_comment = (
+            line.startswith("# ") and lines[skipped + 1 :] and not _same_width(line, lines[skipped + 1])
         )
-        if line.strip(_DELIMITERS + ' "\r\n') and not is_remark:
+        if line.strip(_DELIMITERS + ' "\r\n') and not is_comment and not re.fullmatch(r"sep=\W+", line):
             reader = csv.reader(lines[skipped:], delimiter=delimiter)
             first = next(reader)
             end = skipped + reader.line_num

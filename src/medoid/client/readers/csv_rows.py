@@ -1,5 +1,6 @@
 """CSV and TSV files. Every cell is read as text, and a first pass over the whole file decides the types."""
 
+import re
 from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -16,10 +17,12 @@ from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.errors import BadRequest
 from medoid.rows.batches import SAMPLE_ROWS, NoVectors
 from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
-from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.schema import AttributeType
 from medoid.rows.vectors import usual_length
 
 _BLOCK_BYTES = 1 << 22  # also the longest row
+_ROUNDED = r"^[1-9]([.,][0-9]+)?E\+[0-9]+$"
+_TOTAL = re.compile(r"(?i)\s*(grand )?(totals?|sum|mean|average):?\s*")
 _ADVICE = (
     'The first line must name the columns, with each vector in one quoted cell such as "[0.5, 1]", '
     "or in columns numbered like e0, e1, e2"
@@ -54,18 +57,9 @@ class CsvReader(Reader):
             raise BadRequest(f"row 0: {self._fault(ragged[0])}. {_ADVICE}")
         taken: set[str] = set(self._vectors.columns) if self._vectors else set()
         self.names = [name for name in self._columns if name not in taken]
-        self._not_integers: set[str] = set()
+        self._not_plain: set[str] = set()
         self._not_whole_floats: set[str] = set()
-        self._rounded: dict[str, str] = {}
         self._survey(has_vectors)
-
-    def id_type(self, name: str) -> IdType:
-        if name in self._rounded:
-            raise BadRequest(
-                f"a spreadsheet has rounded IDs, such as {self._rounded[name]}, so that "
-                f"different ones may now be equal; save column {name!r} as text"
-            )
-        return "string" if name in self._not_integers & self._not_whole_floats else "int64"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
@@ -101,6 +95,7 @@ class CsvReader(Reader):
                 self._refuse_swallowed_rows(block[name])
                 self._survey_column(name, block[name])
         self.all_null = set(self.names) - self.kinds.keys()
+        self.not_integers = self._not_plain & self._not_whole_floats
 
     def _refuse_swallowed_rows(self, column: pa.Array) -> None:
         """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
@@ -120,17 +115,22 @@ class CsvReader(Reader):
     def _survey_column(self, name: str, column: pa.Array) -> None:
         if self.kinds.get(name) != "string" and (kind := cells.kind_of(column, self._decimal_comma)):
             self.kinds[name] = widest([kind, self.kinds.get(name, kind)])
-            if kind == "string" and (odd := cells.odd_one_out(column, self._decimal_comma)) is not None:
-                self.notes[name] = cells.made_text(name, odd)
+            if kind == "string":
+                self.notes |= cells.why_text(name, column, self._decimal_comma)
         present = column.filter(pc.not_equal(column, ""))
-        if name not in self._not_integers and integers_in_text(present).null_count:
-            self._not_integers.add(name)
+        if name not in self._not_plain and len(odd := present.filter(integers_in_text(present).is_null())):
+            self._not_plain.add(name)
+            if self.dim and len(odd) == 1 < self.rows and _TOTAL.fullmatch(odd[0].as_py()):
+                self.not_ids[name] = f"among numbered rows, {odd[0].as_py()!r} is likely no point; delete it"
         if name not in self._not_whole_floats and pc.match_substring_regex(present, WHOLE_FLOAT).false_count:
             self._not_whole_floats.add(name)
-        if name in self._not_integers and name not in self._rounded:
-            rounded = column.filter(pc.match_substring_regex(column, r"^[1-9]([.,][0-9]+)?E\+[0-9]+$"))
-            if len(rounded):
-                self._rounded[name] = rounded[0].as_py()
+        if name in self._not_plain and len(
+            rounded := column.filter(pc.match_substring_regex(column, _ROUNDED))
+        ):
+            self.not_ids[name] = (
+                f"a spreadsheet has rounded IDs, such as {rounded[0]}, so that different ones may now be "
+                f"equal; save column {name!r} as text"
+            )
 
     def _blocks(self) -> Iterator[pa.RecordBatch]:
         """Rows of text, and FAULT. A row with the wrong number of cells keeps its place, with none."""

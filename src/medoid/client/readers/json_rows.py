@@ -20,7 +20,7 @@ from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
 from medoid.rows.batches import SAMPLE_ROWS
-from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType, IdType
+from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType
 from medoid.rows.vector_shapes import unwrapped
 from medoid.rows.vectors import usual_length
 
@@ -40,7 +40,6 @@ class JsonReader(Reader):
         super().__init__(file)
         self._has_vectors = has_vectors
         self._vectors: VectorColumns | None = None
-        self._not_integers: set[str] = set()
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
         for block in self._blocks():
@@ -62,10 +61,6 @@ class JsonReader(Reader):
                 self.kinds[name] = widest(_KINDS.get(kind, "string") for kind in seen)
             elif seen:
                 self.unusable[name] = "lists or objects"
-
-    def id_type(self, name: str) -> IdType:
-        super().id_type(name)
-        return "string" if name in self._not_integers else "int64"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
@@ -117,10 +112,9 @@ class JsonReader(Reader):
         if int in types and not all(-(2**63) <= value < 2**63 for value in present if type(value) is int):
             types.add(str)
         if types - {int, float} or (float in types and not all(map(_is_whole, present))):
-            self._not_integers.add(name)
-        mixed = str in types and types & {int, float} and name not in self.notes
-        if mixed and (odd := cells.odd_one_out(_column(name, present, "string"), False)) is not None:
-            self.notes[name] = cells.made_text(name, odd)
+            self.not_integers.add(name)
+        if str in types and types & {int, float} and name not in self.notes:
+            self.notes |= cells.why_text(name, _column(name, present, "string"))
         return types
 
     def _blocks(self) -> Iterator[list[Row]]:

@@ -13,7 +13,7 @@ from medoid.client.readers.files import File
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.ids import as_id_column, integers_in_text
-from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.schema import AttributeType
 
 
 class ListReader(Reader):
@@ -24,18 +24,14 @@ class ListReader(Reader):
     def __init__(self, file: File) -> None:
         super().__init__(file)
         values = read_list(file).cast(pa.large_string())
-        distinct = pc.count_distinct(values).as_py() == len(values)
-        name = "id" if distinct else file.unnumbered
+        name = "id" if pc.count_distinct(values).as_py() == len(values) else file.unnumbered
         self.rows, self.names = len(values), [name]
-        self.kinds[name] = cells.kind_of(values, False) or "string"
-        self._id_type: IdType = "string" if integers_in_text(values).null_count else "int64"
-
-    def id_type(self, name: str) -> IdType:
-        return self._id_type
+        self.kinds[name] = cells.kind_of(values) or "string"
+        self.not_integers |= {name} if integers_in_text(values).null_count else set()
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         values = read_list(self.file).cast(pa.large_string())
-        yield pa.table({name: cells.convert(name, values, kind, False) for name, kind in columns.items()})
+        yield pa.table({name: cells.convert(name, values, kind) for name, kind in columns.items()})
 
 
 class PartitionReader(Reader):
@@ -51,18 +47,15 @@ class PartitionReader(Reader):
             if name not in taken
         }
         self.rows, self.names = rows, list(self._values)
-        for name, value in self._values.items():
-            self.kinds[name] = cells.kind_of(value, False) or "string"
-            self.all_null |= {name} if cells.kind_of(value, False) is None else set()
+        self.kinds = {name: cells.kind_of(value) or "string" for name, value in self._values.items()}
+        self.all_null = {name for name, value in self._values.items() if cells.kind_of(value) is None}
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        values = {
-            name: cells.convert(name, self._values[name], kind, False)[0] for name, kind in columns.items()
-        }
+        row = pa.table(
+            {name: cells.convert(name, self._values[name], kind) for name, kind in columns.items()}
+        )
         for start in range(0, self.rows, rows):
-            yield pa.table(
-                {name: pa.repeat(value, min(rows, self.rows - start)) for name, value in values.items()}
-            )
+            yield row.take(np.zeros(min(rows, self.rows - start), int))
 
 
 def read_list(file: File) -> pa.Array:

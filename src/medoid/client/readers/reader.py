@@ -30,6 +30,8 @@ class Reader(ABC):
         self.kinds: dict[str, AttributeType] = {}  # of those that can be attributes
         self.unusable: dict[str, str] = {}  # what the others hold
         self.all_null: set[str] = set()
+        self.not_integers: set[str] = set()  # of numbers that must stay text as IDs, such as +7 or 1.5
+        self.not_ids: dict[str, str] = {}  # why a column cannot be the ID
         self.vector: str | None = None  # the column's name; in metadata, of one that looks like vectors
         self.origins: dict[str, Origin] = {}  # of columns that medoid had stored before
         self.dim: int | None = None
@@ -40,7 +42,9 @@ class Reader(ABC):
         """The type that holds every value of this column as an ID."""
         if name in self.unusable:
             raise BadRequest(f"column {name!r} cannot be the ID: it holds {self.unusable[name]}")
-        return "string" if self.kinds.get(name) == "string" else "int64"
+        if name in self.not_ids:
+            raise BadRequest(self.not_ids[name])
+        return "string" if name in self.not_integers or self.kinds.get(name) == "string" else "int64"
 
     def is_empty(self, name: str) -> bool:
         """Writers guess the type of a column with no values, so it must not count against other shards."""

@@ -20,11 +20,11 @@ from medoid.client.readers.layout import Layout
 from medoid.client.readers.reader import FAULT, Reader
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
-from medoid.rows.batches import SAMPLE_ROWS, is_frame_index, listed
+from medoid.rows.batches import is_frame_index, listed
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
 from medoid.rows.origins import joined, labelled
 from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema, to_matrix
-from medoid.rows.vector_shapes import odd_end
+from medoid.rows.vector_shapes import doubts
 
 BATCH_BYTES = 1 << 24
 
@@ -178,10 +178,11 @@ class Source:
                 error = refusal(skipped[0], table.num_rows - rows.num_rows)
                 advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
                 raise BadRequest(f"{error}{advice}")
-        if not (file_index or number) and (end := odd_end(to_matrix(rows[VECTOR][:SAMPLE_ROWS]))):
-            _log.warning(
-                f"{name}: the {end} value of each vector is an integer, as an ID or a label would be"
-            )
+        if not (file_index or number):
+            with reading(name):
+                bare_rows = self.expected_rows if self.id_column is None and not columns else None
+                for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows):
+                    _log.warning(f"{name}: {doubt}")
         return Batch(number, with_attributes(rows, self.schema), skipped, table.num_rows)
 
     def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
