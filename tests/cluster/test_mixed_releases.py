@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog import coordinators
+from medoid.catalog import coordinators, etcd, records
 from medoid.catalog.data import SNAPSHOTS
 from medoid.catalog.jobs import JobCatalog
 from medoid.errors import Conflict
 from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.protocol.nodes import NodeInfo
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
 
@@ -72,3 +73,17 @@ def test_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf
     assert points.snapshot("after").partitions > 1
     assert job.keep().kept
     assert formats()["after"] == 2
+
+
+def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):
+    async def downgrade(store):
+        found = await store.scan("nodes/")
+        nodes = {entry.key: replace(records.decode(entry.value, NodeInfo), algorithm=1) for entry in found}
+        writes = [etcd.put(key, records.encode(node)) for key, node in nodes.items()]
+        await store.txn((), [*writes, etcd.put("nodes-changed", b"")])
+
+    cluster = start_cluster(nodes=3, coordinators=1)
+    in_catalog(cluster, downgrade)
+    assert "upgrade nodes" in cluster.run("status", code=3).stdout
+    cluster.restart("node-0")
+    cluster.wait_healthy()

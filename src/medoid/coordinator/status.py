@@ -100,6 +100,10 @@ class Surveyor:
             if process.up and delay > usual + _SLOW
         ]
         other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
+        if other and len(other) == len(context.members.nodes):
+            health.problems.append(
+                f"no node runs the algorithm of {context.config.name}, so its jobs cannot run: upgrade nodes"
+            )
         named = [each for each in processes if each.role == "coordinator"]
         silent = [each.name for each in named if not each.up]
         remarks = {

@@ -1,0 +1,44 @@
+# Upgrading a running cluster
+
+## The problem
+
+The docs promised that jobs go on while machines are upgraded one at a time. `tests/golden` showed that old files and records open, but no
+process of 0.1.0 had ever run beside one of 0.2.0. `tests/release` now builds 0.1.0 from git and upgrades it under the fault tests' workload.
+
+Old and new clients must write to the same collections on one clock, or the checker cannot order their writes. Running 0.1.0's own workload
+beside the new one would have kept them apart, and its history does not say which algorithm gave a result. So one recorder drives both, and
+reaches the old package through a small bridge to its interpreter. The bridge also replays each result of algorithm 1 in process. That is the
+test that no job mixes versions: a mixed job would give neither release's bits.
+
+## What the first run found
+
+No row was lost, but 3 of about 170 jobs failed, each in another way.
+
+| Failure | Cause | Now |
+|---|---|---|
+| `Not Found: POST /rpc/tasks.run` | An old coordinator reached a node in the half second before it read the node's new version. Its driver takes a 404 for the request's fault | An unknown internal call is a 503, and the old driver tries another node |
+| "accepted under algorithm 2, which is gone" | Recording a job and claiming it were two transactions. Between them any coordinator may adopt it, and an old one adopts it only to refuse it | They are one |
+| "accepted under algorithm 1, which is gone" | A new coordinator adopted an old job | It runs the job under its own algorithm and a new digest |
+
+For the last, leaving the job to an old coordinator would keep its version, but the last old one to stop leaves jobs that nobody takes.
+Starting over is safe even if a paused old driver wakes: it stores its result only where none is, and only one can end the record.
+
+One case is left. If a new coordinator dies while an old one runs, the old one may adopt and refuse its jobs. Hiding them would take a second
+set of keys for running jobs, which old coordinators could then not cancel or report on, and it would be code for one upgrade only.
+
+## Notes that became checks
+
+The changelog asked operators to finish the upgrade before purging, keeping a job or using a new option, and warned that old coordinators refuse
+split collections and wide schemas. But teams do not know when an upgrade runs, and splits and wide schemas need no request at all.
+Coordinators now record their algorithm, as nodes did, and `coordinator/upgrade.py` refuses or puts off each of these. The refusal is a 409: on a
+503 the client would turn to an old coordinator, and report that one's "unknown field".
+
+"One machine at a time" was not enough either. Where coordinators have machines of their own, upgrading them first or last leaves some with no node
+of their version. The docs now give an order, and a new coordinator in that state is not healthy.
+
+## A newcomer's objective
+
+A fourth objective, 1 / (1 + squared distance), was added by the recipe in the docs, and thrown away. With only its class and its name, a job ran
+through two and three rounds with no change to greedy or the tree. But it reported a value of 23,960 where the true one was 8,464: exact scoring took
+any unknown objective for cosine. That is now an error, and a test holds every named objective's native formulas to its loss. The recipe also lacked
+two of the three lists of names. One list is gone. The command line keeps its own, so that it need not import NumPy to parse its options, and a test compares them.
