@@ -31,6 +31,7 @@ def everything(points, sites, unit, quantised, seed, threads):
         *a.arrays,
         matrix,
         probes.visits,
+        search.group_distances(a, b, rng.integers(5, size=len(b)), threads),
         search.row_distances(a, a[::-1]),
         *search.nearest(a, b, threads),
         *search.top(a, b, 7, threads),

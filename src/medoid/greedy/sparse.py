@@ -44,6 +44,10 @@ class Graph:
     row: np.ndarray
     loss: np.ndarray
 
+    def places(self) -> np.ndarray:
+        """Of all edges, by candidate. Where each candidate's run lies depends on the threads."""
+        return search.places_of_runs(self.begin, self.end)
+
 
 def gain_graph(
     candidates: Codes,
@@ -76,23 +80,27 @@ def lazy_greedy(
     step: float = 1.0,
     own: tuple[np.ndarray, np.ndarray] | None = None,
     consume: bool = False,
+    hasty: bool = False,
+    owners: bool = True,
     threads: int = 1,
 ) -> Picks:
     """Exact greedy on the graph: k picks, or fewer if nothing gains. The lowest rank wins ties.
 
     With `step` below 1 a pick gives only that share of its gain, so each place draws several rival picks.
     `own` is a row and a gain for each candidate: the gain is counted in place of its edge to that row.
-    `consume` is faster, but leaves the graph unfit for further use.
+    `consume` is faster, but leaves the graph unfit for further use. So is `hasty`, whose picks may gain a
+    sixteenth less than the best would. Without `owners` the picks' `owner` is empty.
     """
     own_row, bonus = own or (np.full(len(rank), -1), np.zeros(len(rank)))
-    loss, owner = residual.loss.copy(), np.full(len(residual), -1, np.int32)
+    state = np.stack([residual.loss, residual.weight], axis=1)
+    owner = np.full(len(residual) * owners, -1, np.int32)
     index, gain = np.empty(k, np.int32), np.empty(k)
     count = loops(reference_search).lazy_greedy(
         *(graph.begin, graph.end, graph.row, graph.loss),
-        *(residual.weight, own_row.astype(np.int32), bonus, rank.astype(np.int32), step, consume),
-        *(loss, owner, index, gain, threads),
+        *(residual.loss, own_row.astype(np.int32), bonus, rank.astype(np.int32), step, consume, hasty),
+        *(state, owner, index, gain, threads),
     )
-    return Picks(index[:count], gain[:count], owner, loss)
+    return Picks(index[:count], gain[:count], owner, state[:, 0].copy())
 
 
 def swapped(graph: Graph, residual: Residual, picks: np.ndarray, passes: int, threads: int = 1) -> np.ndarray:

@@ -105,6 +105,14 @@ def distances(*arguments: ndarray) -> None:
         matrix[rows] = block
 
 
+def group_distances(*arguments: ndarray) -> None:
+    """(point codes, site codes, group, matrix, threads)"""
+    *codes, group, matrix, _ = arguments
+    matrix[:] = np.inf
+    for rows, block in _blocks(*codes):
+        np.minimum.at(matrix[:, rows], group, block.T)
+
+
 def row_distances(*arguments: ndarray) -> None:
     """(codes, other codes, out)"""
     values, scale, norm, other_values, other_scale, other_norm, out = arguments

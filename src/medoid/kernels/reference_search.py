@@ -13,18 +13,21 @@ def lazy_greedy(
     end: ndarray,
     edge_row: ndarray,
     edge_loss: ndarray,
-    weight: ndarray,
+    opening: ndarray,
     own_row: ndarray,
     bonus: ndarray,
     rank: ndarray,
     step: float,
     consume: bool,
-    loss: ndarray,
+    hasty: bool,
+    state: ndarray,
     owner: ndarray,
     picks: ndarray,
     gains: ndarray,
     threads: int,
 ) -> int:
+    loss, weight = state.T
+
     def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
         rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
         live = (offers < loss[rows]) & (rows != own_row[candidate])
@@ -36,17 +39,26 @@ def lazy_greedy(
         # cumsum adds in order, which sum does not.
         return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
 
-    heap = sorted(map(entry, range(len(begin))))
-    opening, done = loss.copy(), 0
+    def shelf(entry: tuple[float, int, int]) -> int:
+        return int(np.float64(-entry[0]).view(np.int64)) >> 48
+
+    heap, done = sorted(map(entry, range(len(begin)))), 0
     while done < len(picks) and heap and heap[0][0] < 0:
-        candidate = heap[0][2]
-        heapq.heapreplace(heap, entry(candidate))
-        if heap[0][2] == candidate and heap[0][0] < 0:
+        if (best := entry(heap[0][2])) != heap[0]:
+            heapq.heapreplace(heap, best)
+            continue
+        batch = [heapq.heappop(heap)]
+        while hasty and heap and shelf(heap[0]) == shelf(best):
+            batch.append(entry(heapq.heappop(heap)[2]))
+        for _, _, candidate in sorted(batch):
+            if shelf(now := entry(candidate)) != shelf(best) or done == len(picks):
+                heapq.heappush(heap, now)
+                continue
             rows, offers = live_edges(candidate)
             left = (loss[rows] - offers) - np.float32(step) * (opening[rows] - offers)
             loss[rows] = np.minimum(loss[rows], offers + np.maximum(left, 0))
-            owner[rows] = done
-            picks[done], gains[done] = candidate, -heapq.heappop(heap)[0]
+            owner[rows[: len(owner)]] = done
+            picks[done], gains[done] = candidate, -now[0]
             done += 1
     return done
 

@@ -29,6 +29,13 @@ def distances(rows: Codes, columns: Codes, threads: int = 1) -> np.ndarray:
     return matrix
 
 
+def group_distances(points: Codes, sites: Codes, group: np.ndarray, threads: int = 1) -> np.ndarray:
+    """A row for each group of sites, with each point's squared distance to the nearest of them."""
+    matrix = np.empty((group.max(initial=-1) + 1, len(points)), np.float32)
+    loops(reference).group_distances(*_arrays(points, sites), group.astype(np.int32), matrix, threads)
+    return matrix
+
+
 def row_distances(first: Codes, second: Codes) -> np.ndarray:
     """The squared distance from each row of the first to the same row of the second."""
     out = np.empty(len(first), np.float32)
@@ -78,10 +85,15 @@ class Pairs:
 
     def triples(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Site, point and squared distance of every pair, by site and then by point."""
-        counts = self.end - self.begin
-        site = np.repeat(np.arange(len(counts)), counts)
-        places = np.arange(len(site)) + (self.end - counts.cumsum())[site]
+        places = places_of_runs(self.begin, self.end)
+        site = np.repeat(np.arange(len(self.begin)), self.end - self.begin)
         return site, self.point[places], self.distance[places]
+
+
+def places_of_runs(begin: np.ndarray, end: np.ndarray) -> np.ndarray:
+    """The numbers from begin[0] up to end[0], then from begin[1] up to end[1], and so on."""
+    counts = end - begin
+    return np.arange(counts.sum()) + np.repeat(end - counts.cumsum(), counts)
 
 
 def pairs(

@@ -36,19 +36,17 @@ def edges_of(problem: Problem, sites: Codes, sample: Sample, room: int) -> Edges
     )
     near, graph = _graph(sites, near, number, room, threads)
     # Whichever offer comes first in a cluster is sure to be taken, so the best ones must come first.
-    best = lazy_greedy(graph, near, len(sites) // 4, np.arange(len(sites)), threads=threads).index
+    best = lazy_greedy(graph, near, len(sites) // 4, np.arange(len(sites)), hasty=True, threads=threads).index
     order, private = np.append(best, np.delete(np.arange(len(sites)), best)), np.empty(len(sites))
     private[order] = _far_gains(problem, sites[order], sample) / unit
 
-    counts = graph.end - graph.begin + 1
-    rows, gains = np.zeros(counts.sum(), np.uint32), np.empty(counts.sum(), np.float32)
+    places, counts = graph.places(), graph.end - graph.begin
     state = np.stack([near.loss, near.weight, number.view(np.float32)], axis=1)
-    for begin, end, last in zip(graph.begin.tolist(), graph.end.tolist(), counts.cumsum() - 1, strict=True):
-        ceiling, weight, numbers = state.take(graph.row[begin:end], axis=0).T
-        rows[last - (end - begin) : last] = numbers.view(np.uint32)
-        gains[last - (end - begin) : last] = np.maximum(ceiling - graph.loss[begin:end], 0) * weight
-    gains[counts.cumsum() - 1] = private
-    return Edges(counts, rows, gains, unit)
+    ceiling, weight, numbers = state.take(graph.row[places], axis=0).T
+    gains, ends = np.maximum(ceiling - graph.loss[places], 0) * weight, counts.cumsum()
+    return Edges(
+        counts + 1, np.insert(numbers.view(np.uint32), ends, 0), np.insert(gains, ends, private), unit
+    )
 
 
 def _graph(
@@ -57,8 +55,8 @@ def _graph(
     """The edges below the rows' ceilings. If there are too many, the rows are thinned alike in every
     region.
     """
-    times = 1
-    while (graph := gain_graph(sites, near, room + len(sites), None, threads)) is None:
+    times, probes = 1, None
+    while (graph := gain_graph(sites, near, room + len(sites), probes, threads)) is None:
         times *= 2
         loss = np.where(scramble(number) % np.uint64(times) == 0, near.loss, 0)
         near = replace(near, weight=2 * near.weight, loss=loss)
@@ -107,7 +105,9 @@ def choose(
     residual, _ = Residual.of(Demand(nowhere, loss=np.zeros(size, np.float32)), problem.objective)
     swaps = len(rows) <= TUNING.most_swapped_edges
     rank = np.argsort(by_worth)
-    picks = lazy_greedy(graph, residual, problem.k, rank, consume=not swaps, threads=problem.threads).index
+    picks = lazy_greedy(
+        graph, residual, problem.k, rank, consume=not swaps, hasty=True, owners=False, threads=problem.threads
+    ).index
     if swaps and len(picks) == problem.k:
         picks = swapped(graph, residual, picks, TUNING.swap_passes, problem.threads)
     return np.append(picks, by_worth[~np.isin(by_worth, picks, kind="table")])[: problem.k]

@@ -16,6 +16,8 @@ from medoid.tree.outlook import losses_beaten_by
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
+_TRIAL_PAIRS = 1 << 18
+
 
 class Quota(msgspec.Struct, frozen=True, array_like=True):
     """One leaf's part of what all may send."""
@@ -57,10 +59,14 @@ def coreset(
 
     seeds = min(k, len(vectors)) // TUNING.picks_per_seed
     greedy = LeafGreedy(problem, opening, quota.leaves, seeds)
-    held_out, times = opening.urn.draw(min(TUNING.trial_rows, len(vectors) // 4 + 1), problem.salt(4))
+    # With few picks a longer trial is cheap, and fewer leaves search for hubs by bad luck.
+    trial = max(TUNING.trial_rows, min(len(vectors) // 64, _TRIAL_PAIRS // k))
+    held_out, times = opening.urn.draw(min(trial, len(vectors) // 4 + 1), problem.salt(4))
     sends_all = len(vectors) <= max(quota.whole, quota.picks)
-    chosen = greedy.picks(min(quota.picks, len(vectors) // 4 + 1) if sends_all else quota.picks, held_out)
-    finalist = _distinct([greedy.seeds, chosen, everything[:k]], k)
+    chosen, best = greedy.picks(
+        min(quota.picks, len(vectors) // 4 + 1) if sends_all else quota.picks, held_out
+    )
+    finalist = _distinct([greedy.seeds, best, chosen, everything[:k]], k)
     evidence = Evidence(problem.objective, k, _earned(problem, vectors, opening, held_out, times, finalist))
 
     picks: np.ndarray | None = None
@@ -81,6 +87,7 @@ def coreset(
     )
     sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
     rows["weight"] *= unit
+    held_out = spread(held_out, TUNING.trial_rows)
     near = opening.take(held_out)
     edges = quota.edges / max(min(count, opening.urn.count), 1) / quota.pool
     rivals = [edges, min(TUNING.phantom_picks / k, edges)]

@@ -14,7 +14,8 @@ from medoid.kernels import search
 
 _NEIGHBOURS = 64
 _HALVINGS = 16
-_MOST_SITES = 8192
+_PAIRS = 1 << 26
+_LEAST_SITES = 1024
 
 
 def losses_beaten_by(
@@ -26,7 +27,7 @@ def losses_beaten_by(
     threads: int,
 ) -> list[np.ndarray]:
     """For each share, a loss for each of the rows, which about that share of good picks would lower."""
-    sites, others = picks[::2][:_MOST_SITES], picks[1::2]
+    sites, others = picks[::2][: max(_PAIRS // max(len(rows), 1), _LEAST_SITES)], picks[1::2]
 
     def nearest(rows: np.ndarray, among: np.ndarray, count: int) -> np.ndarray:
         found, distance = search.top(opening.codes[rows], opening.codes[among], count + 1, threads)

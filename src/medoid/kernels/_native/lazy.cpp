@@ -2,7 +2,8 @@
 //
 // Gains only fall, so an old gain is an upper bound. Each round takes the candidates on the highest shelf
 // of bounds, refreshes them in parallel, and runs lazy greedy on those that stay. The picks are those of
-// plain greedy whatever the rounds and threads.
+// plain greedy whatever the rounds and threads. In haste, those that stay are instead tried once each, best
+// first, and picked if they still belong on the shelf: no pick is then more than a sixteenth short of the best.
 #include "simd.h"
 
 // Outside the instruction sets, or the library's heap could not inline the comparison.
@@ -16,7 +17,7 @@ struct Entry {
 
 MEDOID_BEGIN
 
-constexpr int64_t kEdgesPerThread = 1 << 15;
+constexpr int64_t kEdgesPerThread = 1 << 15, kFetched = 512;
 
 // Candidates by the leading bits of their bounds: sixteen shelves for each power of two.
 class Shelves {
@@ -56,36 +57,40 @@ struct Row {
 // A pick lowers each row's loss toward its offer, by `step` times the way there from the opening loss.
 // A candidate's edge to its `own_row` is ignored, and its `bonus` is added to its gain.
 // With `consume`, edges that can no longer gain are dropped from the graph as they are met.
-int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, Out<float> edge_loss, In<float> weight,
-                    In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, bool consume,
-                    Out<float> loss, Out<int32_t> owner, Out<int32_t> picks, Out<double> gains, int threads) {
+// `state` has each row's loss and weight. `owner` may be empty, which saves a cache miss for each edge.
+int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, Out<float> edge_loss, In<float> loss,
+                    In<int32_t> own_row, In<double> bonus, In<int32_t> rank, float step, bool consume, bool hasty,
+                    Out<float, 2> state, Out<int32_t> owner, Out<int32_t> picks, Out<double> gains, int threads) {
   const size_t candidates = begin.size();
   require(end.size() == candidates && own_row.size() == candidates && bonus.size() == candidates &&
               rank.size() == candidates, "wrong candidates");
-  require(loss.size() == weight.size() && owner.size() == weight.size(), "wrong demand");
+  require(state.size() == 2 * loss.size() && (owner.size() == loss.size() || !owner.size()), "wrong demand");
   require(edge_loss.size() == edge_row.size() && gains.size() == picks.size(), "wrong shape");
-  std::vector<Row> state(loss.size());
-  for (size_t i = 0; i < state.size(); i++) state[i] = {loss(i), weight(i)};
   int32_t* const to = edge_row.data();
   float* const offer = edge_loss.data();
   const float* const opening = loss.data();
-  Row* const rows = state.data();
+  Row* const rows = reinterpret_cast<Row*>(state.data());
 
   auto gain_of = [&](int32_t candidate) {
     // Copies, which the stores below cannot be thought to change.
     int32_t* const to = edge_row.data();
     float* const offer = edge_loss.data();
-    const Row* const rows = state.data();
+    const Row* const rows = reinterpret_cast<const Row*>(state.data());
     double gain = 0;
     const int32_t own = own_row(candidate);
     int64_t edge = begin(candidate), kept = edge;
     const int64_t stop = end(candidate);
     if (consume) {
-      for (; edge < stop; edge++) {
-        const int32_t row = to[edge];
-        const float offered = offer[edge];
-        to[kept] = row, offer[kept] = offered;
-        kept += (offered < rows[row].loss) & (row != own);
+      // The rows are fetched in a loop of their own. Among the stores, each miss would wait for the last.
+      for (float now[kFetched]; edge < stop; edge += kFetched) {
+        const int count = std::min(kFetched, stop - edge);
+        for (int i = 0; i < count; i++) now[i] = rows[to[edge + i]].loss;
+        for (int i = 0; i < count; i++) {
+          const int32_t row = to[edge + i];
+          const float offered = offer[edge + i];
+          to[kept] = row, offer[kept] = offered;
+          kept += (offered < now[i]) & (row != own);
+        }
       }
       end(candidate) = kept;
       for (edge = begin(candidate); edge < kept; edge++)
@@ -103,16 +108,17 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
     for (int line = 0; line < 64 && begin(candidate) + line < end(candidate); line += 16)
       __builtin_prefetch(to + begin(candidate) + line), __builtin_prefetch(offer + begin(candidate) + line);
   };
-  auto take = [&, to, offer, rows, opening](int32_t candidate, int32_t place) {
-    int32_t* const owners = owner.data();
+  auto take = [&, to, offer, rows, opening](int32_t candidate, double gain, int32_t place) {
+    int32_t* const owners = owner.size() ? owner.data() : nullptr;
     const int32_t own = own_row(candidate);
     for (int64_t edge = begin(candidate), stop = end(candidate); edge < stop; edge++) {
       float& now = rows[to[edge]].loss;
       if (!(offer[edge] < now) || to[edge] == own) continue;
       const float left = step < 1 ? (now - offer[edge]) - step * (opening[to[edge]] - offer[edge]) : 0;
       now = std::min(now, offer[edge] + std::max(left, 0.0f));
-      owners[to[edge]] = place;
+      if (owners) owners[to[edge]] = place;
     }
+    picks(place) = candidate, gains(place) = gain;
   };
 
   Shelves shelves;
@@ -147,6 +153,15 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
         heap.push_back({fresh[i], rank(near[i]), near[i]});
       else
         shelves.put(near[i], fresh[i]);
+    if (hasty) {
+      std::sort(heap.rbegin(), heap.rend());
+      for (size_t i = 0; i < heap.size() && done < picks.size(); i++) {
+        prefetch(heap[std::min(i + 2, heap.size() - 1)].candidate);
+        const double gain = gain_of(heap[i].candidate);
+        gain < bar ? shelves.put(heap[i].candidate, gain) : take(heap[i].candidate, gain, done++);
+      }
+      continue;
+    }
     std::make_heap(heap.begin(), heap.end());
     while (done < picks.size() && !heap.empty()) {
       std::pop_heap(heap.begin(), heap.end());
@@ -160,13 +175,10 @@ int64_t lazy_greedy(In<int64_t> begin, Out<int64_t> end, Out<int32_t> edge_row, 
         heap.push_back(entry);
         std::push_heap(heap.begin(), heap.end());
       } else {
-        take(entry.candidate, done);
-        picks(done) = entry.candidate;
-        gains(done++) = entry.gain;
+        take(entry.candidate, entry.gain, done++);
       }
     }
   }
-  for (size_t i = 0; i < state.size(); i++) loss(i) = state[i].loss;
   return done;
 }
 
