@@ -1,11 +1,13 @@
-"""The etcd client, against stand-in members that give the real ones' error replies."""
+"""The etcd client, against real members, and stand-ins that give their rarer error replies."""
+
+from functools import partial
 
 import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import Etcd, Fence, put
 from medoid.errors import TooLarge, Unavailable
 
 SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}]}
@@ -54,3 +56,21 @@ async def test_a_request_past_the_limit_is_not_sent(members):
     with pytest.raises(TooLarge):
         await store.get("x" * 2_000_000)
     assert not seen
+
+
+async def test_batches_of_large_records_stay_within_the_limit(cluster):
+    records = {f"large/{number:03}": bytes([number]) * 64_000 for number in range(100)}
+    async with cluster.etcd() as store:
+        await store.in_batches(map(put, records, records.values()))
+        assert {entry.key: entry.value for entry in await store.scan("large/")} == records
+
+
+async def test_a_fenced_write_is_refused_while_the_catalog_is_full(cluster):
+    async with cluster.etcd() as store:
+        store.call = partial(store.call_member, store.urls[0], timeout=60)  # no retries
+        with pytest.raises(Unavailable, match="space exceeded"), Fence([], [], 0):
+            while True:
+                await store.call("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
+                await store.txn((), [put("key", b"value")])
+                # A keeper may just have lifted the alarm.
+                assert not (await store.call("maintenance/alarm", {"action": "GET"})).get("alarms")

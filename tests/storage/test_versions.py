@@ -162,3 +162,11 @@ def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after,
     assert not any(map(old, segments))
     again = {f"id{one}" for kind, ids, _ in after if kind == "insert" for one in ids}
     assert not any(names.intersection(each[ID].to_pylist()) - again for each in segments)
+
+
+def test_a_part_cut_out_of_a_shared_segment_has_no_byte_of_its_neighbour():
+    """Arrow pads a slice with the bytes that follow it, where a purge would never look."""
+    rows = batch_of("insert", [0, 1], 1)
+    shared = stored(writes.apply(writes.label([(rows, 1, 0)]), [], 1, SCHEMA).versions)
+    assert b"id1" in bytes(segment.pack_segment(shared[:1]).data)
+    assert b"id1" not in bytes(segment.pack_segment(segment.merge_and_prune([shared[:1]], [])).data)

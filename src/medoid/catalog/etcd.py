@@ -9,7 +9,6 @@ member that returns a damaged one counts as not answering.
 
 import asyncio
 import contextlib
-import itertools
 import time
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
@@ -31,6 +30,7 @@ _BATCH = 64  # operations, which leaves room for as many in each that is nested
 _ROOT = "/medoid/"
 _PAGE = 5000
 _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
+_BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
 # The gRPC codes that asking again will not change: invalid argument, not found, already exists,
@@ -205,7 +205,10 @@ class Etcd:
         task, fence = _FENCE.get()
         if task is not asyncio.current_task() or all("request_range" in op for op in then):
             fence = None
-        floor, then = self.revision, [fence.around(then)] if fence else then
+        if fence:
+            # etcd's quota overlooks nested puts. It counts either branch, and this one is seldom taken.
+            then, otherwise = [fence.around(then)], [*otherwise, put("counted-by-quota", b"")]
+        floor = self.revision
         reply = await self.call(
             "kv/txn", {"compare": when, "success": [*then, through_log], "failure": otherwise}
         )
@@ -222,8 +225,16 @@ class Etcd:
 
     async def in_batches(self, ops: Iterable[Op], when: Sequence[Compare] = ()) -> None:
         """Many operations on different keys, in order but not all at once."""
-        ops = iter(ops)
-        while batch := list(itertools.islice(ops, _BATCH)):
+        batch: list[Op] = []
+        size = 0
+        for op in ops:
+            more = len(msgspec.json.encode(op))
+            if batch and (len(batch) == _BATCH or size + more > _BATCH_BYTES):
+                await self.txn(when, batch)
+                batch, size = [], 0
+            batch.append(op)
+            size += more
+        if batch:
             await self.txn(when, batch)
 
     async def get(self, key: str) -> Entry | None:

@@ -11,7 +11,7 @@ import tokenize
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -25,7 +25,11 @@ PathLike = str | os.PathLike[str]
 
 _HEAD_BYTES = 512
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
-_TIME_KEYS = ("mtime", "LastModified", "last_modified", "updated", "ETag", "etag", "sha")
+# Each protocol has its own name for a file's time or checksum.
+_VERSION_KEYS = (
+    *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
+    *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
+)
 # What the libraries raise on a file that is damaged or is not what its name says.
 _READ_ERRORS = (
     pa.ArrowException,
@@ -168,6 +172,7 @@ def find_files(path: PathLike) -> list[Found]:
             filesystem, root = url_to_fs(given)
         except ImportError as error:
             raise BadRequest(str(error)) from None
+        filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         if filesystem.exists(root):
             return [_found(filesystem, root, name, root)]
         is_web = "http" in filesystem.protocol
@@ -177,8 +182,10 @@ def find_files(path: PathLike) -> list[Found]:
                 local = "local" in filesystem.protocol
                 names = [match if local else shown(filesystem.unstrip_protocol(match)) for match in matches]
                 return [_found(filesystem, *pair, top) for pair in zip(matches, names, strict=True)]
-        elif is_web:
-            filesystem.info(root)  # raises the reason, such as a refused password
+        else:
+            # `exists` hides the reason, such as a refused password. On the web any reason is "not found".
+            with nullcontext() if is_web else suppress(FileNotFoundError):
+                filesystem.info(root)
     raise NotFound(f"there is no file or folder {name}")
 
 
@@ -187,7 +194,7 @@ def _found(filesystem: Any, root: str, name: str, top: str) -> Found:
         info = filesystem.info(path)
         folders = [part.partition("=") for part in posixpath.dirname(path[len(top) :]).split("/")]
         partition = tuple((unquote(key), unquote(value)) for key, equals, value in folders if key and equals)
-        changed = str([info.get(key) for key in _TIME_KEYS])
+        changed = str([info.get(key) for key in _VERSION_KEYS])
         return File(filesystem, path, name, info["size"] or 0, changed, partition)
 
     if filesystem.isfile(root) or not filesystem.isdir(root):

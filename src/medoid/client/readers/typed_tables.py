@@ -136,8 +136,13 @@ class ArrowReader(_TypedReader):
 
 
 def _open(source: Any) -> pq.ParquetFile:
-    # Without a buffer size, Arrow holds a whole column chunk, which may be the whole file.
-    return pq.ParquetFile(source, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True)
+    return pq.ParquetFile(
+        source,
+        pre_buffer=False,
+        buffer_size=1 << 20,  # or Arrow holds a whole column chunk, which may be the whole file
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit="us",  # as nanoseconds, Spark's 9999-12-31 wraps round to 1816
+    )
 
 
 def _flattened(table: pa.Table) -> pa.Table:
