@@ -48,6 +48,28 @@ three etcd 3.4.23 members on one 32-core box with a load average of 40 to 110, s
 - **One internal error stopped all compaction** of the collections after it, in every round. That partition now rests.
 - **The HTTP fuzzer passed any 503** if the request named `timeout`. It now passes only the refusal that a limit under 1 s asks for.
 
+## The second reading
+
+Seats, splits, purge, export, the lines to nodes and the file readers, against etcd 3.4.23, aiohttp 3.14, Arrow 27 and fsspec 2026.9.
+Each of the six wrong rows has a test that failed first.
+
+| Assumption | Source | Finding |
+|---|---|---|
+| 64 operations fit in one request | etcd's limit of 1.5 MiB | **Wrong** for records over about 17 KB, such as 0.1.0's jobs with long filters, or wide schemas. A purge or a restore would have been refused for ever. Batches are now cut by size too |
+| A full catalog refuses every write | etcd pull request 22134 | **Wrong.** Until July 2026 its quota counted only a transaction's outer puts, and the fence against late requests nests them all. A put in the branch that is seldom taken makes it count, and costs a success nothing |
+| A nested transaction may have 128 operations | `checkTxnRequest` | Only what the outer one leaves. Holds: the largest is 121 inside 2 |
+| No transaction puts a key twice, or into a range that it deletes | every caller, read | Holds |
+| The list of members is current | etcd's API: it is one member's view | Holds. An old list leads only to removing an ID that is gone, or to a refusal and another try |
+| A member's reported `raftIndex` is on its disk | read | Not quite: it is the commit index. After a power cut a sound disk may look old, and rejoins as a learner. That costs only time |
+| Parquet's timestamps keep their values | a test | **Wrong** for Spark's and Hive's INT96, which Arrow reads as nanoseconds: 9999-12-31 became 1816-03-29 without a word |
+| A slice is encoded with only its own bytes | a test | Not so: Arrow pads text with up to 63 bytes of the next rows, where a purge of those would never look. Holds for segments, since one that is cut out after a split is always gathered. A test keeps it so |
+| A folder is listed afresh | fsspec's "Instance caching" and "Listings caching"; s3fs issue 424 | **Wrong.** A second import from one process would miss new files in a bucket |
+| A rewritten file has another fingerprint | `implementations/http.py`, `ftp.py`, `webhdfs.py` | **Wrong** where the time has another name, as on a web server without ETags. An import resumed over a mix of both versions |
+| `exists` is false only for a missing file | `spec.py` | **Wrong.** It swallows every error, so a refusal was reported as "no such file" |
+| A WebSocket needs no limit on its buffer, and a dead peer ends it | read | Holds: one task writes, `send_bytes` waits for the reader, and the caller's socket has TCP's probes |
+
+etcd 3.6 and 3.7 have still not been run: the newest build to be had from conda-forge was 3.4.16. Their flags rest on reading alone.
+
 ## Seen, and not fixed
 
 All by reading.
