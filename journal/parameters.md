@@ -41,9 +41,18 @@ On 2M points of the corpus in 32 dimensions, k = 10,000, with the median gain as
 | coverage: score again | one more | 5,031 | 860,613 | 6.9 |
 | coverage: prefixes | the same | 1,544 | 538,653 | 18.8 |
 
-Scoring again wins on everything but the round, and is used whenever the job has one to spare. A job with a middle level has none, and never taking a fourth is a
-rule of the design, so it gets prefixes, and says so. Their loss comes from the ranking, not from the steps between them: the first pick below the median was at rank 3,458
-for cosine and 1,748 for coverage. A better ranking would shrink it. If the rule is ever relaxed, `jobs/prefixes.py` can go.
+Scoring again wins on everything but the round, and never taking a fourth is a rule of the design. The prefixes' loss comes from the ranking, not from the steps
+between them: the first pick below the median was at rank 3,458 for cosine and 1,748 for coverage. At first every job of three rounds got them, which was nearly
+every large one, and quotas were refused. Ways out:
+
+| option | |
+|---|---|
+| a plain job gives up its mergers (built) | On the same points, 5,013 picks and 1,385,276 for cosine, in 47 CPU s against the plain job's 55. Before thinning it closes 0.96 to 0.97 of the plain job's gap. One task must hold all core-sets |
+| the root of a target or of a group gets all of its rows (built) | It knows the exact gains, so the last round scores only what stays. These jobs have no round to give up |
+| drop by the root's estimate | A sample of 150 rows a pick leaves some picks below the least gain, and the result would show that |
+| each point reports the doubtful picks that would serve it | Exact for any later choice, but by a rough count 11 bytes a point, all to one task: 2 GB at 200M |
+
+Prefixes remain for what one task cannot hold.
 
 ## Time
 

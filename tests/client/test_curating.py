@@ -9,7 +9,7 @@ import pytest
 import medoid
 from bench.corpus import Corpus
 from bench.planted import plant
-from medoid.jobs import census
+from medoid.jobs import census, least_gain
 from medoid.tree import apportion, flat
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -22,6 +22,7 @@ VECTORS = VECTORS.astype(np.float32)
 ROW, WEIGHT = np.arange(900), RANDOM.lognormal(0, 1, 900) * (RANDOM.random(900) > 0.1)
 ATTRIBUTES = {"label": pa.array(LABELS, pa.string()), "row": ROW, "w": WEIGHT}
 FILTERS = {None: ROW >= 0, "row < 200": ROW < 200, "row >= 150": ROW >= 150, "row < 800": ROW < 800}
+FILTERS["row >= 200"] = ROW >= 200
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 0.7}, {"objective": "coverage", "threshold": 0.6}]
 TARGET = {"represent": "row < 200", "candidates": "row >= 150"}
 REQUESTS = [
@@ -203,12 +204,42 @@ def test_nothing_left_to_pick_or_to_gain(options):
     assert len(result.ids) == 5 and min(result.ids) >= 800
 
 
-def test_a_least_gain_and_a_default_that_does_not_suit_a_target():
-    result = select(100, min_gain=0.5, **TARGET)
-    Definition(result.request).check(result)
-    assert 0 < len(result.ids) < 100 and min(result.gains) >= 0.5
+@pytest.mark.parametrize("extras", [{}, EXTRAS | OBJECTIVES[1]])
+@pytest.mark.parametrize("capacity", [{}, TIGHT])
+@pytest.mark.parametrize("options", REQUESTS)
+def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity, extras):
+    options = options | capacity | extras
+    whole = select(60, min_gain=1e-9, **options)
+    for least in sorted(whole.gains)[10], sorted(whole.gains)[40], 1e6:
+        result = select(60, min_gain=least, **options)
+        assert result.ids == [
+            pick for pick, gain in zip(whole.ids, whole.gains, strict=True) if gain >= least
+        ]
+        assert max(stage.round for stage in result.trace) == result.rounds == 3
+        if result.ids:
+            assert min(result.gains) >= least
+            Definition(result.request, extras.get("given", ()), extras.get("exclude", ())).check(result)
+
+
+@pytest.mark.parametrize("options", [REQUESTS[1], TARGET])
+def test_a_least_gain_ends_the_list_if_no_task_can_know_the_gains(monkeypatch, options):
+    monkeypatch.setattr(flat, "_MOST_SAMPLED_NUMBERS", 64 * 150)
+    options = options | EXTRAS | TIGHT | {"partitions": 2}
+    whole = select(30, min_gain=1e-9, **options)
+    result = select(30, min_gain=(least := np.median(whole.gains)), **options)
+    assert least_gain.is_prefix(result.finalist) and result.rounds == 3 and min(result.gains) >= least
+    assert len(result.ids) >= np.argmax(np.array(whole.gains) < least) * 7 // least_gain.STEP
+    Definition(result.request, EXTRAS["given"], EXTRAS["exclude"]).check(result)
+
+
+@pytest.mark.parametrize("extras", [{}, {"min_gain": 5} | TIGHT])
+@pytest.mark.parametrize("options", [{"represent": "row < 200", "candidates": "row >= 200"}, REQUESTS[0]])
+def test_a_default_is_tried_on_the_whole_list(options, extras):
     with pytest.raises(medoid.Error, match="--threshold auto"):
-        select(90, represent="row < 200", candidates="row >= 200", objective="coverage")
+        select(90, objective="coverage", **options, **extras)
+    result = select(90, objective="rbf", **options, **extras)
+    Definition(result.request).check(result)
+    assert result.finalist in ("root", "nearest") and min(result.gains) >= extras.get("min_gain", 0)
 
 
 @pytest.mark.parametrize(
@@ -218,7 +249,6 @@ def test_a_least_gain_and_a_default_that_does_not_suit_a_target():
         ({"balance": "w"}, "'w' is float64"),
         ({"stratify": ""}, "unknown column ''"),
         ({"balance": "row"}, "more than 899 values"),
-        ({"balance": "label", "min_gain": 1}, "does not go with quotas"),
         ({"balance": "label", "where": "row < 0"}, "'row < 0' matches no row"),
         ({"represent": "row < 0"}, "'row < 0' matches no row"),
         (
@@ -241,7 +271,9 @@ def test_a_plain_request_has_no_new_field():
     assert not request.keys() & {"balance", "stratify", "candidates", "represent"}
 
 
-@pytest.mark.parametrize("options", [REQUESTS[1] | TIGHT, TARGET | TIGHT, REQUESTS[5]])
+@pytest.mark.parametrize(
+    "options", [REQUESTS[1] | TIGHT, TARGET | TIGHT, REQUESTS[5], REQUESTS[0] | {"min_gain": 2}]
+)
 def test_every_interface_gives_the_same(cluster, client, name, tmp_path, options):
     rows = write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES)
     client.import_files(name, rows, partitions=6)

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.jobs import prefixes
+from medoid.jobs import least_gain, picking
 from medoid.jobs.request import Request, resolve
 from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
 from tests.support import plain
@@ -100,22 +100,27 @@ def test_the_least_gain_stops_where_greedy_would(least):
     assert_exact(result, CLUSTERED, options["given"])
 
 
-@pytest.mark.parametrize("merge_capacity", [None, 400])
-def test_the_least_gain_is_exact_within_three_rounds(merge_capacity):
+@pytest.mark.parametrize(
+    ("routing", "merge_capacity", "root_memory"),
+    [("hash", None, 1 << 30), ("hash", 400, 1 << 30), ("region", 200, 1 << 30), ("hash", 400, 0)],
+)
+def test_the_least_gain_is_exact_within_three_rounds(monkeypatch, routing, merge_capacity, root_memory):
+    monkeypatch.setattr(picking, "_ROOT_MEMORY", root_memory)
     points = medoid.Points(NORMAL, attributes={"n": np.arange(900) % 3}, partitions=12)
-    options = {"routing": "hash", "merge_capacity": merge_capacity, "columns": ["n"], "given": [5]}
-    whole = points.select(60, **options)
-    assert whole.rounds == (3 if merge_capacity else 2)
+    options = {"routing": routing, "merge_capacity": merge_capacity, "columns": ["n"], "given": [5]}
+    plain_job, whole = points.select(60, **options), points.select(60, min_gain=1e-9, **options)
+    assert plain_job.rounds == (3 if merge_capacity else 2)
+    assert whole.ids == plain_job.ids or (merge_capacity and root_memory and whole.value >= plain_job.value)
     assert points.select(60, min_gain=min(whole.gains), **options).ids == whole.ids
     for least in np.quantile(whole.gains, [0.1, 0.5, 0.9]):
         result = points.select(60, min_gain=least, **options)
         enough = np.array(whole.gains) >= least
-        if merge_capacity:
-            assert result.value >= whole.given_value + sum(
-                whole.gains[: enough.argmin() * 7 // prefixes.STEP]
-            )
-        else:
+        if root_memory:
             assert result.ids == np.array(whole.ids)[enough].tolist()
+        else:
+            assert result.value >= whole.given_value + sum(
+                whole.gains[: enough.argmin() * 7 // least_gain.STEP]
+            )
         assert min(result.gains) >= least
         assert max(stage.round for stage in result.trace) == result.rounds == 3
         assert result.columns == {"n": [row % 3 for row in result.ids]}

@@ -43,21 +43,22 @@ def _groups(rows, request):
     return getattr(rows, column) if column else np.zeros(len(rows.numbers), int)
 
 
-def _check_quotas(rows, request, eligible, candidates, picks):
-    """Each group is within one pick of its due: one rate for all, as far as their candidates go."""
+def _check_quotas(rows, request, eligible, candidates, picks, most):
+    """Each group is within one pick of its due: one rate for all, as far as their candidates go.
+
+    A least gain may leave it fewer.
+    """
     group = _groups(rows, request)
     points, room, got = (
         np.bincount(group[x], minlength=group.max() + 1) for x in (eligible, candidates, picks)
     )
-    claims, low, high = points if "stratify" in request else np.sign(points), 0.0, float(len(picks))
+    claims, low, high = points if "stratify" in request else np.sign(points), 0.0, float(most)
     for _ in range(60):
         rate = (low + high) / 2
-        low, high = (rate, high) if np.minimum(rate * claims, room).sum() < len(picks) else (low, rate)
-    if len(
-        wrong := np.flatnonzero(
-            (np.abs(got - np.minimum(high * claims, room)) >= 1 - TOLERANCE) & (claims > 0)
-        )
-    ):
+        low, high = (rate, high) if np.minimum(rate * claims, room).sum() < most else (low, rate)
+    excess = got - np.minimum(high * claims, room)
+    error = excess if "min_gain" in request else np.abs(excess)
+    if len(wrong := np.flatnonzero((error >= 1 - TOLERANCE) & (claims > 0))):
         yield "3", f"the groups {wrong} got {got[wrong]} picks, which are not their quotas"
 
 
@@ -74,7 +75,7 @@ def _check_picks(rows, op, eligible, picks):
             f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
         )
     if request.keys() & {"balance", "stratify"}:
-        yield from _check_quotas(rows, request, eligible, candidates, picks)
+        yield from _check_quotas(rows, request, eligible, candidates, picks, most)
     if "columns" in request and op["columns"] != {"version": rows.versions[picks].tolist()}:
         yield "3", "its columns are not those of the snapshot's rows"
     if op["rounds"] not in (2, 3) or any(stage[1] > op["rounds"] for stage in op["stages"]):

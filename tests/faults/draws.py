@@ -55,7 +55,7 @@ def _varied(request, shape):
         request["allow_missing_given"] = True
     if "k" in request and rng.random() < 0.15:
         request["min_gain"] = rng.choice([1.5, 10.0, 100.0])
-    elif rng.random() < 0.25:
+    if rng.random() < 0.25:
         request[rng.choice(["balance", "stratify"])] = rng.choice(["source", "day"])
     for name in ("candidates", "represent"):
         if "where" not in request and rng.random() < 0.2:  # two filters together might match no row

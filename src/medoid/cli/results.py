@@ -14,7 +14,7 @@ from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
 from medoid.client.result import Result
 from medoid.errors import BadRequest
-from medoid.jobs.prefixes import is_prefix
+from medoid.jobs.least_gain import is_prefix
 from medoid.jobs.request import PARAMETERS
 
 

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error
-from medoid.jobs import census, eligible, strata
+from medoid.jobs import census, eligible, least_gain, lookup, parameter, strata
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.picking import given_pulls
@@ -27,7 +27,7 @@ from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.schema import ID, VECTOR
+from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.tree import few, root, small, target, wire
 from medoid.tree import finalists as ranking
 from medoid.tree.coreset import Candidates, Sample
@@ -47,9 +47,16 @@ class _Sent(Scan, frozen=True):
     rows: list[int]
 
 
-def finalists(reports: Reports) -> tuple[Round, Pull]:
-    found = census.taken(reports)
-    round = Round(candidates=found.candidates, picks=found.picks, number=3, points=found.points)
+def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
+    found, thins = census.taken(reports), bool(job.request.min_gain)
+    round = Round(
+        candidates=found.candidates,
+        picks=found.picks,
+        finalists=1 + (thins and parameter.is_default(job.request)),
+        number=3,
+        thinned=thins and not found.sampled,
+        points=found.points,
+    )
     return round, Pull("root", (0, len(found.seconds)))
 
 
@@ -162,7 +169,11 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     turn = np.arange(len(order)) - of_picks.searchsorted(of_picks) + 0.5
     table = table.append_column(GROUP, groups[GROUP].take(of_picks))
     table = table.append_column(RANK[0], [turn if job.request.balance else turn / quota[of_picks]])
-    return Output(pack({"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}))
+    parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
+    if job.request.min_gain:
+        points = pa.table({VECTOR: from_matrix(rows.vectors), GROUP: groups[GROUP].take(number)})
+        parts = least_gain.thinned(job, inputs, parts, points, weight, sizes[of_picks] > 0)
+    return Output(pack(parts))
 
 
 def _in_one_call(
@@ -173,7 +184,7 @@ def _in_one_call(
         return np.empty(0, np.int64)
     problem, loss = problem_of(job, inputs), np.ones(len(number), np.float32)
     if problem.given is not None:
-        related = number, _given_numbers(inputs, groups)
+        related = number, _given_numbers(job, inputs, groups)
         closeness = cover(problem.objective, vectors, problem.given, None, problem.threads, related).closeness
         loss[:] = problem.objective.loss(2 - 2 * closeness if problem.objective.unit else -closeness)
     order, sizes = problem.shuffled(len(number)), np.bincount(number, minlength=len(groups))
@@ -183,8 +194,8 @@ def _in_one_call(
     return found[found >= 0]
 
 
-def _given_numbers(inputs: Inputs, groups: pa.Table) -> np.ndarray:
-    return strata.numbers(unpack(inputs.pulled[-1][0])["given"], groups[GROUP])
+def _given_numbers(job: Job, inputs: Inputs, groups: pa.Table) -> np.ndarray:
+    return strata.numbers(lookup.given_of(job, inputs), groups[GROUP])
 
 
 def _groups(
@@ -194,7 +205,7 @@ def _groups(
     problem, some = problem_of(job, inputs), groups.take(numbers)
     given: Sequence[np.ndarray | None] = [None] * len(some)
     if problem.given is not None:
-        given = [problem.given[rows] for rows in strata.members(_given_numbers(inputs, some), len(some))]
+        given = [problem.given[rows] for rows in strata.members(_given_numbers(job, inputs, some), len(some))]
     listed = map(Group, *(some[name].to_pylist() for name in Group._fields))
     for number, group, own in zip(numbers.tolist(), listed, given, strict=True):
         yield number, group, replace(problem, k=group.picks, given=own)

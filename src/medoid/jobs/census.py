@@ -120,8 +120,10 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     sizes = zip(*(served[name].to_pylist() for name in ("picks", "rows", "largest")), strict=True)
     for number, (k, rows, largest) in enumerate(sizes):
         flat = flat_sizes(job, k, rows, largest)
-        # A leaf has not seen a group's target, so it cannot drop any of the group's candidates.
-        quota = None if has_target(job.request) else flat.quota()
+        # A leaf has not seen a group's target, so it cannot drop any of the group's candidates. And a least
+        # gain needs the exact gains, which only all of the rows give.
+        is_wanted_whole = has_target(job.request) or (job.request.min_gain and 2 * rows <= flat.most_sampled)
+        quota = None if is_wanted_whole else flat.quota()
         pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
         is_whole.append(quota is None)
         sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001

@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error, TooLarge
-from medoid.jobs import eligible
+from medoid.jobs import eligible, least_gain
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.picking import given_pulls
 from medoid.jobs.request import objective_of
@@ -95,7 +95,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=sampled, reason=reason)
 
     def root(rounds: int, pulls: list[Pull], picks: int, seen_rows: int | None, reason: str) -> Stage:
-        round = Round(candidates=candidates, picks=0, number=rounds, points=points)
+        thins = bool(job.request.min_gain) and rounds == 3 and sampled == open_points
+        round = Round(candidates=candidates, picks=0, number=rounds, thinned=thins, points=points)
         order = _RootOrder(round, picks, sampled, seen_rows)
         return alone("root", rounds, [sample, *pulls], order, picks, reason)
 
@@ -154,7 +155,10 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     left, earned = target.trial(problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open])
     evidence = Evidence(problem.objective, problem.k, earned / left if left else 1.0)
     sizes = flat_sizes(job, problem.k, sum(job.rows), max(job.rows))
-    sample = whole.drawn(problem, -(-min(max(sizes.sampled, evidence.rows), sizes.most_sampled) // leaves), 5)
+    wanted = max(sizes.sampled, evidence.rows)
+    if job.request.min_gain and len(whole) * leaves <= sizes.most_sampled:
+        wanted = sizes.most_sampled  # with all of the target, the root knows the exact gains
+    sample = whole.drawn(problem, -(-min(wanted, sizes.most_sampled) // leaves), 5)
 
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
     sent = share.select([ID, VECTOR]).take(rows if is_sent else rows[:0])
@@ -215,10 +219,11 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
             "of it that a leaf can take may hide much better ones. Narrow the target or the candidates, or "
             "let each pick reach further"
         )
-    round = msgspec.structs.replace(order.round, picks=min(problem.k, len(candidates)), finalists=len(sets))
-    return Output(
-        pack({name: picks.to_table() for name, picks in sets.items()}), msgspec.msgpack.encode(round)
-    )
+    parts = {name: picks.to_table() for name, picks in sets.items()}
+    if order.round.thinned:
+        parts = least_gain.thinned(job, inputs, parts, _table(demand), demand.weight)
+    round = msgspec.structs.replace(order.round, picks=min(problem.k, len(candidates)), finalists=len(parts))
+    return Output(pack(parts), msgspec.msgpack.encode(round))
 
 
 def _part(inputs: Inputs, pull: int, name: str) -> pa.Table:

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, strata
-from medoid.jobs.parts import Parts, pack
+from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -48,6 +48,11 @@ def next_stage(job: Job, reports: Reports, round: int) -> Stage | None:
 
     last_task = Task(index=0, attachments=lists, memory=3 * share_bytes(job, listed), seconds=listed * 2e-7)
     return SWEEP.next_stage(job, reports, round, scan_task, last_task)
+
+
+def given_of(job: Job, inputs: Inputs) -> pa.Table | None:
+    """In a select with given points, every task before the scoring pulls them last."""
+    return unpack(inputs.pulled[-1][0])["given"] if job.attachments.get("given") else None
 
 
 def found(reports: Reports) -> Found:

@@ -23,6 +23,7 @@ from medoid.tree.tuning import TUNING
 OUTPUT = Pull("root", (0, 1))
 
 _AGAIN = "leaf.again"
+_ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
 _EDGE_LEEWAY = 8  # a merger's room, against its due
 
 
@@ -73,6 +74,9 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     fits_root = planner.sizes.is_flat(leaves.candidates, leaves.picks, leaves.sampled)
     if fits_root and all(leaf.suits_root for leaf in leaves.reports):
         return planner.root_over_leaves(leaves)
+    # A least gain needs the mergers' round to score again.
+    if job.request.min_gain and (root := planner.root_over_leaves(leaves)).tasks[0].memory <= _ROOT_MEMORY:
+        return root
     return planner.mergers(leaves)
 
 

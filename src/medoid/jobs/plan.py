@@ -96,7 +96,9 @@ def _select(job: Job, reports: Reports) -> Stage | None:
     if picking.OUTPUT.stage not in reports:
         return route.next_stage(job, reports)
     round, finalists = (
-        by_quota.finalists(reports) if route is by_quota else (picking.scoring_round(reports), picking.OUTPUT)
+        by_quota.finalists(job, reports)
+        if route is by_quota
+        else (picking.scoring_round(reports), picking.OUTPUT)
     )
     if not given and route is picking:
         eligible.check_matched(job, round.candidates)

@@ -86,7 +86,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     request = _check_types(request)
     for expression in filters(request):
         check_filter(expression, schema)
-    _check_quotas(request, kind, schema)
+    _check_quotas(request, schema)
     for column in request.columns:
         _check_attribute(column, schema)
     if request.weight is not None:
@@ -149,7 +149,7 @@ def _check_attribute(name: str, schema: Schema) -> None:
         raise BadRequest(f"unknown column {name!r}; the columns are: {known}")
 
 
-def _check_quotas(request: Request, kind: Kind, schema: Schema) -> None:
+def _check_quotas(request: Request, schema: Schema) -> None:
     columns = [each for each in (request.balance, request.stratify) if isinstance(each, str)]
     if len(columns) > 1:
         raise BadRequest("balance and stratify each share out all of k, so give only one of them")
@@ -158,10 +158,6 @@ def _check_quotas(request: Request, kind: Kind, schema: Schema) -> None:
         if not can_group(found := schema.attributes[column]):
             raise BadRequest(
                 f"quotas need a column of text, integers, dates or booleans, but {column!r} is {found}"
-            )
-        if request.min_gain and kind == "select":
-            raise BadRequest(
-                "a least gain would take picks away from the groups, so it does not go with quotas"
             )
 
 

@@ -3,8 +3,7 @@
 Every task here first pulls packed parts: "given", if the job has any, and one part for each finalist, each
 with IDs and stored vectors in rank order.
 
-Picks that gain less than the request's `min_gain` go. If the job has a round to spare, the rest are
-scored again, which can only raise their gains. If not, the first finalist's prefixes are finalists too.
+A `min_gain` may add finalists, or a second scoring: see `least_gain`.
 """
 
 import math
@@ -15,7 +14,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible, estimates, examples, groups, lookup, parameter, prefixes, strata
+from medoid.jobs import eligible, estimates, examples, groups, least_gain, lookup, parameter, strata
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
 from medoid.jobs.request import has_target, objective_of, quota_column
@@ -40,6 +39,8 @@ class Round(msgspec.Struct, frozen=True):
     number: int = 2
     thinned: bool = False
     """The picks that gain too little have gone."""
+    is_second: bool = False
+    """The whole list has been scored."""
     points: int = 0
     """Rows that count, if the job has a target."""
 
@@ -90,7 +91,7 @@ def _next_stage(
             seconds=seconds,
         )
 
-    lists_summed = round.finalists + prefixes.STEP * _scores_prefixes(job, round)
+    lists_summed = round.finalists + least_gain.STEP * _scores_prefixes(job, round)
     last_task = Task(
         index=0,
         pulls=pulls,
@@ -150,12 +151,16 @@ def _after(given: pa.Table, picks: pa.Table) -> pa.Table:
     return pa.concat_tables([given, picks]) if len(given) else picks
 
 
+def _first(finalists: Parts) -> str:
+    return next(name for name in finalists if name != least_gain.UNTHINNED)
+
+
 def _scores_prefixes(job: Job, round: Round) -> bool:
     return bool(job.request.min_gain) and round.number >= _MOST_ROUNDS and not round.thinned
 
 
 def _tries_default(job: Job, round: Round) -> bool:
-    return job.kind == "select" and parameter.is_default(job.request) and not round.thinned
+    return job.kind == "select" and parameter.is_default(job.request) and not round.is_second
 
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
@@ -186,12 +191,11 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
             reply["sums.$default"] = pa.table(
                 {"covered": [covered], "own": [own], "first_gain": [first_gain]}
             )
-        if place == 0 and _scores_prefixes(job, round):
-            vectors, centres = to_matrix(points[VECTOR]), to_matrix(chosen[VECTOR])
-            for length, part in prefixes.covers(
-                objective, vectors, centres, len(given), whole, inputs.threads
+        if name == _first(finalists) and _scores_prefixes(job, round):
+            for length, part in least_gain.covers(
+                objective, points, chosen, len(given), whole, inputs.threads
             ):
-                note(prefixes.name_of(name, length), part)
+                note(least_gain.name_of(name, length), part)
     for column in _grouped(job):
         reply[f"groups.{column}"] = groups.of_share(share[column], keep)
     if job.request.columns:
@@ -230,14 +234,15 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs.pulled[:-1])
-    drawn, (first, first_picks) = estimates.Sample.of(replies), next(iter(finalists.items()))
+    drawn, first = estimates.Sample.of(replies), _first(finalists)
+    unthinned = finalists.pop(least_gain.UNTHINNED, finalists[first])
     if _tries_default(job, round):
         (tried,) = replies["sums.$default"].to_pylist()
         parameter.check_default(
             request,
             inputs.attachments["frame"],
             points=drawn.points,
-            chosen=drawn.points - drawn.candidates + len(first_picks),
+            chosen=drawn.points - drawn.candidates + len(unthinned),
             own=tried["own"],
             covered=tried["covered"],
             first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
@@ -247,14 +252,15 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         return replies[f"sums.{name}"]["gain"].to_numpy()[1:] >= (request.min_gain or 0)
 
     if _scores_prefixes(job, round):
-        finalists |= {prefixes.name_of(first, n): first_picks[:n] for n in prefixes.lengths(len(first_picks))}
+        longest = finalists[first]
+        finalists |= {least_gain.name_of(first, n): longest[:n] for n in least_gain.lengths(len(longest))}
         finalists = {name: picks for name, picks in finalists.items() if gains_enough(name).all()}
     values = {name: math.fsum(replies[f"sums.{name}"]["gain"].to_numpy().tolist()) for name in finalists}
     winner = max(values, key=values.__getitem__)  # the first, in a tie
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
     if request.min_gain and not round.thinned and not (enough := gains_enough(winner)).all():
         again = msgspec.structs.replace(
-            round, picks=int(enough.sum()), finalists=1, number=round.number + 1, thinned=True
+            round, picks=int(enough.sum()), finalists=1, number=round.number + 1, thinned=True, is_second=True
         )
         return Output(pack({winner: picks.filter(enough)}), msgspec.msgpack.encode(_Verdict(again)))
 

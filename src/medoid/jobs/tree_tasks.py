@@ -8,9 +8,9 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error
-from medoid.jobs import eligible
+from medoid.jobs import eligible, lookup
 from medoid.jobs.orders import Intake, LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
-from medoid.jobs.parts import pack, unpack
+from medoid.jobs.parts import pack
 from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.tasks import Inputs, Job, Output, Task
@@ -76,6 +76,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     is_whole = len(share) <= order.quota.whole
     suits_root = len(core.picks) <= 4 * TUNING.whole_rows // order.quota.leaves + order.quota.whole
     suits_root &= job.request.routing == "hash" or order.quota.rows * order.quota.leaves <= TUNING.root_rows
+    suits_root |= bool(job.request.min_gain)
     finalist = core.finalist if task.partition == 0 and not is_whole else _NONE
     is_own = is_whole and job.request.routing != "hash"
     plain = [core.picks if suits_root or is_whole else _NONE, _NONE, _NONE, finalist]
@@ -206,9 +207,9 @@ def _by_region(
 
 
 def problem_of(job: Job, inputs: Inputs) -> Problem:
-    """A job with given points has every task pull them last."""
-    given = to_matrix(unpack(inputs.pulled[-1][0])["given"][VECTOR]) if job.attachments.get("given") else None
-    return Problem(objective_of(job.request), job.request.k, job.request.seed, given, inputs.threads)
+    given = lookup.given_of(job, inputs)
+    vectors = None if given is None else to_matrix(given[VECTOR])
+    return Problem(objective_of(job.request), job.request.k, job.request.seed, vectors, inputs.threads)
 
 
 def _joined(pulled: Sequence[Sequence[pa.Table]]) -> pa.Table:
