@@ -75,7 +75,58 @@ Attacks that we expected to work, and that did not:
 
 Commit efee578 brought the last three failures to 0.996 or more. The first stayed at 0.015, and at 0.055 with `margin=0.001`, but
 only where the job has mergers. Commit f745d7c brought both to 1.000 (core-sets.md). After it the author reran these and five drawn
-recipes; there was no new search by anyone else.
+recipes.
+
+## A third search
+
+At commit 2782ab9, again apart from the author. Sixteen drawn recipes of 1.2M rows and up to 768 dimensions all reached 0.999.
+The holes came from reading the rules, and then from drawing recipes with the fields that this reading had added.
+
+| share | after | `python -m bench.worst ...` | why |
+|---|---|---|---|
+| 0.21 | 1.00 | `rows=200000 k=20 cosine=0.9 star=100 crowd=0.999` | Rounding grows with the distance from the centre. The trial of int8 went by the median row, and the stars lie far from a crowd. |
+| 0.38 | 1.00 | `rows=30000 k=20 balance=1 objective=cosine cosine=0.5 star=200 huddle=0.999997 taken=1 noise_weight=0` | Small groups had a trial of their own, blind to weights and given points. |
+| 0.43 | 1.00 | the same with `rows=100000 star=100 filter=represent`, and no `balance` | So had targets. All now share one. |
+| 0.54 | 0.995 | `rows=1200000 k=13000 cosine=0.6 star=50 decoys=3500 decoy_size=100 decoy_width=0.5` | Every region that a wide cluster touches offers it, and the copies filled the root's pool. |
+| 0.67 | 0.88 | `rows=1400000 dim=32 k=12500 partitions=16 cosine=0.88 star=10 margin=0.002 misses=3000 decoys=90000 decoy_size=8` | Near misses led a merger's list, but were under 15% of all of it. Its head is now checked too, so they can still take 15% of the picks. |
+| 0.70 | 0.99 | `rows=1200000 k=13000 cosine=0.6 star=50 margin=0.001 decoys=13000 decoy_size=28` | Offers were found leniently, and their edges listed strictly in int8. The mergers' own set, a finalist, often hid this. |
+
+Choices in the cures:
+
+- **Coarse rows.** Float32 whenever any row is too coarse would let one outlier slow a whole job. So such rows may hold a twentieth of
+  what random picks earn. Where those earn nothing, one row decides.
+- **Copies.** A pool of every offer above the bar would slow all searches for hubs. Instead each offer names two of its rows, drawn by a
+  hash, and one that shares a row with a better offer comes on top of the pool. Regions see different parts of a cluster, so one row is too few.
+- **Edges.** Listing them in float32 is exact, and by our arithmetic doubles a merger's time. They are now as lenient as the search that was checked.
+
+**Wrong guess:** two shares of 0.02 and 0.04 under `filter=candidates` were the floor's fault. It counted picks that the filter forbids.
+
+### A search for hubs at full size
+
+One real leaf, with the real frame, stood for all (`experiments/full_size_plan.py`); k = 50,000. No merger of this size was run.
+
+| data | objective | a leaf's set earns | largest merger, GiB: before | after |
+|---|---|---|---|---|
+| `bench.corpus`, 200M x 64 | `coverage` 0.7; 0.8; 0.9 | 0.27; 0.06; 0 | 2.9; 3.3; 4.7 | |
+| the same | `rbf` 2; 10 | 0.27; 0.005 | 1.5; 8.7 | |
+| uniform, 200M x 64 | `cosine` | 0.49, which is safe | 0.4 | |
+| the same | `coverage` 0.5; 0.9 | 0.38; 0 | 6.0; 11.6 | |
+| the same | `coverage` 0.7 | 0 | about 90, by arithmetic | 13.2 |
+| uniform, 20M x 768 | `cosine` | 0.15 | 40 | 13.1 |
+| the same | `coverage` 0.8 | 0 | 61 | 13.7 |
+
+So every unsafe job of this size sends all its rows as candidates, and those over 16 GiB were refused, though version 1 answered them.
+So was a root with two million unrounded rows of 768 numbers; it now gets edges.
+
+| option | |
+|---|---|
+| a region for each cell | fits, but by arithmetic moves 11 TB, and each leaf holds 11 GB |
+| thin the whole sample until the fullest merger fits | one crowded region of `bench.corpus` at 768 dimensions left a hub 5% of its rows |
+| **thin only the rows that a full merger would get, and visit fewer regions if more rows then meet their hub** | 73% there |
+
+Where a hub has only a few rows this gives up recall, and the trace says so. No cut that fits can find every star of three among 200M
+uniform rows. The time stays large. Scaled from 8M rows, `coverage` 0.7 takes some 30,000 CPU s, and by its pairs `cosine` at 768
+dimensions takes over 100,000. A leaf then holds up to twice the memory that its task declares, since the plan cannot know beforehand.
 
 ## The two trees, on held-out data
 
