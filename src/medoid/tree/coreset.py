@@ -110,3 +110,10 @@ class Sample:
         parts = [part.moved_to(space) for part in parts]
         codes = Codes.concatenate([part.codes for part in parts])
         return Sample(codes, space, np.concatenate([part.rows for part in parts]))
+
+
+def demand_urn(opening: Residual, seeded: Residual) -> Urn:
+    """Rows that some random picks, the seeds, serve well, as in a huge cluster, get fewer draws."""
+    before, after = (each.at_stake.astype(np.float64) for each in (opening, seeded))
+    unserved = after.cumsum()[-1] / before.cumsum()[-1] if opening.urn.count else 0
+    return Urn(after + before * (unserved or 1))

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from medoid.greedy.demand import Residual, Urn
+from medoid.greedy.demand import Residual
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Space, spread
-from medoid.tree.coreset import ROW, Role, Sample
+from medoid.tree.coreset import ROW, Role, Sample, demand_urn
 from medoid.tree.evidence import Evidence
 from medoid.tree.leaf_greedy import LeafGreedy
 from medoid.tree.outlook import losses_beaten_by
@@ -131,10 +131,8 @@ def _earned(
 def _draw(
     problem: Problem, opening: Residual, seeded: Residual, count: int, judges: int
 ) -> tuple[np.ndarray, np.ndarray]:
-    """The demand, then the judges. Rows that the seeds serve well, as in a huge cluster, get fewer draws."""
-    before, after = (each.at_stake.astype(np.float64) for each in (opening, seeded))
-    unserved = after.cumsum()[-1] / before.cumsum()[-1] if opening.urn.count else 0
-    urn = Urn(after + before * (unserved or 1))
+    """The demand, then the judges."""
+    urn = demand_urn(opening, seeded)
     draws = urn.draw(count, problem.salt(5)), urn.draw(judges, problem.salt(6))
     sampled, times = map(np.concatenate, zip(*draws, strict=True))
     rows = np.zeros(len(sampled), ROW)

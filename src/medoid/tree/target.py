@@ -15,7 +15,7 @@ from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, spread
 from medoid.kernels.objectives import Objective
 from medoid.tree import finalists, root
-from medoid.tree.coreset import ROW, Candidates, Sample
+from medoid.tree.coreset import ROW, Candidates, Sample, demand_urn
 from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
 from medoid.tree.solve import solve
@@ -45,15 +45,14 @@ class Target:
         return problem.fitted_opening(self.vectors, self.weight, space)
 
     def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
-        """About `count` rows, or all. Those that random picks serve well, as in a huge cluster, get fewer."""
+        """About `count` rows, or all."""
         if len(self) <= count:
             return self
         opening, _, _ = self.opening(problem, len(self))
         urn = opening.urn
         if urn.count > count:
             seeds = opening.codes[urn.draw(min(problem.k, _SEEDS), problem.salt(1))[0]]
-            before, after = opening.at_stake, opening.served(seeds, problem.threads)[0].at_stake
-            urn = Urn(after + before.astype(np.float64) * (_total(after) / _total(before) or 1))
+            urn = demand_urn(opening, opening.served(seeds, problem.threads)[0])
         rows, times = urn.draw(count, problem.salt(purpose))
         return Target(self.vectors.take(rows, axis=0), self.weight[rows] * times)
 
