@@ -35,8 +35,8 @@ def places(vectors: np.ndarray) -> np.ndarray:
     return np.argsort(np.argsort(along)) / len(along)
 
 
-def quotas(vectors: np.ndarray, k: int, groups: int) -> None:
-    sizes = 1 / np.arange(1, groups + 1)
+def quotas(vectors: np.ndarray, k: int, groups: int, skew: float) -> None:
+    sizes = 1 / np.arange(1, groups + 1) ** skew
     label = np.searchsorted(sizes.cumsum() / sizes.sum(), places(vectors), side="right")
     points, random = medoid.Points(vectors, attributes={"label": label}), np.random.default_rng(1)
     timed("plain", lambda: points.select(k))
@@ -74,11 +74,12 @@ def main() -> None:
     parser.add_argument("--dim", type=int, default=64)
     parser.add_argument("-k", type=int, default=1000)
     parser.add_argument("--groups", type=int, default=1000)
+    parser.add_argument("--skew", type=float, default=1.0, help="of the groups' sizes; 0 makes them equal")
     parser.add_argument("--share", type=float, default=0.001, help="of the rows that are the target")
     options = parser.parse_args()
     vectors = Corpus(options.points, options.dim, dtype="float16")[: options.points]
     if options.feature == "quotas":
-        quotas(vectors, options.k, options.groups)
+        quotas(vectors, options.k, options.groups, options.skew)
     else:
         target(vectors, options.k, options.share)
 

@@ -30,6 +30,7 @@ from medoid.rows.ipc import encode_table
 from medoid.rows.schema import from_matrix
 
 SHARD = 250_000
+ZIPF = np.cumsum(1 / np.arange(1, 1001))
 PROGRAM = Path(sys.executable).with_name("medoid")
 
 
@@ -38,6 +39,7 @@ def write_shards(data: Corpus) -> None:
         Path(folder).mkdir()
     for number, (ids, vectors, attributes) in enumerate(data.batches(SHARD, 0, len(data))):
         np.save(f"emb/emb_{number}.npy", vectors)
+        attributes["label"] = ZIPF.searchsorted(np.random.default_rng(number).random(len(ids)) * ZIPF[-1])
         pq.write_table(pa.table({"id": ids, **attributes}), f"meta/meta_{number}.parquet")
 
 
@@ -125,6 +127,7 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
         name: random.choice(count, size, replace=False).tolist()
         for name, size in (("few", k), ("many", count // 10))
     }
+    lists["gone"] = lists["few"][k // 10 :] + list(range(count, count + k // 10))
     for name, ids in lists.items():
         Path(f"{name}.txt").write_text("".join(f"{one}\n" for one in ids))
 
@@ -147,10 +150,16 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select("`--weight`", ["--weight", "day"], weight="day")
     select("`--columns`", ["--columns", "source,day"], columns=["source", "day"])
     select("`--balance`, 365 equal groups", ["--balance", "day"], balance="day")
+    select("`--balance`, 1,000 Zipf-sized groups", ["--balance", "label"], balance="label")
+    select("`--stratify`, the same groups", ["--stratify", "label"], stratify="label")
     select("`--stratify`, 40 uneven groups", ["--stratify", "source"], stratify="source")
     roles = ["--represent", "day = 0", "--candidates", "day > 0"]
     select("`--represent` 0.3% of the rows", roles, represent="day = 0", candidates="day > 0")
     select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")
+    flags = ["--objective", "coverage", "--threshold", "auto"]
+    select("`--threshold auto`", flags, objective="coverage", threshold="auto")
+    flags = ["--given", "gone.txt", "--allow-missing-given"]
+    select("`--allow-missing-given`, a tenth gone", flags, given=lists["gone"], allow_missing_given=True)
     least = float(np.median(points.select(k, snapshot="v1").gains))
     select("`--min-gain`, the median gain", ["--min-gain", str(least)], min_gain=least)
     row(
@@ -179,6 +188,19 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
         lambda: command(f"report {jobs[0].id} --image-column source"),
         lambda: jobs[1].write_report("report.html", image_column="source"),
         lambda: curl(f"jobs/{jobs[2].id}/report?image_column=source", out="report.html"),
+    )
+    jobs[0].wait().write("picks.parquet")
+    row(
+        "report from a Parquet file",
+        lambda: command("report picks.parquet"),
+        lambda: medoid.Result.read("picks.parquet").write_report("report.html"),
+        None,
+    )
+    row(
+        "jobs keep",
+        lambda: command(f"jobs keep {jobs[0].id}"),
+        jobs[1].keep,
+        lambda: curl(f"jobs/{jobs[2].id}/keep", {}),
     )
     row(
         "select --from",
