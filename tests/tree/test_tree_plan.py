@@ -22,7 +22,7 @@ def job_of(rows, dim=64, **request):
     return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)
 
 
-def simulate(job, skew=0.0, kept=1.0):
+def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     """Every stage, and the picks that each task pulls. `skew` piles picks into few regions."""
     rng, reports, stages = np.random.default_rng(0), {}, {}
     picking.check_capacity(job)
@@ -32,7 +32,7 @@ def simulate(job, skew=0.0, kept=1.0):
     chance = 1 / rng.permutation(np.arange(1.0, buckets + 1)) ** (skew * by_region)
     eligible = (np.array(job.rows) * kept).astype(int)
     picks = np.where(eligible > quota.whole, np.minimum(eligible, quota.picks), eligible)
-    sampled = np.minimum(eligible, quota.rows) * (order.buckets > 0)
+    sampled = np.minimum(eligible, sample or quota.rows) * (order.buckets > 0)
     counts = np.stack(
         [rng.multinomial(n, chance / chance.sum()) for n in (picks, 6 * sampled * by_region)], 2
     )
@@ -69,7 +69,7 @@ def simulate(job, skew=0.0, kept=1.0):
         assert loads == [order.intake.picks for order in orders]
         worth = [np.sort(rng.random(order.offers, "f4"))[::-1] for order in orders]
         reports["merge"] = [
-            msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), 288, "u4").tobytes()))
+            msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), edges, "u4").tobytes()))
             for each in worth
         ]
         stage = picking.next_stage(job, reports)
@@ -116,6 +116,11 @@ def test_the_largest_jobs_fit_in_three_rounds(partitions, dim, k):
     assert max(loads) <= 1_000_000
     assert stages["root"].round <= 3
     assert max(task.memory for stage in stages.values() for task in stage.tasks) <= plan.TASK_MEMORY
+
+
+def test_a_root_that_would_not_fit_takes_a_smaller_pool():
+    root = simulate(job_of((200_000,) * 1000, k=200_000), sample=200_000, edges=600)[0]["root"]
+    assert 0.99 * plan.TASK_MEMORY < root.tasks[0].memory <= plan.TASK_MEMORY
 
 
 def test_a_narrow_filter_gets_a_flat_plan():

@@ -1,5 +1,6 @@
 """The plan of the tree: "leaf", then "merge" if one task should not take all the picks, then "root"."""
 
+import bisect
 import math
 from dataclasses import dataclass
 from functools import cache
@@ -14,7 +15,7 @@ from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.tree.copies import is_copy
-from medoid.tree.costs import Costs
+from medoid.tree.costs import TASK_MEMORY, Costs
 from medoid.tree.evidence import Evidence
 from medoid.tree.packing import Load, deal, dues, parted
 from medoid.tree.sizes import Sizes
@@ -329,11 +330,18 @@ class _Planner:
         worth = np.concatenate([merger.worth for merger in mergers])
         worth[offered.cumsum() - offered] = np.inf
         best = np.argsort(-worth, kind="stable")
+        edges = np.concatenate([merger.edges for merger in mergers])
+        edges = edges[best].cumsum(dtype=np.int64) if len(edges) else np.zeros(len(best), np.int64)
         if len(marks := np.concatenate([merger.marks for merger in mergers])):
             good = best[: min(np.count_nonzero(worth > leaves.bar(sizes.k) / leaves.unit), self._most_pool)]
-            if len(edges := np.concatenate([merger.edges for merger in mergers])):
-                good = good[edges[good].cumsum(dtype=np.int64) <= TUNING.most_pool_edges]
+            good = good[: edges.searchsorted(TUNING.most_pool_edges, "right")]
             count = max(count, int(np.count_nonzero((~is_copy(marks[good])).cumsum() <= count)))
+
+        def memory(last: int) -> int:
+            return self.costs.root_of_graph(last + 1, int(edges[last]), leaves.rows)[0]
+
+        # A smaller pool is better than a refusal after all the mergers' work.
+        count = min(count, max(bisect.bisect(range(len(best)), TASK_MEMORY, key=memory), sizes.k))
         return np.bincount(np.repeat(np.arange(len(mergers)), offered)[best[:count]], minlength=len(mergers))
 
     def _root(
