@@ -23,8 +23,15 @@ No row was lost, but 3 of about 170 jobs failed, each in another way.
 For the last, leaving the job to an old coordinator would keep its version, but the last old one to stop leaves jobs that nobody takes.
 Starting over is safe even if a paused old driver wakes: it stores its result only where none is, and only one can end the record.
 
-One case is left. If a new coordinator dies while an old one runs, the old one may adopt and refuse its jobs. Hiding them would take a second
-set of keys for running jobs, which old coordinators could then not cancel or report on, and it would be code for one upgrade only.
+## What the second run found
+
+It added imports, drops, listings and large writes, and ran on cores that other work had filled.
+
+- A new coordinator lost its lease, and an old one adopted and refused its job. We had seen this case and judged it too rare to mend, since it seemed
+  to need a crash during the upgrade. Load is enough. Hiding jobs from old coordinators would take a second set of claims. Instead, while any is
+  known, a job is *stored* as one of algorithm 1, with a digest that no request has. Whoever adopts it can then run it, and its result says who did.
+- Old coordinators listed snapshots that a new one had deleted, 4 times: the new release only marks a snapshot that results still name.
+  It now removes the record while any old coordinator is known.
 
 ## Notes that became checks
 

@@ -65,7 +65,10 @@ def test_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf
     for call in calls:
         with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
             call()
-    assert set(formats().values()) == {1}
+    points.snapshot("deleted")
+    points.delete_snapshot("deleted")
+    assert formats() == {"during": 1} | {name: 1 for name in formats() if name.startswith("auto-")}
+    assert job.wait().algorithm == ALGORITHM_VERSION
     assert points.describe().rows == 300
 
     cluster.run("nodes", "remove", "laggard")

@@ -7,6 +7,7 @@ from functools import partial
 
 import pytest
 
+import medoid
 from medoid.catalog.data import BATCHES
 from tests.faults.rig import MACHINES, Rig
 from tests.release import first
@@ -71,7 +72,7 @@ class Upgrading(Rig):
 
     def __init__(self, folder):
         super().__init__(folder, isolated=False)
-        self._upgraded = set()
+        self.upgraded = set()
 
     def upgrade(self, seats):
         """As a service manager restarts them."""
@@ -79,17 +80,28 @@ class Upgrading(Rig):
             seat.process.send_signal(signal.SIGTERM)
         for seat in seats:
             seat.process.wait(90)
-        self._upgraded.update(seats)
+        self.upgraded.update(seats)
         self.start(seats)
 
     def _command(self, seat):
         command = super()._command(seat)
-        if seat in self._upgraded:
+        if seat in self.upgraded:
             return command
         if "--takeover-after" in command:
             at = command.index("--takeover-after")
             del command[at : at + 2]
         return first.MEDOID + command[len(MEDOID) :]
+
+
+def check_an_old_coordinator_adopts(rig, new_url, old_url):
+    new, old = (medoid.Client(url, rig.token, rig.ca_file) for url in (new_url, old_url))
+    job = new.collection("images").submit(2000, snapshot="january")
+    upgraded = [seat for seat in rig.seats("coordinator") if seat in rig.upgraded]
+    rig.kill(upgraded)
+    result = old.job(job.id).wait()
+    assert (result.algorithm, len(result.ids)) == (first.ALGORITHM, 2000)
+    rig.start(upgraded)
+    rig.wait_healthy()
 
 
 def whole_machines(rig):
@@ -125,6 +137,7 @@ def test_a_machine_at_a_time(order, old, tmp_path):
             if step == 2:
                 new_url, _, old_url = rig.urls
                 keepsakes.check_while_mixed(new_url, old_url)
+                check_an_old_coordinator_adopts(rig, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
         end(load, keepsakes, lose_catalog, single_faults=True)

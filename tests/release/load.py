@@ -32,10 +32,12 @@ class _User(User):
         self._load, self._is_old = load, release is not medoid
         self._labels["client"] = "old" if self._is_old else "new"
 
-    def job(self, request, *arguments, **options):
+    def job(self, request, snapshot=None, recompute=False):
         if self._is_old or not self._load.upgraded:
             request = _as_in_first_release(request)
-        return super().job(request, *arguments, **options)
+        if recompute and "#" in self.shape.name:  # a tenant's only job: of three runs, two share a version
+            super().job(request, snapshot, recompute)
+        return super().job(request, snapshot, recompute)
 
 
 class _Door:

@@ -1,20 +1,17 @@
 """What must wait while processes of release 0.1.0 are part of the cluster."""
 
 from medoid.api.operations import some_of
-from medoid.catalog import coordinators
+from medoid.catalog.coordinators import FIRST_ALGORITHM, of_first_release
 from medoid.coordinator.context import Context
 from medoid.errors import Conflict
-
-_FIRST_RELEASE = 1  # its algorithm
 
 
 async def not_upgraded(context: Context, nodes: bool = False) -> list[str]:
     """The coordinators, and with `nodes` those too, that last ran 0.1.0. One that is down may come back."""
-    known = await coordinators.list_all(context.etcd)
-    names = [each.name for each in known if each.algorithm == _FIRST_RELEASE]
+    names = await of_first_release(context.etcd)
     if nodes:
         await context.members.refresh()
-        names += [each.name for each in context.members.nodes.values() if each.algorithm == _FIRST_RELEASE]
+        names += [each.name for each in context.members.nodes.values() if each.algorithm == FIRST_ALGORITHM]
     return names
 
 

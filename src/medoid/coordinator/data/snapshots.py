@@ -218,10 +218,12 @@ class Snapshots:
         """Take the name away. The steward removes the snapshot once no result names it."""
         key = f"{collection.uid}/{name}"
         while (stored := await SNAPSHOTS.get(self._etcd, key)) and not stored.record.deleted:
-            deleted = msgspec.structs.replace(stored.record, deleted=True)
+            removal = [SNAPSHOTS.put(key, msgspec.structs.replace(stored.record, deleted=True))]
+            if await not_upgraded(self._context):  # they do not know that mark, and would go on using it
+                removal = [SNAPSHOTS.delete(key), LAST_JOBS.delete(key)]
             outcome = await self._etcd.txn(
                 [SNAPSHOTS.unchanged(stored), PINS.none_under(key + "/")],
-                [SNAPSHOTS.put(key, deleted), RETIRED.put(key, name)],
+                [*removal, RETIRED.put(key, name)],
                 [PINS.read_under(key + "/", limit=1)],
             )
             if outcome.succeeded:

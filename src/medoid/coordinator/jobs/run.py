@@ -46,7 +46,7 @@ async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: p
 
 
 def _under_this_algorithm(record: JobRecord) -> JobRecord:
-    """A job that another release accepted starts over. Its new digest matches no output made so far."""
+    """A job that was recorded under another version gets a digest that none of that one's outputs has."""
     if record.algorithm == ALGORITHM_VERSION:
         return record
     digest = digest_of(ALGORITHM_VERSION, record.digest)
