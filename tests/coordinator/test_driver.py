@@ -58,11 +58,11 @@ def test_any_order_of_faults_gives_the_plain_answer(batch):
         assert simulation.run() == expected, f"seed {seed}"
 
 
-def test_without_faults_each_task_runs_once():
+def test_without_faults_each_task_runs_once_and_the_root_twice():
     stages, _ = planned(1_000)
     simulation = Simulation(NODES, stages, 0)
     simulation.run()
-    assert simulation.started == sum(len(stage.tasks) for stage in stages)
+    assert simulation.started == sum(len(stage.tasks) for stage in stages) + 1
 
 
 def test_a_slow_machine_does_not_hold_the_job_up():

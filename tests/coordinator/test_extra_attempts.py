@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.placement import Roster
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Busy, TooLarge
 from medoid.jobs.tasks import Pull, Stage, Task
@@ -22,7 +23,7 @@ class Job:
     def __init__(self, *stages, nodes=None, second=2):
         self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
         world = World(
-            lambda: self.nodes,
+            lambda: Roster(self.nodes),
             lambda name: name not in self.down,
             lambda p: [f"n{(p + copy) % len(self.nodes)}" for copy in (0, second)],
         )
@@ -109,7 +110,41 @@ def test_a_box_that_is_behind_in_all_its_tasks_is_helped_but_one_late_task_is_no
     job.now = 2
     job.end([each for each in attempts if each.node.box != "m3" and each.task.index != 0])
     assert job.step(0.2) == []
-    assert sorted(each.task.index for each in job.step(0.3)) == list(range(24, 32))
+    helped = []
+    while backups := job.step(0.2):
+        assert len({each.node.box for each in backups}) == len(backups), "each needs a whole idle box"
+        helped += [each.task.index for each in backups]
+        job.end(backups)
+    assert sorted(helped) == list(range(24, 32))
+
+
+def test_a_box_that_was_slow_is_helped_sooner_and_gets_no_task_that_could_run_elsewhere():
+    sums = replace(SUM, tasks=tuple(Task(index=i, pulls=(Pull("scan", (0, 160)),)) for i in range(40)))
+    job = Job(scans(160), sums, replace(scans(160), name="again"), nodes=make_nodes(160, per_box=8), second=9)
+    attempts = job.step()
+    job.now = 2
+    job.end([each for each in attempts if each.node.box != "m3"])
+    job.now = 3
+    job.end(attempts)
+    attempts = job.step()
+    assert len(attempts) == 40 and "m3" not in {each.node.box for each in attempts}
+    job.end(attempts)
+    attempts = job.step()
+    job.now += 2
+    job.end([each for each in attempts if each.node.box not in ("m3", "m9")])
+    assert {each.task.index // 8 for each in job.step(0.01)} == {3}
+
+
+def test_a_lone_task_has_a_twin_and_neither_shares_a_box_with_their_inputs():
+    parts = Stage(name="parts", round=1, tasks=tuple(Task(index=i, seconds=1) for i in range(50)))
+    last = replace(SUM, tasks=(Task(index=0, pulls=(Pull("parts", (0, 50)),), seconds=1),))
+    job = Job(parts, last, nodes=make_nodes(160, per_box=8))
+    job.end(inputs := job.step())
+    first, twin = job.step()
+    assert twin.spare and not first.spare and first.node.box != twin.node.box
+    assert not {first.node.box, twin.node.box} & {each.node.box for each in inputs}
+    job.end([twin])
+    assert (job.step(), job.driver.finished, job.retries()) == ([], True, 0)
 
 
 def test_a_box_that_has_run_out_of_work_takes_over_queued_tasks_whose_partitions_it_holds():

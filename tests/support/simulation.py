@@ -11,6 +11,7 @@ import random
 from collections import defaultdict
 
 from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.placement import Roster
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Unavailable
 from medoid.jobs.tasks import Pull, Stage, Task
@@ -131,7 +132,8 @@ class Simulation:
         def is_up(name):
             return self.now - self.silent.get(name, self.now) < DETECTION
 
-        return Driver(plan, World(lambda: self.nodes, is_up, self.holders), "seed")
+        roster = Roster(self.nodes)
+        return Driver(plan, World(lambda: roster, is_up, self.holders), "seed")
 
     def _start(self, attempt):
         name, task = attempt.node.name, attempt.task

@@ -59,7 +59,7 @@ class Job:
         while self.info.state == "running":
             if progress:
                 progress(self.info)
-            self._look(min(_POLL, max(deadline - time.monotonic(), 0.0)))
+            self._look(min(_POLL, max(deadline - time.monotonic(), 0.0)), each_step=bool(progress))
             if self.info.state == "running" and time.monotonic() >= deadline:
                 raise Unavailable(f"job {self.id} is still running")
         if self.info.failure is not None:
@@ -93,8 +93,8 @@ class Job:
             self._transport.request("GET", path_of("jobs", self.id, "report"), query=query).data.decode(),
         )
 
-    def _look(self, wait: float) -> JobInfo:
-        query = {"wait": wait, "after": self.info.step} if wait else None
+    def _look(self, wait: float, each_step: bool = False) -> JobInfo:
+        query = {"wait": wait, "after": self.info.step if each_step else None} if wait else None
         path = path_of("jobs", self.id)
         self.info = self._transport.call("GET", path, JobInfo, query=query, expect=wait + _POLL)
         return self.info

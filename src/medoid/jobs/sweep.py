@@ -86,3 +86,8 @@ def check_whole(job: Job, scanned: pa.Table) -> None:
             f"partition {partition} had {rows[wrong[0]]:,} rows where the snapshot lists "
             f"{job.rows[partition]:,}, so the job gives no answer"
         )
+
+
+def is_adding_up(stage: Stage) -> bool:
+    """Whether it is one of the stages after a sweep's first."""
+    return "." in stage.name and stage.tasks[0].partition is None

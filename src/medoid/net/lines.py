@@ -16,15 +16,16 @@ from medoid.net.loops import first_of
 Socket = aiohttp.ClientWebSocketResponse | web.WebSocketResponse
 
 BEAT = 0.25
-"""The longest silence of an end that owes an answer."""
+"""The longest silence of an end that owes an answer, unless the other has allowed more."""
 
 
 class Line:
     """One end. Messages that are sent at about the same time travel together, as one WebSocket frame."""
 
-    def __init__(self, incoming: Any, owes_answers: Callable[[], bool] = lambda: False) -> None:
+    def __init__(self, incoming: Any, beat: Callable[[], float | None] = lambda: None) -> None:
+        """`beat` says for how long this end may now be silent; None is for ever."""
         self._decoder = msgspec.msgpack.Decoder(list[incoming])
-        self._owes_answers = owes_answers
+        self._beat = beat
         self._outbox: list[object] = []
         self._due = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -56,8 +57,8 @@ class Line:
             self._stop_timer()
 
     def _keep_beating(self) -> None:
-        if self._owes_answers():
-            self._flush(BEAT)
+        if beat := self._beat():
+            self._flush(beat)
 
     def _flush(self, within: float) -> None:
         loop = asyncio.get_running_loop()

@@ -39,7 +39,8 @@ class _Peer:
     up: bool = True
     quiet_since: float = 0.0
     answers: int = 0
-    calls: set[asyncio.Timeout] = field(default_factory=set)
+    calls: dict[asyncio.Timeout, float] = field(default_factory=dict)
+    """With the silence that each allows before a ping."""
     probe: asyncio.Task[bool] | None = None
 
 
@@ -75,7 +76,7 @@ class Peers:
         self._security = security
         self._keep_seconds = keep_seconds
         self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
-        self._awaited: set[str] = set()
+        self._awaited: dict[str, _Peer] = {}
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
         self._overdue: set[str] = set()
@@ -132,17 +133,17 @@ class Peers:
             self._peers[url].up = False
             raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
 
-    def expect(self, url: str, deadline: asyncio.Timeout) -> None:
+    def expect(self, url: str, deadline: asyncio.Timeout, ping_after: float = PING_AFTER) -> None:
         """The peer owes an answer. If it is given up, the deadline passes."""
         peer = self._peers[url]
-        if not peer.calls:
+        if not peer.calls or ping_after < min(peer.calls.values()):
             peer.quiet_since = time.monotonic()
-        peer.calls.add(deadline)
-        self._awaited.add(url)
+        peer.calls[deadline] = ping_after
+        self._awaited[url] = peer
         self._wake.set()
 
     def stop_expecting(self, url: str, deadline: asyncio.Timeout) -> None:
-        self._peers[url].calls.discard(deadline)
+        self._peers[url].calls.pop(deadline, None)
 
     def heard(self, url: str) -> None:
         peer = self._peers[url]
@@ -152,13 +153,18 @@ class Peers:
     def is_up(self, url: str) -> bool:
         """False if the last attempt to reach the peer failed; it is then tried again in the background."""
         peer = self._peers[url]
-        if not peer.up and time.monotonic() - peer.quiet_since > PING_AFTER:
-            self._start_probe(url)
+        if not peer.up:
+            self.doubt(url)
         return peer.up
 
     def answers(self, url: str) -> bool:
         """Like `is_up`, but quicker to say no: for choices that are cheap to get wrong."""
         return self.is_up(url) and url not in self.silent
+
+    def doubt(self, url: str) -> None:
+        """Ping the peer unless it was just heard, however long it may stay silent."""
+        if time.monotonic() - self._peers[url].quiet_since > PING_AFTER:
+            self._start_probe(url)
 
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""
@@ -189,10 +195,11 @@ class Peers:
                 self._wake.clear()
                 await self._wake.wait()
             await asyncio.sleep(_TICK)
-            self._awaited = {url for url in self._awaited if self._peers[url].calls}
             now = time.monotonic()
-            for url in self._awaited:
-                if now - self._peers[url].quiet_since > PING_AFTER:
+            for url, peer in list(self._awaited.items()):
+                if not peer.calls:
+                    del self._awaited[url]
+                elif now - peer.quiet_since > min(peer.calls.values()):
                     self._start_probe(url)
 
     def _start_probe(self, url: str) -> asyncio.Task[bool]:

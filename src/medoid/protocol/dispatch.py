@@ -10,21 +10,22 @@ from typing import Any
 import aiohttp
 
 from medoid.errors import Error, Unavailable
-from medoid.net.lines import Line
-from medoid.net.peers import Peers
+from medoid.net.lines import BEAT, Line
+from medoid.net.peers import PING_AFTER, Peers
 from medoid.protocol.tasks import LINE, Cancel, Copied, Failed, News, Order, Release, Run, Start
 
 log = logging.getLogger(__name__)
 _numbers = itertools.count()
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Ticket:
     """One attempt. `tell` hears of its end once, unless it is cancelled first."""
 
     order: Order
     start: Start
     tell: Callable[[News], None]
+    beat: float = BEAT
     number: int = 0
     link: "_Link | None" = None
 
@@ -45,15 +46,15 @@ class Dispatcher:
             await asyncio.gather(*links, return_exceptions=True)
 
     def start(self, via: str, tickets: list[Ticket]) -> None:
-        """Start tasks of one order, through a node of their site."""
-        link = self.connect(via)
-        for ticket in tickets:
-            link.add(ticket)
-        link.line.send(Run(tickets[0].order, {ticket.number: ticket.start for ticket in tickets}))
+        """Start tasks of one order and one beat, through a node of their site."""
+        link, first = self.connect(via), tickets[0]
+        link.add(tickets)
+        link.line.send(Run(first.order, {ticket.number: ticket.start for ticket in tickets}, first.beat))
 
     def cancel(self, ticket: Ticket) -> None:
         if link := ticket.link:
             link.remove(ticket)
+            link.expect()
             link.line.send(Cancel(ticket.number))
 
     def release(self, via: str, job: str, nodes: Iterable[str]) -> None:
@@ -85,20 +86,22 @@ class _Link:
         self._deadline: asyncio.Timeout | None = None
         self.task = asyncio.create_task(self._run())
 
-    def add(self, ticket: Ticket) -> None:
-        ticket.number, ticket.link = next(_numbers), self
-        self.tickets[ticket.number] = ticket
-        if self._deadline:
-            self._peers.expect(self.url, self._deadline)
+    def add(self, tickets: list[Ticket]) -> None:
+        for ticket in tickets:
+            ticket.number, ticket.link = next(_numbers), self
+            self.tickets[ticket.number] = ticket
+        self.expect()
 
     def remove(self, ticket: Ticket) -> None:
         ticket.link = None
         del self.tickets[ticket.number]
-        self._rest()
 
-    def _rest(self) -> None:
-        """An idle line is silent, and that is no sign of trouble."""
-        if self._deadline and not self.tickets:
+    def expect(self) -> None:
+        """Call it when the tickets have changed. An idle line is silent, and that is no sign of trouble."""
+        if self._deadline and self.tickets:
+            beat = min(ticket.beat for ticket in self.tickets.values())
+            self._peers.expect(self.url, self._deadline, beat * PING_AFTER / BEAT)
+        elif self._deadline:
             self._peers.stop_expecting(self.url, self._deadline)
 
     def _take(self, messages: list[tuple[int, News]]) -> None:
@@ -108,6 +111,8 @@ class _Link:
                 if not isinstance(news, Copied):
                     self.remove(ticket)
                 ticket.tell(news)
+        if messages:
+            self.expect()
 
     async def _run(self) -> None:
         socket: aiohttp.ClientWebSocketResponse[Any] | None = None
@@ -117,7 +122,7 @@ class _Link:
                 async with self._peers.watching(self.url, None) as deadline:
                     socket = await self._peers.open_line(self.url, LINE)
                     self._deadline = deadline
-                    self._rest()
+                    self.expect()
                     await self.line.carry(socket, self._take)
                     if self.tickets:
                         raise ConnectionResetError("it hung up")

@@ -3,6 +3,8 @@
 A driver sends one order to each site, to any of its nodes, which passes the tasks on to its neighbours.
 """
 
+import zlib
+
 import msgspec
 
 from medoid.jobs.tasks import Task
@@ -32,6 +34,16 @@ class Source(msgspec.Struct, frozen=True):
     """Many tasks need this one output whole, so it comes by way of the order's relays."""
     encoded: Bytes | None = None
 
+    def packed(self) -> bytes:
+        """For a long one that many tasks need: a thousand URLs are nearly alike."""
+        return zlib.compress(msgspec.msgpack.encode(self), 1)
+
+    @staticmethod
+    def unpacked(source: "Source | bytes") -> "Source":
+        if isinstance(source, Source):
+            return source
+        return msgspec.msgpack.decode(zlib.decompress(source), type=Source)
+
 
 class Order(msgspec.Struct, frozen=True, kw_only=True):
     """What the tasks of one stage on one site have in common."""
@@ -55,12 +67,12 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
 
 
-class Start(msgspec.Struct, frozen=True, array_like=True):
+class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
     node: str
     """Its URL."""
     task: Task
     partition: PartitionRef | None
-    sources: list[Source]
+    sources: list[Source | bytes]
     threads: int
     spare: bool
     """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
@@ -70,6 +82,8 @@ class Run(msgspec.Struct, frozen=True, tag=True):
     order: Order
     starts: dict[int, Start]
     """By ticket: a number that the sender uses once."""
+    beat: float
+    """The longest silence while any of them is open."""
 
 
 class Cancel(msgspec.Struct, frozen=True, tag=True):
@@ -83,7 +97,7 @@ class Release(msgspec.Struct, frozen=True, tag=True):
     nodes: list[str]
 
 
-class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True):
+class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True, gc=False):
     report: bytes
     encoded: Bytes | None = None
     cached: bool = False

@@ -9,11 +9,12 @@ from collections.abc import Callable, Collection, Iterator
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.locations import Locations
-from medoid.coordinator.jobs.placement import Placement, with_room
+from medoid.coordinator.jobs.placement import MANY_BOXES, Placement
 from medoid.coordinator.jobs.queues import Queues
 from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, State, Stop, Wanted, World
-from medoid.coordinator.jobs.stragglers import late_slots
+from medoid.coordinator.jobs.stragglers import WORTH_HELPING, late_slots, may_be_late
 from medoid.errors import BadRequest, Busy, Error, Unavailable
+from medoid.jobs.sweep import is_adding_up
 from medoid.jobs.tasks import Pull, Reports, Stage
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Done, Lost, Source
@@ -24,6 +25,8 @@ _INTERNAL_ERRORS = 3
 _LAST_TRIES = 3
 _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
 _WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
+_TWIN_FROM = 0.5  # seconds that a stage's only task takes
+_REVIEW_EVERY = 0.05
 _RELAY_FROM = 5  # tasks that pull one whole output
 
 _Inputs = dict[tuple[str, tuple[int, int]], Source | None]
@@ -73,6 +76,12 @@ class Driver:
         slot = self._current.slots[index]
         return self._current.trace.name, slot.holders[0], slot.report or b""
 
+    def close(self) -> None:
+        """Leave only the trace, so that thousands of objects need not wait for the garbage collector."""
+        for stage in self._stages.values():
+            stage.slots.clear()
+        self._reports.clear()
+
     def ended(self, attempt: Attempt, outcome: Done | Lost | Error, now: float) -> None:
         """An attempt has ended. Raises the error that refuses the job, if this is one."""
         slot = self._stages[attempt.stage].slots[attempt.task.index]
@@ -82,12 +91,14 @@ class Driver:
         if isinstance(outcome, Done):
             return self._succeed(slot, attempt, outcome, now)
         if isinstance(outcome, Busy) and attempt.spare:
-            self._uncount(slot)
+            self._uncount(slot, attempt)
             self._full_until[attempt.node.box] = now + _FULL_FOR
         elif isinstance(outcome, Lost) and not (outcome := self._believed(slot, outcome)).outputs:
-            self._uncount(slot)
+            self._uncount(slot, attempt)
         else:
             self._fail(slot, attempt, outcome, now)
+        if isinstance(outcome, Lost):  # it keeps the inputs that did come
+            slot.node = attempt.node
         if not slot.attempts:
             self._wanted.move(slot, State.UNPLACED)
 
@@ -122,12 +133,12 @@ class Driver:
             self._advance(now)
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
-            self._next_review = now + 0.1
+            self._next_review = now + _REVIEW_EVERY
             for stolen in self._queues.steal(self._world.holders):
                 self._wanted.move(stolen, State.UNPLACED)
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
         seen: set[Slot] = set()
-        while True:
+        while self._wanted.count(State.UNPLACED) or self._wanted.count(State.QUEUED):
             inputs: _Inputs = {}
             for slot in [slot for slot in self._wanted.slots(State.UNPLACED) if slot not in seen]:
                 seen.add(slot)
@@ -153,15 +164,24 @@ class Driver:
         for name, done in self._stages.items():
             if name not in self._reports:
                 self._reports[name] = done.close(now)
+                usual = done.usual_duration() or 0
+                if (
+                    usual >= WORTH_HELPING
+                    and len(done.took) >= MANY_BOXES
+                    and done.slots[0].task.partition is not None
+                ):
+                    self._world.paces.learn(done.took, done.beaten, usual)
         planned = self._plan(self._reports)
         if planned is None:
             self._plan_ended = True
             return
-        nodes = with_room(self._world.nodes().values(), planned)
+        roster, slow = self._world.roster().with_room(planned), self._world.paces.slow
+        # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
+        seed = planned.name if is_adding_up(planned) else self._seed
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             trace=StageTrace.of(planned),
-            placement=Placement(nodes, self._world.is_up, self._seed + planned.name),
+            placement=Placement(roster, self._world.is_up, seed, len(planned.tasks), slow),
             started=now,
             shared={
                 pull
@@ -197,9 +217,13 @@ class Driver:
     def _choose(self, slot: Slot, now: float, full: Collection[str] = ()) -> NodeInfo | None:
         partition = slot.task.partition
         holders = () if partition is None else self._world.holders(partition)
-        avoid = {name for name, until in slot.resting.items() if until > now}
-        avoid.update(attempt.node.name for attempt in slot.attempts)
+        avoid = self._avoided(slot, now) if slot.resting or slot.attempts else ()
         return slot.stage.placement.choose(slot.task, holders, avoid, full, again=slot.tries > 0)
+
+    @staticmethod
+    def _avoided(slot: Slot, now: float) -> set[str]:
+        resting = {name for name, until in slot.resting.items() if until > now}
+        return resting | {attempt.node.name for attempt in slot.attempts}
 
     def _place(self, slot: Slot, inputs: _Inputs, now: float) -> None:
         if self._sources(slot, inputs) is None:
@@ -220,10 +244,20 @@ class Driver:
             if sources is not None and self._world.is_up(node.name):
                 self._wanted.move(slot, State.RUNNING)
                 yield self._start(slot, node, sources, now)
+                if len(slot.stage.slots) == 1:
+                    yield from self._twin(slot, node, sources, now)
             else:
                 self._wanted.move(slot, State.UNPLACED)
 
-    def _start(self, slot: Slot, node: NodeInfo, sources: list[Source], now: float) -> Attempt:
+    def _twin(self, slot: Slot, first: NodeInfo, sources: list[Source], now: float) -> Iterator[Attempt]:
+        """While many boxes wait for one task, a second runs it too: neither one's failure then costs time."""
+        is_worth_it = slot.stage.placement.is_wide and slot.task.seconds >= _TWIN_FROM
+        if is_worth_it and (node := self._choose(slot, now, {first.box})):
+            yield self._start(slot, node, sources, now, counts=False)
+
+    def _start(
+        self, slot: Slot, node: NodeInfo, sources: list[Source], now: float, counts: bool = True
+    ) -> Attempt:
         stage, task = slot.stage, slot.task
         relayed = len(stage.slots) >= _RELAY_FROM
         # A task that had to move, or is late, holds up the whole job.
@@ -238,11 +272,13 @@ class Driver:
             sources=[self._for(node, stage, *pair) for pair in zip(task.pulls, sources, strict=True)],
             relays=stage.placement.relays if relayed else [],
             keeper=stage.placement.keeper(node) if relayed else None,
-            spare=any(self._world.is_up(other.node.name) for other in slot.attempts)
+            spare=bool(slot.attempts)
+            and any(self._world.is_up(other.node.name) for other in slot.attempts)
             and now - (slot.late_since or now) < _WEDGED_AFTER,
+            counts=counts,
         )
-        stage.trace.retries += slot.tries > 0
-        slot.tries += 1
+        stage.trace.retries += counts and slot.tries > 0
+        slot.tries += counts
         slot.attempts.append(attempt)
         self._queues.in_flight[node.box] += 1
         return attempt
@@ -258,20 +294,37 @@ class Driver:
 
     def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""
-        running = self._wanted.slots(State.RUNNING)
-        since, reason = (None if running else self._worst_trouble()) or (now, "")
+        since, reason = (None if self._wanted.count(State.RUNNING) else self._worst_trouble()) or (now, "")
         if now - since > STUCK_SECONDS:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+        if not silent and not any(may_be_late(stage, now) for stage in self._stages.values()):
+            return
+        running = self._wanted.slots(State.RUNNING)
         for slot in running if silent else ():
             if all(attempt.node.name in silent for attempt in slot.attempts):
                 yield from self._back_up(slot, (), now)
         full = {box for box, until in self._full_until.items() if until > now}
-        for slot in late_slots(running, now):
+        slow = self._world.paces.slow
+        # A task that is only a little late gains nothing from less than a whole, quick box.
+        taken = full | set(+self._queues.in_flight) | set(slow)
+        for slot, a_little in late_slots(running, slow, now):
             slot.late_since = slot.late_since or now
-            yield from self._back_up(slot, full, now)
+            for attempt in self._back_up(slot, taken if a_little else full, now):
+                taken.add(attempt.node.box)
+                yield attempt
 
     def _back_up(self, slot: Slot, full: Collection[str], now: float) -> Iterator[Attempt]:
-        if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now, full)):
+        if (sources := self._sources(slot, {})) is None:
+            return
+        node = slot.node  # which is not running it if it could not pull all the inputs
+        if (
+            not node
+            or node.name in self._avoided(slot, now)
+            or node.box in full
+            or not self._world.is_up(node.name)
+        ):
+            node = self._choose(slot, now, full)
+        if node:
             yield self._start(slot, node, sources, now)
 
     def _succeed(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
@@ -297,10 +350,10 @@ class Driver:
         slot.unreached.update(url for *_, url in lost.outputs)
         return Lost(sure)
 
-    def _uncount(self, slot: Slot) -> None:
-        """The attempt computed nothing."""
-        slot.tries -= 1
-        slot.stage.trace.retries -= slot.tries > 0
+    def _uncount(self, slot: Slot, attempt: Attempt) -> None:
+        """It computed nothing."""
+        slot.tries -= attempt.counts
+        slot.stage.trace.retries -= attempt.counts and slot.tries > 0
 
     def _fail(self, slot: Slot, attempt: Attempt, outcome: Lost | Error, now: float) -> None:
         if isinstance(outcome, Lost):

@@ -22,12 +22,13 @@ from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Busy, Error, NotFound, Unavailable, from_status
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
+from medoid.net.lines import BEAT
 from medoid.net.loops import every, running
 from medoid.protocol.dispatch import Ticket
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
-from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Start, output_key
+from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, output_key
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
@@ -37,6 +38,12 @@ _QUICK_SECONDS = 1.0
 """A stage that needs no longer than this on a box goes in the box's quick lane."""
 _BIG_JOBS_QUICK_SECONDS = 0.1
 _STEP_EVERY = 0.1
+_STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
+_FEW = 16
+"""So many sites are watched closely. If a stage has more, each may be silent for longer until few are left:
+help for one cannot come before others are idle."""
+_SLOWEST_BEAT = 2.0
+_PACKED_FROM = 64  # holders
 _SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
 
 
@@ -75,11 +82,12 @@ class Execution:
         self._files: dict[str, FileRef] = {}
         self._tickets: dict[Attempt, Ticket] = {}
         self._checks: set[asyncio.Task[None]] = set()
-        self._ended: list[tuple[Attempt, Done | Lost | Error]] = []
+        self._ended: list[tuple[Attempt, Done | Lost | Error, float]] = []
+        self._waking: asyncio.TimerHandle | None = None
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
-        world = World(sites.nodes, sites.answers, lambda partition: self._partitions[partition].holders)
+        world = World(sites.roster, sites.answers, lambda index: self._partitions[index].holders, sites.paces)
         self.driver = Driver(partial(next_stage, work.job), world, work.digest)
 
     async def __aenter__(self) -> Self:
@@ -91,6 +99,7 @@ class Execution:
             self._sites.cancel(ticket)
         for check in self._checks:
             check.cancel()
+        self.driver.close()
         if not self.keep_outputs:  # the result goes out first
             asyncio.get_running_loop().call_later(
                 0.1, self._sites.release, self._work.id, self._used.values()
@@ -118,17 +127,19 @@ class Execution:
             while True:
                 self._wake.clear()
                 now = time.monotonic()
-                ended, self._ended = self._ended, []
-                for attempt, outcome in ended:
-                    self.driver.ended(attempt, outcome, now)
+                ended, self._ended, self._waking = self._ended, [], None
+                for event in ended:
+                    self.driver.ended(*event)
                 orders = defaultdict[tuple[str, int], list[Attempt]](list)
                 for command in self.driver.step(now, self._sites.silent()):
                     if isinstance(command, Attempt):
                         orders[command.stage, command.node.site].append(command)
                     elif ticket := self._tickets.pop(command.attempt, None):
+                        self._doubt(ticket)  # it lost a race, and the next stage should know why
                         self._sites.cancel(ticket)
+                beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
                 for attempts in orders.values():
-                    self._start(attempts)
+                    self._start(attempts, beat, packed)
                 if self.driver.finished:
                     return
                 await self._wake.wait()
@@ -137,9 +148,22 @@ class Execution:
         while True:
             await asyncio.sleep(_STEP_EVERY)
             self._wake.set()
+            if len(self._tickets) <= 2 * _FEW:
+                for ticket in self._tickets.values():
+                    self._doubt(ticket)
 
-    def _start(self, attempts: list[Attempt]) -> None:
-        """They are of one stage, and on one site."""
+    def _doubt(self, ticket: Ticket) -> None:
+        if ticket.link:
+            self._peers.doubt(ticket.link.url)
+
+    def _start(self, attempts: list[Attempt], beat: float, packed: dict[int, bytes]) -> None:
+        """They are of one stage, and on one site. `packed` has the long sources that they may share."""
+
+        def pack(source: Source) -> Source | bytes:
+            if len(source.holders) >= _PACKED_FROM and id(source) not in packed:
+                packed[id(source)] = source.packed()
+            return packed.get(id(source), source)
+
         work, first = self._work, attempts[0]
         quick = first.box_seconds <= self._quick_seconds
         order = Order(
@@ -159,8 +183,10 @@ class Execution:
         for attempt in attempts:
             task, node = attempt.task, attempt.node
             partition = None if task.partition is None else self._partitions[task.partition]
-            start = Start(node.url, task, partition, attempt.sources, attempt.threads, attempt.spare)
-            self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt))
+            start = Start(
+                node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
+            )
+            self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt), beat)
             self._used[node.url] = node
         self._sites.start(first.node.site, [self._tickets[attempt] for attempt in attempts])
 
@@ -174,8 +200,11 @@ class Execution:
         check.add_done_callback(self._checks.discard)
 
     def _end(self, attempt: Attempt, outcome: Done | Lost | Error) -> None:
-        self._ended.append((attempt, outcome))
-        self._wake.set()
+        self._ended.append((attempt, outcome, time.monotonic()))
+        if len(self._tickets) <= 4 * _FEW or not isinstance(outcome, Done):
+            self._wake.set()
+        elif not self._waking:
+            self._waking = asyncio.get_running_loop().call_later(_STEP_AFTER, self._wake.set)
 
     async def _look_into(self, attempt: Attempt, news: Lost | Failed) -> None:
         """See whether the nodes that another could not reach answer this coordinator."""

@@ -1,6 +1,6 @@
 """Where a job's outputs can be had now."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from medoid.coordinator.jobs.state import Slot, World
 from medoid.protocol.nodes import NodeInfo
@@ -10,13 +10,9 @@ from medoid.protocol.tasks import Source
 class Locations:
     def __init__(self, world: World) -> None:
         self._world = world
-        self._indexed: Mapping[str, NodeInfo] | None = None
-        self._by_url: dict[str, NodeInfo] = {}
 
     def node_at(self, url: str) -> NodeInfo | None:
-        if (nodes := self._world.nodes()) is not self._indexed:
-            self._indexed, self._by_url = nodes, {node.url: node for node in nodes.values()}
-        return self._by_url.get(url)
+        return self._world.roster().by_url.get(url)
 
     def live(self, url: str) -> NodeInfo | None:
         node = self.node_at(url)

@@ -4,38 +4,59 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
+MANY_BOXES = 16
+"""From this many on, a stage can spare a few, and most of them show what is usual."""
+_SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 
-def with_room(nodes: Collection[NodeInfo], stage: Stage) -> list[NodeInfo]:
-    """The nodes whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
-    need = max(task.memory for task in stage.tasks)
-    roomy = [node for node in nodes if not node.memory or fits(need, node.memory)]
-    if nodes and not roomy:
-        raise never_fits(stage.name, need, max(node.memory for node in nodes))
-    return roomy
+
+class Roster:
+    """Nodes, sorted once for all the stages that are placed on them."""
+
+    def __init__(self, nodes: Mapping[str, NodeInfo]) -> None:
+        self.nodes = nodes
+        self.by_url = {node.url: node for node in nodes.values()}
+        self._least_memory = min((node.memory for node in nodes.values() if node.memory), default=0)
+        sites = defaultdict[int, list[NodeInfo]](list)
+        for _, node in sorted(nodes.items()):
+            sites[node.site].append(node)
+        self.sites = list(sites.values())
+
+    def with_room(self, stage: Stage) -> "Roster":
+        """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
+        need, nodes = max(task.memory for task in stage.tasks), self.nodes
+        if not self._least_memory or fits(need, self._least_memory):
+            return self
+        roomy = {name: node for name, node in nodes.items() if not node.memory or fits(need, node.memory)}
+        if not roomy:
+            raise never_fits(stage.name, need, max(node.memory for node in nodes.values()))
+        return Roster(roomy)
 
 
 class Placement:
     """Spreads one stage's tasks over the boxes. The same seed makes the same choices, so that a coordinator
     that adopts a job asks the nodes that already hold its outputs."""
 
-    def __init__(self, nodes: Iterable[NodeInfo], is_up: Callable[[str], bool], seed: str) -> None:
-        sites = defaultdict[int, list[NodeInfo]](list)
-        for node in sorted(nodes, key=lambda node: node.name):
-            sites[node.site].append(node)
-        # A site's first nodes come first in every job, so their connections to the other sites are open.
-        ranks = itertools.zip_longest(*random.Random(seed).sample(list(sites.values()), len(sites)))
-        self._nodes = {node.name: node for rank in ranks for node in rank if node}
+    def __init__(
+        self, roster: Roster, is_up: Callable[[str], bool], seed: str, tasks: int, slow: Collection[str]
+    ) -> None:
+        """Tasks that could run anywhere keep off the `slow` boxes."""
+        self._nodes = roster.nodes
         self._is_up = is_up
-        self._boxes = defaultdict[str, deque[NodeInfo]](deque)
-        for node in self._nodes.values():
-            self._boxes[node.box].append(node)
-        self._loads = dict.fromkeys(self._boxes, 0.0)
+        self._sites = defaultdict[str, list[list[NodeInfo]]](list)
+        for site in random.Random(seed).sample(roster.sites, len(roster.sites)):
+            self._sites[site[0].box].append(site)
+        self._turns: dict[str, deque[NodeInfo]] = {}
+        self._loads = dict.fromkeys(self._sites, 0.0)
+        self.is_wide = len(self._sites) >= MANY_BOXES
+        self._preferred = [box for box in self._sites if box not in slow]
+        if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
+            del self._preferred[:_SET_ASIDE]
         self._keepers: dict[str, NodeInfo] = {}
         self.given = Counter[str]()
         """The number of tasks for each box."""
@@ -47,6 +68,9 @@ class Placement:
     ) -> NodeInfo | None:
         """A node for the task, if there is one now. `holders` have its partition, first choice first.
         `avoid` names nodes, and `full` boxes."""
+        if holders and not (again or avoid or full) and holders[0] in self._nodes and self._is_up(holders[0]):
+            self.assign(task, first := self._nodes[holders[0]])
+            return first
 
         def usable(node: NodeInfo) -> bool:
             return node.name not in avoid and node.box not in full and self._is_up(node.name)
@@ -61,7 +85,8 @@ class Placement:
         if not chosen and (
             not holders or any(name not in self._nodes and self._is_up(name) for name in holders)
         ):
-            boxes = sorted(self._loads, key=self._loads.__getitem__)
+            by_load = (sorted(each, key=self._loads.__getitem__) for each in (self._preferred, self._loads))
+            boxes = itertools.chain.from_iterable(by_load)
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
         if chosen:
             self.assign(task, chosen)
@@ -93,7 +118,11 @@ class Placement:
 
     def _next_on(self, box: str, usable: Callable[[NodeInfo], bool]) -> NodeInfo | None:
         """A box's nodes take turns. One that is draining is the last resort."""
-        nodes = self._boxes[box]
+        if box not in self._turns:
+            # A site's first nodes come first in every job, so their connections to the other sites are open.
+            ranks = itertools.zip_longest(*self._sites[box])
+            self._turns[box] = deque(node for rank in ranks for node in rank if node)
+        nodes = self._turns[box]
         for _ in range(len(nodes)):
             nodes.rotate(-1)
             if usable(nodes[-1]) and not nodes[-1].draining:

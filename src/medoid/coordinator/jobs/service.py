@@ -22,7 +22,6 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import digest_of
-from medoid.coordinator.jobs.placement import with_room
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
@@ -272,7 +271,7 @@ class Jobs:
 
     async def _check_memory(self, record: JobRecord, job: Job) -> None:
         try:
-            with_room(self._queries.sites.nodes().values(), largest_sure_stage(job))
+            self._queries.sites.roster().with_room(largest_sure_stage(job))
         except TooLarge:
             if record.recompute or not await self.catalog.answered(record.digest):  # that would need none
                 raise

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from medoid.coordinator.context import Context
+from medoid.coordinator.jobs.paces import Paces
+from medoid.coordinator.jobs.placement import Roster
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 from medoid.protocol.dispatch import Dispatcher, Ticket
@@ -18,29 +20,29 @@ class Sites:
         self._own = context.config.url
         self._dispatcher = Dispatcher(context.peers)
         self._known: dict[str, NodeInfo] | None = None
-        self._nodes: dict[str, NodeInfo] = {}
-        self._by_url: dict[str, NodeInfo] = {}
+        self._roster = Roster({})
         self._by_site: dict[int, list[str]] = {}
+        self.paces = Paces()
         self.cancel = self._dispatcher.cancel
 
     async def run(self) -> None:
         await asyncio.gather(self._dispatcher.run(), every(1, self._connect))
 
-    def nodes(self) -> dict[str, NodeInfo]:
-        """Those that run this algorithm. It is the same object for as long as they are the same."""
+    def roster(self) -> Roster:
+        """The nodes that run this algorithm."""
         if self._known is not self._members.nodes:
             self._known = self._members.nodes
-            self._nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
-            self._by_url = {node.url: node for node in self._nodes.values()}
+            nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
+            self._roster = Roster(nodes)
             self._by_site = defaultdict(list)
             # Each coordinator goes through another node of a site.
-            for node in sorted(self._nodes.values(), key=lambda node: hash((self._own, node.url))):
+            for node in sorted(nodes.values(), key=lambda node: hash((self._own, node.url))):
                 self._by_site[node.site].append(node.url)
-        return self._nodes
+        return self._roster
 
     def silent(self) -> set[str]:
         """The nodes that have just gone quiet, if all are on one machine. More than that looks like load."""
-        nodes = [self._by_url[url] for url in self._peers.silent if url in self._by_url]
+        nodes = [node for url in self._peers.silent if (node := self._roster.by_url.get(url))]
         return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
 
     def answers(self, name: str) -> bool:
@@ -63,6 +65,6 @@ class Sites:
 
     async def _connect(self) -> None:
         """Before any job needs it."""
-        self.nodes()
+        self.roster()
         for url in filter(None, map(self._gateway, self._by_site)):
             self._dispatcher.connect(url)

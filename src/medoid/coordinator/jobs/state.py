@@ -2,12 +2,13 @@
 
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
 from medoid.api.jobs import StageTrace
-from medoid.coordinator.jobs.placement import Placement
+from medoid.coordinator.jobs.paces import Paces
+from medoid.coordinator.jobs.placement import Placement, Roster
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Bytes, Done, Source
@@ -17,11 +18,12 @@ from medoid.protocol.tasks import Bytes, Done, Source
 class World:
     """The cluster as the driver sees it."""
 
-    nodes: Callable[[], Mapping[str, NodeInfo]]
-    """Those that run the job's algorithm."""
+    roster: Callable[[], Roster]
+    """The nodes that run the job's algorithm."""
     is_up: Callable[[str], bool]
     holders: Callable[[int], Sequence[str]]
     """The nodes that have a partition, first choice first."""
+    paces: Paces = field(default_factory=Paces)
 
 
 class State(IntEnum):
@@ -50,7 +52,7 @@ MOVES = {
 """Every change of state that there is, and its cause."""
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Attempt:
     """One run of a task on a node. The driver starts it, and is told how it ended."""
 
@@ -65,6 +67,8 @@ class Attempt:
     keeper: str | None
     spare: bool
     """It is only worth an idle core, since a live node has the task already."""
+    counts: bool = True
+    """As a try. A twin, which runs beside a lone task from the start, does not."""
 
 
 @dataclass(frozen=True)
@@ -72,7 +76,7 @@ class Stop:
     attempt: Attempt
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Slot:
     """All that is known of one task."""
 
@@ -108,7 +112,13 @@ class StageRun:
     shared: set[Pull]
     slots: list[Slot] = field(default_factory=list)
     durations: list[float] = field(default_factory=list)
-    times: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    times: list[tuple[float, ...]] = field(default_factory=list)
+    took: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    """For how long each task ran on its first box."""
+    beaten: set[str] = field(default_factory=set)
+    """The boxes that lost a task to a backup."""
+    behind: set[str] = field(default_factory=set)
+    """Those that had more tasks unfinished than chance would leave."""
     wanted: int = 0
 
     def usual_duration(self) -> float | None:
@@ -127,17 +137,22 @@ class StageRun:
         trace.peak_memory = max(trace.peak_memory, done.peak_memory)
         if not done.cached and slot.report is None:
             self.durations.append(now - attempt.started)
-            self.times["dispatch"].append(max(0, now - self.started - done.pull - done.wait - done.run))
-            self.times["pull"].append(done.pull)
-            self.times["wait"].append(done.wait)
-            self.times["run"].append(done.run)
+            dispatch = max(0, now - self.started - done.pull - done.wait - done.run)
+            self.times.append((dispatch, done.pull, done.wait, done.run))
+            first = attempt
+            if slot.attempts and slot.attempts[0].started < attempt.started:
+                first = slot.attempts[0]
+                self.beaten.add(first.node.box)
+            self.took[first.node.box].append(now - first.started)
 
     def close(self, now: float) -> list[bytes]:
         """Complete its trace, and give its reports."""
         self.trace.seconds = now - self.started
         self.trace.times = {
             name: (round(statistics.median(times), 3), round(max(times), 3))
-            for name, times in self.times.items()
+            for name, times in zip(
+                ("dispatch", "pull", "wait", "run"), zip(*self.times, strict=True), strict=False
+            )
         }
         return [slot.report or b"" for slot in self.slots]
 
@@ -150,6 +165,9 @@ class Wanted:
 
     def __bool__(self) -> bool:
         return any(self._in.values())
+
+    def count(self, state: State) -> int:
+        return len(self._in[state])
 
     def slots(self, *states: State) -> list[Slot]:
         return [slot for state in states or self._in for slot in self._in[state]]

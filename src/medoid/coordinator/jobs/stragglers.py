@@ -2,52 +2,67 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from medoid.coordinator.jobs.state import Attempt, Slot, StageRun
 
-_BEHIND = 1.2  # times the stage's median
-_WORTH_HELPING = 0.25  # seconds; a shorter task is over before help could arrive
+_BEHIND = 1.15  # times the stage's median
+WORTH_HELPING = 0.25  # seconds; a shorter task is over before help could arrive
 _BY_CHANCE = 0.01
 
 
-def late_slots(running: Sequence[Slot], now: float) -> Iterator[Slot]:
-    """Longest-running first, while there is room for backups. Those that the caller starts take room."""
+def may_be_late(stage: StageRun, now: float) -> bool:
+    """A quick look, which spares one at each task."""
+    if not stage.wanted:
+        return False
+    return stage.usual_duration() is not None or now - stage.started >= _by_estimate(0, len(stage.slots))
+
+
+def late_slots(running: Sequence[Slot], slow: Mapping[str, float], now: float) -> Iterator[tuple[Slot, bool]]:
+    """The slowest first, while there is room for backups. Those that the caller starts take room.
+
+    Each comes with whether it is only a little late. `slow` has the paces of boxes that are known to be.
+    """
     by_stage = defaultdict[StageRun, list[Slot]](list)
     for slot in running:
         by_stage[slot.stage].append(slot)
-    late = [slot for stage, slots in by_stage.items() for slot in _late(stage, slots, now)]
+    late = [each for stage, slots in by_stage.items() for each in _late(stage, slots, slow, now)]
     backups = sum(len(slot.attempts) - 1 for slot in running) if late else 0
-    for slot in sorted(late, key=_age):
+    for slot, a_little in sorted(late, key=lambda each: _urgency(each[0], slow)):
         if backups >= max(2, len(slot.stage.slots) // 10):
             return
         attempts = len(slot.attempts)
-        yield slot
+        yield slot, a_little
         backups += len(slot.attempts) - attempts
 
 
-def _age(slot: Slot) -> tuple[float, float, int]:
-    return slot.attempts[-1].started, slot.stage.started, slot.task.index
+def _urgency(slot: Slot, slow: Mapping[str, float]) -> tuple[float, float, float, int]:
+    last = slot.attempts[-1]
+    return last.started, -slow.get(last.node.box, 1), slot.stage.started, slot.task.index
 
 
-def _late(stage: StageRun, running: list[Slot], now: float) -> Iterator[Slot]:
-    tasks, usual = len(stage.slots), stage.usual_duration()
-    if usual is None and now - stage.started < _by_estimate(0, tasks):
+def _late(
+    stage: StageRun, running: list[Slot], slow: Mapping[str, float], now: float
+) -> Iterator[tuple[Slot, bool]]:
+    if not may_be_late(stage, now):
         return
-    slow = _slow_boxes(stage, running) if usual and usual >= _WORTH_HELPING else set()
+    tasks, usual = len(stage.slots), stage.usual_duration()
+    is_long = usual is not None and usual >= WORTH_HELPING
+    if usual and is_long and now - stage.started >= _BEHIND * usual:
+        stage.behind |= _boxes_behind(stage, running)
     for slot in running:
         last = slot.attempts[-1]
-        if usual is None:
-            limit = _by_estimate(_estimate(last), tasks)
-        elif last.node.box in slow and len(slot.attempts) == 1:
-            limit = _BEHIND * usual
-        else:
-            limit = 1 + 2 * usual
-        if now - last.started >= len(slot.attempts) * limit:
-            yield slot
+        box, ran = last.node.box, now - last.started
+        limit = _by_estimate(_estimate(last), tasks) if usual is None else 1 + 2 * usual
+        if ran >= len(slot.attempts) * limit:
+            yield slot, False
+        elif usual and is_long and len(slot.attempts) == 1 and not slot.moved:
+            limit = usual if box in slow else _BEHIND * usual if box in stage.behind else limit
+            if ran >= limit:
+                yield slot, True
 
 
-def _slow_boxes(stage: StageRun, running: list[Slot]) -> set[str]:
+def _boxes_behind(stage: StageRun, running: list[Slot]) -> set[str]:
     """Those with more tasks unfinished than chance would leave on any box."""
     unfinished = Counter(slot.attempts[0].node.box for slot in running)
     share, given = stage.wanted / len(stage.slots), stage.placement.given

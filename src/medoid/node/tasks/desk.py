@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -13,7 +14,8 @@ from medoid.protocol.tasks import Cancel, Command, Copied, Done, Failed, News, O
 
 log = logging.getLogger(__name__)
 
-_GATHER = 0.05  # seconds for which good news may wait for that of the order's other tasks
+# Good news may wait for that of the order's other tasks: for this part of their time, within these limits.
+_GATHER, _LEAST_GATHER, _MOST_GATHER = 0.1, 0.05, 0.25
 
 
 class Desk:
@@ -21,25 +23,26 @@ class Desk:
         self._url = url
         self._runner = runner
         self._dispatcher = dispatcher
-        self._open: dict[int, Callable[[], object]] = {}
-        """How to cancel each ticket that has not ended."""
-        self._line = Line(Command, lambda: bool(self._open))
+        self._open: dict[int, tuple[float, Callable[[], object]]] = {}
+        """Of each ticket that has not ended: its beat, and how to cancel it."""
+        self._line = Line(Command, lambda: min((beat for beat, _ in self._open.values()), default=None))
 
     async def serve(self, socket: Socket) -> None:
         try:
             await self._line.carry(socket, self._take)
         finally:
-            for cancel in self._open.values():
+            for _, cancel in self._open.values():
                 cancel()
 
     def _take(self, commands: list[Command]) -> None:
         for command in commands:
             match command:
-                case Run(order, starts):
+                case Run(order, starts, beat):
                     for number, start in starts.items():
-                        self._open[number] = self._start(order, start, partial(self._tell, command, number))
-                case Cancel(number):
-                    self._open.pop(number, lambda: None)()
+                        tell = partial(self._tell, command, time.monotonic(), number)
+                        self._open[number] = beat, self._start(order, start, tell)
+                case Cancel(number) if number in self._open:
+                    self._open.pop(number)[1]()
                 case Release(job, nodes):
                     for url in nodes:
                         if url == self._url:
@@ -62,8 +65,9 @@ class Desk:
             log.exception("%s task %d failed", order.stage, start.task.index, extra={"job": order.job})
             tell(Failed(Error.status, f"internal error: {fault!r}"))
 
-    def _tell(self, run: Run, number: int, news: News) -> None:
+    def _tell(self, run: Run, began: float, number: int, news: News) -> None:
         if not isinstance(news, Copied):
             self._open.pop(number, None)
         may_wait = isinstance(news, Done | Copied) and any(other in self._open for other in run.starts)
-        self._line.send((number, news), _GATHER if may_wait else 0)
+        wait = min(max(_GATHER * (time.monotonic() - began), _LEAST_GATHER), _MOST_GATHER)
+        self._line.send((number, news), wait if may_wait else 0)

@@ -32,7 +32,7 @@ from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import site_of
 from medoid.protocol.outputs import Shared, Slice
-from medoid.protocol.tasks import Bytes, Copied, Done, Lost, Order, Start, output_key
+from medoid.protocol.tasks import Bytes, Copied, Done, Lost, Order, Source, Start, output_key
 
 # Answering peers comes first. A quick task gets twice a long one's part of a core: any more would starve it.
 _QUICK_NICENESS, _LONG_NICENESS = 6, 9
@@ -86,7 +86,7 @@ class Runner:
         task, began, cpu_start = start.task, time.monotonic(), time.process_time()
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
         slices, sites, shared = [], dict[Slice, int](), {}
-        for pull, source in zip(task.pulls, start.sources, strict=True):
+        for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
             keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
             slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
             if not source.shared:
