@@ -7,6 +7,7 @@ any reply counts as an answer.
 
 import asyncio
 import contextlib
+import errno
 import socket
 import time
 from collections import defaultdict
@@ -17,7 +18,7 @@ from typing import Any, Self
 import aiohttp
 import msgspec
 
-from medoid.errors import Unavailable, from_status
+from medoid.errors import Error, Unavailable, from_status
 from medoid.net.security import Security
 from medoid.net.server import PING
 from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
@@ -165,6 +166,15 @@ class Peers:
         """Ping the peer unless it was just heard, however long it may stay silent."""
         if time.monotonic() - self._peers[url].quiet_since > PING_AFTER:
             self._start_probe(url)
+
+    async def is_gone(self, url: str) -> bool:
+        """Whether nothing listens there. Unlike silence, that is never a sign of load."""
+        try:
+            async with asyncio.timeout(_TICK):
+                await self._exchange(url, PING, Body(None, ()))
+        except (aiohttp.ClientError, OSError, Error, msgspec.DecodeError) as error:
+            return getattr(error, "errno", None) == errno.ECONNREFUSED
+        return False
 
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import random
@@ -63,6 +64,7 @@ class Jobs:
         self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
         self._handed_over: dict[str, float] = {}
+        self._taken_over: set[str] = set()
 
     async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
         """With `uid`, only on that collection."""
@@ -169,8 +171,14 @@ class Jobs:
                 log.info("offering the job to a coordinator that can reach the nodes", extra={"job": job})
                 self._handed_over[job] = time.monotonic()
                 await self.catalog.resign(job, url)
+        gone = await self._gone({each.driver for each in running.values() if each.driver} - {url})
+        self._taken_over &= running.keys()
         for job in random.sample(list(running), len(running)):
             driver = running[job].driver
+            if driver and driver in gone and job not in self._taken_over:
+                self._taken_over.add(job)  # only once: a firewall could have refused in its name
+                await self.catalog.resign(job, driver)
+                driver = None
             if time.monotonic() - self._handed_over.get(job, -_HAND_OVER_SECONDS) < _HAND_OVER_SECONDS:
                 continue
             orphaned = driver is None or (driver == url and job not in self._runs)
@@ -187,6 +195,11 @@ class Jobs:
             notes=[f"{teams.total()} jobs are queued or running: {busiest}"] if teams else [],
             gauges=[Gauge("jobs_running", count, {"team": team}) for team, count in teams.items()],
         )
+
+    async def _gone(self, drivers: set[str]) -> set[str]:
+        """Those whose process has ended, which their leases will only show in some seconds."""
+        answers = await asyncio.gather(*map(self._context.peers.is_gone, drivers))
+        return set(itertools.compress(drivers, answers))
 
     def _cut_off(self) -> bool:
         """Whether more machines are silent than one failure would explain."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import threading
 import time
@@ -33,6 +34,8 @@ from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import site_of
 from medoid.protocol.outputs import Shared, Slice
 from medoid.protocol.tasks import Bytes, Copied, Done, Lost, Order, Source, Start, output_key
+
+log = logging.getLogger(__name__)
 
 # Answering peers comes first. A quick task gets twice a long one's part of a core: any more would starve it.
 _QUICK_NICENESS, _LONG_NICENESS = 6, 9
@@ -84,6 +87,8 @@ class Runner:
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
         task, began, cpu_start = start.task, time.monotonic(), time.process_time()
+        if order.stage == "root":  # all other machines wait for it
+            log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
         slices, sites, shared = [], dict[Slice, int](), {}
         for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
