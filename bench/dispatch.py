@@ -9,22 +9,17 @@ import argparse
 import statistics
 import time
 
-import psutil
-
 import medoid
 from bench.cluster import command, load, local_cluster
 from bench.corpus import Corpus
 from bench.crowd import PER_MACHINE, crowd
+from bench.scale import cpu_of
 from medoid.cli.status import look
 from medoid.client.layout import Home
 from medoid.net.security import AUTHORITY, SECRET
 
 _OWN_NODES = 3  # the fewest with which a cluster starts
 _RESTING = 20.0  # seconds; two of the steward's rounds
-
-
-def cpu_of(process) -> float:
-    return sum(psutil.Process(process.pid).cpu_times()[:2])
 
 
 def coordinators() -> list:
@@ -41,9 +36,9 @@ def fill(partitions: int, rows: int) -> None:
 
 
 def upkeep(processes: list) -> list[float]:
-    before = list(map(cpu_of, processes))
+    before = [cpu_of(process.pid) for process in processes]
     time.sleep(_RESTING)
-    return [(cpu_of(process) - cpu) / _RESTING for process, cpu in zip(processes, before, strict=True)]
+    return [(cpu_of(process.pid) - cpu) / _RESTING for process, cpu in zip(processes, before, strict=True)]
 
 
 def measure(driver, sizes: list[int], repeats: int) -> None:
@@ -53,11 +48,11 @@ def measure(driver, sizes: list[int], repeats: int) -> None:
     for k in sizes:
         runs = []
         for _ in range(1 + repeats):  # the first is computed
-            before, began = cpu_of(driver), time.perf_counter()
+            before, began = cpu_of(driver.pid), time.perf_counter()
             result = collection.select(k, snapshot="v1", recompute=True)
             seconds = time.perf_counter() - began
             time.sleep(0.3)  # for the release of its outputs
-            runs.append((cpu_of(driver) - before, seconds))
+            runs.append((cpu_of(driver.pid) - before, seconds))
         cpu, seconds = zip(*runs[1:], strict=True)
         stages = ", ".join(f"{stage.name} {stage.tasks} in {stage.seconds:.2f}" for stage in result.trace)
         print(

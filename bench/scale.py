@@ -2,20 +2,24 @@
 
     python -m bench.scale files DIR --part 3/25          on each loading machine; then `medoid import big DIR`
     python -m bench.scale job big@v1 -k 50000            time cold jobs; one JSON line each
-    python -m bench.scale strike merge STOP PGID         on the victim, just before `job`
+    python -m bench.scale strike ID merge STOP PID       on the victim, before `job --ids ID`
+    python -m bench.scale strike ID root KILL PID --log LOG     on every machine: the root's own strikes
     python -m bench.scale check JOB --part 3/125         on each machine; the parts add up to the job's value
 
 Every machine generates its own rows, so give all steps the same --points, --dim, --dtype and --planted.
 """
 
 import argparse
+import contextlib
 import hashlib
-import os
+import itertools
 import signal
+import sys
 import time
 from pathlib import Path
 
 import msgspec
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 from joblib import Parallel, delayed
@@ -25,6 +29,8 @@ from bench import check
 from bench.corpus import Corpus
 from bench.generators.stream import Stream
 from bench.planted import POINTS_PER_PICK, plant
+from medoid.api.jobs import JobInfo, Submit
+from medoid.client.discovery import connect
 
 FILE_BYTES = 128 << 20
 
@@ -61,54 +67,126 @@ def files(options: argparse.Namespace) -> None:
     )
 
 
+def say(line: str) -> None:
+    """For a person. The figures in full go to standard output."""
+    print(line, file=sys.stderr, flush=True)
+
+
+def brief(result: medoid.Result) -> str:
+    """Each stage's seconds, with its retries, and a task's median and slowest pull and run."""
+
+    def of(stage) -> str:
+        times = getattr(stage, "times", {})  # release 0.1.0 has none
+        spread = "".join(
+            f" {name} {times[name][0]:.2f}/{times[name][1]:.2f}" for name in ("pull", "run") if times
+        )
+        retries = f" +{stage.retries}" * bool(stage.retries)
+        return f"{stage.name} {stage.seconds:.2f}{retries}" + spread * ("." not in stage.name)
+
+    return " | ".join(map(of, result.trace))
+
+
+def select(collection: medoid.Collection, job: str | None, **asked: object) -> medoid.Result:
+    """A cold job. Only the HTTP API lets the caller choose its ID."""
+    asked = {name: value for name, value in asked.items() if value is not None} | {"recompute": True}
+    if job is None:
+        return collection.select(**asked)
+    transport, message = connect(), Submit(collection=collection.name, job=job, **asked)
+    return medoid.Job(transport, transport.call("POST", "/v1/jobs", JobInfo, message)).wait()
+
+
 def job(options: argparse.Namespace) -> None:
     name, _, snapshot = options.arguments[0].partition("@")
     collection, data = medoid.Client().collection(name), data_of(options)
-    objective = getattr(data, "objective", {})
-    for k in options.k:
-        for _ in range(options.repeats):
-            started = time.perf_counter()
-            result = collection.select(
-                k, snapshot=snapshot, recompute=True, routing=options.routing, **objective
-            )
-            report(
-                job=result.job,
-                k=k,
-                points=result.points,
-                partitions=result.partitions,
-                seconds=round(time.perf_counter() - started, 2),
-                value=result.value,
-                **({"of_optimum": result.value / data.optimum} if options.planted else {}),
-                ids=hashlib.sha256(msgspec.json.encode(result.ids)).hexdigest()[:12],
-                # tasks, retries, seconds, CPU seconds, peak MB, MB moved
-                stages={
-                    s.name: (
-                        *(s.tasks, s.retries, round(s.seconds, 2), round(s.cpu_seconds, 1)),
-                        *(s.peak_memory // 10**6, s.bytes_moved // 10**6),
-                    )
-                    for s in result.trace
-                },
-                times={s.name: s.times for s in result.trace if s.times},  # a task's: median, most
-            )
+    asked = dict(getattr(data, "objective", {}), routing=options.routing, where=options.where)
+    for k, named in itertools.product(options.k, options.ids or [None] * options.repeats):
+        started, cpu = time.perf_counter(), cpu_of(options.coordinator)
+        result = select(collection, named, k=k, snapshot=snapshot or None, **asked)
+        seconds = round(time.perf_counter() - started, 2)
+        time.sleep(0.3)  # for the release of its outputs
+        cpu, ids = round(cpu_of(options.coordinator) - cpu, 2), msgspec.json.encode(result.ids)
+        ids = hashlib.sha256(ids).hexdigest()[:12]
+        report(
+            job=result.job,
+            k=k,
+            **({"where": options.where} if options.where else {}),
+            points=result.points,
+            partitions=result.partitions,
+            seconds=seconds,
+            value=result.value,
+            **({"of_optimum": result.value / data.optimum} if options.planted else {}),
+            **({"coordinator_cpu": cpu} if options.coordinator else {}),
+            ids=ids,
+            # tasks, retries, seconds, CPU seconds, peak MB, MB moved
+            stages={
+                s.name: (
+                    *(s.tasks, s.retries, round(s.seconds, 2), round(s.cpu_seconds, 1)),
+                    *(s.peak_memory // 10**6, s.bytes_moved // 10**6),
+                )
+                for s in result.trace
+            },
+            times={s.name: s.times for s in result.trace if getattr(s, "times", None)},  # median, most
+        )
+        work = sum(stage.cpu_seconds for stage in result.trace)
+        say(
+            f"{named or ''} k={k} {seconds} s, value {result.value:.3f}, ids {ids}, nodes {work:.0f} CPU s"
+            + f", coordinator {cpu}" * bool(options.coordinator)
+            + f"\n    {brief(result)}"
+        )
+
+
+def cpu_of(pid: int | None) -> float:
+    return sum(psutil.Process(pid).cpu_times()[:2]) if pid else 0
 
 
 def strike(options: argparse.Namespace) -> None:
-    """Signal process groups half a second into a stage of the next job. Stopped ones go on when it ends."""
-    stage, name, *groups = options.arguments
-    client = medoid.Client()
-    while not (running := [info.job for info in client.jobs()[:3] if info.state == "running"]):
-        time.sleep(0.1)
-    watched = client.job(running[0])
-    while stage not in [trace.name for trace in watched.poll().trace] and watched.info.state == "running":
-        time.sleep(0.05)
-    time.sleep(0.5)
-    for group in groups:
-        os.killpg(int(group), signal.Signals[f"SIG{name}"])
-    report(job=watched.id, signal=name, stage=stage)
-    if name == "STOP":
-        watched.wait()
-        for group in groups:
-            os.killpg(int(group), signal.SIGCONT)
+    """Kill or stop a process and its children, some way into a stage of a job that is yet to come.
+
+    A supervisor of nodes is only stopped, so that it starts them again once the job has ended.
+    """
+    name, stage, how, pid = options.arguments
+    client, parent = medoid.Client(), psutil.Process(int(pid))
+    if options.log:
+        if not _runs_root(options.log, name, options.wait):
+            return
+    else:
+        watched = _once_submitted(client, name, options.wait)
+        while stage not in [trace.name for trace in watched.poll().trace] and watched.info.state == "running":
+            time.sleep(0.05)
+    time.sleep(options.after)
+    children = parent.children()
+    if children:
+        parent.suspend()
+    for process in children or [parent]:
+        process.send_signal(signal.Signals[f"SIG{how}"])
+    try:
+        say(f"{how} in {stage} of {name}, which was {client.job(name).info.state}")
+        client.job(name).wait()
+    finally:
+        for process in (*children, parent):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.resume()
+
+
+def _once_submitted(client: medoid.Client, name: str, wait: float) -> medoid.Job:
+    deadline = time.monotonic() + wait
+    while time.monotonic() < deadline:
+        with contextlib.suppress(medoid.NotFound):
+            return client.job(name)
+        time.sleep(0.25)
+    sys.exit(f"the job {name} never came")
+
+
+def _runs_root(log: Path, name: str, wait: float) -> bool:
+    """Wait until these nodes say that they run the job's root."""
+    deadline = time.monotonic() + wait
+    with log.open() as lines:
+        while time.monotonic() < deadline:
+            if not (line := lines.readline()):
+                time.sleep(0.02)
+            elif "the root task starts" in line and f'"{name}"' in line:
+                return True
+    return False
 
 
 def check_part(options: argparse.Namespace) -> None:
@@ -131,6 +209,14 @@ def main() -> None:
     parser.add_argument("-k", type=int, nargs="+", default=[50_000])
     parser.add_argument("--routing", choices=("hash", "region"))
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--where")
+    parser.add_argument("--ids", nargs="+", help="one job under each of these, in place of --repeats")
+    parser.add_argument(
+        "--coordinator", type=int, metavar="PID", help="count its CPU time; list only its URL"
+    )
+    parser.add_argument("--after", type=float, default=0.3, help="seconds into the stage at which to strike")
+    parser.add_argument("--wait", type=float, default=600, help="seconds for which to wait for the job")
+    parser.add_argument("--log", type=Path, help="that of this machine's nodes")
     options = parser.parse_args()
     steps[options.step](options)
 

@@ -1,36 +1,41 @@
 """Forty teams on a collection of the corpus, a few far busier than the rest, with inserts running.
 
     python -m bench.teams big@v1 --per-hour 1000 --seconds 300      jobs arrive at random
+    python -m bench.teams big@v1 --seconds 90 --burst 50            and 50 more within the middle 40 s
     python -m bench.teams big@v1 --at-once 8 --seconds 120          the most jobs an hour: 8 are always open
 
-It needs an admin's token. Each job has its own seed, so none shares work with another.
+It needs an admin's token. Each job has its own seed, so none shares work with another. The job in the middle
+of a burst has the ID "the-peak-SEED", at which `bench.scale strike` can aim.
 """
 
 import argparse
 import math
 import random
+import sys
 import threading
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import numpy as np
 
 import medoid
 from bench.corpus import DAYS, SOURCE_NAMES, Corpus
-from bench.scale import report
+from bench.scale import brief, report, say, select
 from medoid.api.operations import CreateToken, NewToken
 from medoid.client.discovery import connect
 
 TEAMS = 40
-# Each kind's share of the jobs, its values of k, and whether it has a filter.
+# Each kind's jobs in every 25, its values of k, and whether it has a filter.
 KINDS = {
-    "small": (0.35, (10, 100, 1_000), False),
-    "small, filtered": (0.45, (10, 100, 1_000), True),
-    "middling, filtered": (0.16, (5_000, 10_000, 20_000), True),
-    "main": (0.04, (50_000,), False),
+    "small": (9, (10, 100, 1_000), False),
+    "small, filtered": (11, (10, 100, 1_000), True),
+    "middling, filtered": (4, (5_000, 10_000, 20_000), True),
+    "main": (1, (50_000,), False),
 }
 FRESH = 0.3  # the share of jobs that name no snapshot
+BURST_SECONDS = 40
 
 
 class Load:
@@ -38,8 +43,9 @@ class Load:
         self.name, _, self.snapshot = options.target.partition("@")
         self.data = Corpus(options.points, options.dim)
         self.random = random.Random(options.seed)
-        self.end = time.monotonic() + options.seconds
+        self.kinds = self.deal_kinds()
         self.waits = defaultdict(list)
+        self.slowest_small = (0.0, "")
         admin = connect(None, None, None)
         tokens = [
             admin.call("POST", "/v1/tokens", NewToken, CreateToken(team=f"team{team}", role="read")).token
@@ -47,20 +53,28 @@ class Load:
         ]
         self.teams = [medoid.Client(token=token).collection(self.name) for token in tokens]
 
+    def deal_kinds(self) -> Iterator[str]:
+        """From shuffled decks, so that even a short run has the usual mix."""
+        deck = [kind for kind, (count, _, _) in KINDS.items() for _ in range(count)]
+        while True:
+            yield from self.random.sample(deck, len(deck))
+
     def draw_job(self) -> tuple:
-        draw = self.random
+        draw, kind = self.random, next(self.kinds)
         (team,) = draw.choices(self.teams, [1 / rank for rank in range(1, TEAMS + 1)])
-        (kind,) = draw.choices(list(KINDS), [share for share, _, _ in KINDS.values()])
         _, sizes, filtered = KINDS[kind]
         rule = (draw.choice(SOURCE_NAMES), draw.randrange(DAYS * 3 // 4)) if filtered else None
         snapshot = None if draw.random() < FRESH else self.snapshot
         return team, kind, draw.choice(sizes), rule, snapshot, draw.randrange(1 << 31)
 
-    def run_job(self, team, kind, k, rule, snapshot, seed) -> None:
+    def run_job(self, team, kind, k, rule, snapshot, seed, job=None) -> None:
         where = rule and f"source = '{rule[0]}' and day >= {rule[1]}"
         started = time.perf_counter()
-        result = team.select(k, snapshot=snapshot, where=where, seed=seed, recompute=True)
+        result = select(team, job, k=k, snapshot=snapshot, where=where, seed=seed)
         self.waits[kind].append(seconds := time.perf_counter() - started)
+        if kind.startswith("small"):
+            self.waits[f"k <= 1,000, {'named' if snapshot else 'fresh'}"].append(seconds)
+            self.slowest_small = max(self.slowest_small, (seconds, f"k={k} {where}: {brief(result)}"))
         stages = {stage.name: round(stage.seconds, 2) for stage in result.trace}
         report(job=result.job, kind=kind, k=k, fresh=not snapshot, seconds=round(seconds, 2), stages=stages)
 
@@ -74,20 +88,48 @@ class Load:
         assert len(set(result.ids)) == min(k, result.points)
         assert math.isclose(math.fsum(result.gains), result.value, rel_tol=1e-9)
 
-    def keep_inserting(self) -> None:
-        collection, draw = medoid.Client().collection(self.name), np.random.default_rng(0)
-        while time.monotonic() < self.end:
-            ids = draw.integers(len(self.data), size=20)
-            vectors, started = self.data[ids].astype(collection.schema.vector_type), time.perf_counter()
-            collection.insert(ids, vectors, **self.data.attributes(ids))
-            self.waits["insert"].append(time.perf_counter() - started)
-            time.sleep(draw.exponential(0.1))
-
-    def keep_selecting(self, lock: threading.Lock) -> None:
-        while time.monotonic() < self.end:
+    def keep_selecting(self, lock: threading.Lock, end: float) -> None:
+        while time.monotonic() < end:
             with lock:
                 job = self.draw_job()
             self.run_job(*job)
+
+    def arrivals(self, options: argparse.Namespace) -> list[tuple[float, str | None]]:
+        """The second at which each job is submitted, and its ID if it has one."""
+        draw, seconds = self.random, options.seconds
+        usual = [draw.uniform(0, seconds) for _ in range(round(options.per_hour * seconds / 3_600))]
+        length = min(BURST_SECONDS, seconds)
+        burst = sorted((seconds - length) / 2 + draw.uniform(0, length) for _ in range(options.burst))
+        peak = {burst[len(burst) // 2]: f"the-peak-{options.seed}"} if burst else {}
+        return [(at, peak.get(at)) for at in sorted(usual + burst)]
+
+
+def keep_inserting(options: argparse.Namespace) -> list[float]:
+    """The seconds that each insert took. It has its own process, so that reading results cannot delay it."""
+    data, end = Corpus(options.points, options.dim), time.monotonic() + options.seconds
+    collection, draw = medoid.Client().collection(options.target.partition("@")[0]), np.random.default_rng(0)
+    vector_type, waits = collection.schema.vector_type, []
+    while time.monotonic() < end:
+        ids = draw.integers(len(data), size=20)
+        vectors, attributes, started = (
+            data[ids].astype(vector_type),
+            data.attributes(ids),
+            time.perf_counter(),
+        )
+        collection.insert(ids, vectors, **attributes)
+        waits.append(time.perf_counter() - started)
+        time.sleep(draw.exponential(0.1))
+    return waits
+
+
+def summarise(load: Load, seconds: float) -> None:
+    for kind, waits in sorted(load.waits.items()):
+        p50, p90, p99, most = np.percentile(waits, [50, 90, 99, 100], method="higher").round(3).tolist()
+        report(kind=kind, count=len(waits), p50=p50, p90=p90, p99=p99, most=most)
+        say(f"{kind:20} {len(waits):4}: median {p50}, p90 {p90}, p99 {p99}, slowest {most}")
+    jobs = sum(len(load.waits[kind]) for kind in KINDS)
+    report(jobs_an_hour=(rate := round(3_600 * jobs / seconds)))
+    say(f"{jobs} jobs in {seconds:.0f} s, or {rate} an hour. The slowest small one: {load.slowest_small[1]}")
 
 
 def main() -> None:
@@ -97,26 +139,26 @@ def main() -> None:
     parser.add_argument("--dim", type=int, default=64)
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--per-hour", type=float, default=1_000)
+    parser.add_argument("--burst", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=0)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    load, started, lock = Load(options), time.monotonic(), threading.Lock()
-    with ThreadPoolExecutor(256) as pool:
-        work = [pool.submit(load.keep_inserting)]
-        work += [pool.submit(load.keep_selecting, lock) for _ in range(options.at_once)]
-        while not options.at_once and options.per_hour:
-            pause = load.random.expovariate(options.per_hour / 3_600)
-            if time.monotonic() + pause > load.end:
-                break
-            time.sleep(pause)
-            work.append(pool.submit(load.run_job, *load.draw_job()))
-    for kind, waits in sorted(load.waits.items()):
-        p50, p90, p99, most = np.percentile(waits, [50, 90, 99, 100], method="higher").round(3).tolist()
-        report(kind=kind, count=len(waits), p50=p50, p90=p90, p99=p99, most=most)
-    jobs = sum(len(waits) for kind, waits in load.waits.items() if kind != "insert")
-    report(jobs_an_hour=round(3_600 * jobs / (time.monotonic() - started)))
-    for piece in work:
-        piece.result()
+    load, lock = Load(options), threading.Lock()
+    with ProcessPoolExecutor(1) as inserter:
+        inserts, started = inserter.submit(keep_inserting, options), time.monotonic()
+        with ThreadPoolExecutor(256) as pool:
+            work = [
+                pool.submit(load.keep_selecting, lock, started + options.seconds)
+                for _ in range(options.at_once)
+            ]
+            for at, job in () if options.at_once else load.arrivals(options):
+                time.sleep(max(0, started + at - time.monotonic()))
+                work.append(pool.submit(load.run_job, *load.draw_job(), job))
+    if not inserts.exception():
+        load.waits["insert"] = inserts.result()
+    summarise(load, max(time.monotonic() - started, options.seconds))
+    if faults := [repr(piece.exception()) for piece in (inserts, *work) if piece.exception()]:
+        sys.exit(f"{len(faults)} failed: {faults[:3]}")
 
 
 if __name__ == "__main__":
