@@ -72,6 +72,15 @@ async def test_a_call_without_the_secret_is_refused(server, peers):
             await stranger.call(server.url, ECHO, 0.0)
 
 
+async def test_only_a_peer_whose_process_has_ended_is_gone(server, peers):
+    assert not await peers.is_gone(server.url)
+    server.send_signal(signal.SIGSTOP)
+    assert not await peers.is_gone(server.url)
+    server.kill()
+    server.wait()
+    assert await peers.is_gone(server.url)
+
+
 async def test_a_busy_peer_is_waited_for_and_a_paused_one_is_not(server, peers):
     assert await peers.call(server.url, ECHO, 2 * PATIENCE, timeout=None) == 2 * PATIENCE
     os.kill(server.pid, signal.SIGSTOP)
