@@ -76,6 +76,8 @@ class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
     threads: int
     spare: bool
     """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
+    helpers: list[str] = []
+    """Idle nodes of its site, which can pull for it."""
 
 
 class Run(msgspec.Struct, frozen=True, tag=True):

@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
@@ -44,6 +45,7 @@ _FEW = 16
 help for one cannot come before others are idle."""
 _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
+_HELPED_THREADS, _HELPED_MEMORY = 4, 256 << 20  # a task with that much has neighbours pull for it
 _SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
 
 
@@ -186,6 +188,8 @@ class Execution:
             start = Start(
                 node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
             )
+            if attempt.threads >= _HELPED_THREADS and task.memory >= _HELPED_MEMORY and not partition:
+                start = replace(start, helpers=self._sites.neighbours(node, attempt.threads))
             self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt), beat)
             self._used[node.url] = node
         self._sites.start(first.node.site, [self._tickets[attempt] for attempt in attempts])

@@ -1,6 +1,7 @@
 """A coordinator's way to the nodes that run its jobs: one line to each site."""
 
 import asyncio
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -49,6 +50,10 @@ class Sites:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
             return False
         return node.url not in self._peers.silent or name not in self.silent()
+
+    def neighbours(self, node: NodeInfo, count: int) -> list[str]:
+        urls = (url for url in sorted(self._by_site.get(node.site, ())) if url != node.url)
+        return list(itertools.islice(filter(self._peers.answers, urls), count))
 
     def start(self, site: int, tickets: list[Ticket]) -> None:
         self._dispatcher.start(self._gateway(site) or tickets[0].start.node, tickets)

@@ -2,18 +2,20 @@
 
 import asyncio
 import random
+import time
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
 
-from medoid.net.peers import Peers
+from medoid.net.peers import PING_AFTER, Peers
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol.outputs import Slice, Slices
 
 _PULLS_AT_ONCE = 32
 _LOOK_EVERY = 0.05
+_HELPED_FROM = 8  # sites
 
 
 class Inbox:
@@ -37,7 +39,7 @@ class Inbox:
         for _, pull in self._pulls.values():
             pull.cancel()
 
-    async def fill(self, job: str, sites: Mapping[Slice, int]) -> list[Slice]:
+    async def fill(self, job: str, sites: Mapping[Slice, int], helpers: Sequence[str] = ()) -> list[Slice]:
         """Pull slices from their sites, and return those that did not come.
 
         The first time that only silent sites are left it returns, with their calls still under way: the
@@ -48,10 +50,12 @@ class Inbox:
         for each in lacking:
             if each not in self._pulls or self._pulls[each][1].done():
                 by_site[sites[each]].append(each)
+        helpers, began = helpers if len(by_site) >= _HELPED_FROM else (), time.monotonic()
         # If every merger went through the sites in one order, they would all wait on the same few.
         for site, wanted in random.sample(list(by_site.items()), len(by_site)):
             asked = self._url if site == self._site else self._gateway(wanted)
-            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
+            helper = helpers[site % len(helpers)] if helpers else None
+            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted), helper))
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
 
         asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}
@@ -60,6 +64,9 @@ class Inbox:
             done, left = await asyncio.wait(left, timeout=_LOOK_EVERY)
             for pull in done:
                 pull.result()
+            if helpers and len(left) < _HELPED_FROM and time.monotonic() - began > PING_AFTER:
+                for pull in left:  # a site that a helper called owes this node no answer
+                    self._peers.doubt(asked_by[pull])
             if left - self._reported and not any(self._peers.answers(asked_by[pull]) for pull in left):
                 self._reported |= left
                 break
@@ -74,8 +81,10 @@ class Inbox:
         holders = list(filter(self._peers.answers, holders)) or holders
         return holders[zlib.crc32(self._url.encode()) % len(holders)]
 
-    async def _pull(self, asked: str, slices: Slices) -> None:
+    async def _pull(self, asked: str, slices: Slices, helper: str | None) -> None:
         async with self._turns:
-            near = asked == self._url
-            found = await (self._exchange.of_site(slices) if near else self._exchange.through(asked, slices))
+            if asked == self._url:
+                found = await self._exchange.of_site(slices)
+            else:
+                found = await self._exchange.through(asked, slices, helper)
         self._tables.update({(each.key, each.buckets): table for each, table in found.items()})

@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -59,6 +59,7 @@ class Runner:
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, outputs.PULL, self._exchange.serve_slices)
+        serve(app, outputs.ERRAND, self._exchange.serve_errand)
         serve(app, outputs.LEND, self._exchange.serve_loan)
         serve(app, outputs.KEEP, self._broadcast.serve_keep)
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
@@ -114,7 +115,7 @@ class Runner:
             if sites:
                 pulling -= time.monotonic()
                 inbox = self._take_inbox(key)
-                if lacking := set(await self._fill(key, inbox, order.job, sites)):
+                if lacking := set(await self._fill(key, inbox, inbox.fill(order.job, sites, start.helpers))):
                     return Lost(
                         [
                             (pull.stage, index, each.holder)
@@ -163,10 +164,10 @@ class Runner:
         expiry.cancel()
         return inbox
 
-    async def _fill(self, key: str, inbox: Inbox, job: str, sites: dict[Slice, int]) -> list[Slice]:
+    async def _fill(self, key: str, inbox: Inbox, filling: Awaitable[list[Slice]]) -> list[Slice]:
         lacking: list[Slice] = []
         try:
-            return (lacking := await inbox.fill(job, sites))
+            return (lacking := await filling)
         finally:
             if lacking:
                 loop = asyncio.get_running_loop()
