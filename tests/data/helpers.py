@@ -100,7 +100,7 @@ async def coordinator(cluster, **settings):
     async with cluster.etcd() as store, Peers(cluster.security) as peers:
         members = Members(store, peers)
         await members.refresh()
-        yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members), None)
+        yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))
 
 
 def flip(path):

@@ -2,12 +2,14 @@
 
 import asyncio
 import base64
+import contextlib
 
 import pytest
 
 from medoid.api.collections import Write
 from medoid.catalog import etcd, records
-from medoid.errors import Conflict
+from medoid.coordinator.steward.steward import Steward
+from medoid.errors import Conflict, Unavailable
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from tests.data.helpers import Tracked, coordinator, copies
@@ -75,6 +77,20 @@ async def test_a_batch_that_is_collected_before_its_commit_arrives_is_written_ag
     points.check()
 
 
+@pytest.mark.parametrize("ticketed", [False, True])
+async def test_a_commit_that_fails_says_what_it_expected_and_what_it_found(cluster, ticketed):
+    points = Tracked(cluster)
+    async with coordinator(cluster) as data:
+        while not data.clock.time.floor:
+            await data.clock.refresh()
+            await asyncio.sleep(0.1)
+        data.clock.stamp = lambda: contextlib.nullcontext(0)  # as after a long pause
+        write = Write(request_id="r", ticket=points.info["ticket"] if ticketed else None)
+        with pytest.raises(Unavailable, match=r"expected the floor at 0 or below, and found it at [1-9]"):
+            await insert(data, points, [1], write)
+    points.check()
+
+
 async def test_a_sealer_that_wakes_after_another_has_sealed_publishes_nothing(cluster):
     points = Tracked(cluster)
     points.insert(range(100))
@@ -104,8 +120,9 @@ async def test_every_read_that_decides_a_seal_or_a_snapshot_goes_through_the_log
 
         store.call = call
         await data.snapshots.partitions(await data.snapshots.take(points.name, None))
-        await data.health()
-        await data.health()
+        steward = Steward(data)
+        await steward.health()
+        await steward.health()
     assert {path for path, _ in calls} == {"kv/txn", "kv/range"}
     for path, body in calls:
         if path == "kv/txn":

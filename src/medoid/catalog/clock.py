@@ -37,6 +37,7 @@ class Time(msgspec.Struct, frozen=True):
     horizon: int = 0
 
 
+FLOOR = Table(_FLOOR, str)
 _TIME = Table("clock", Time)
 _MARKS = Table("marks/", int)  # lease: the oldest stamp that a coordinator has yet to commit
 

@@ -13,6 +13,7 @@ from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import keep_freed_pages
+from medoid.coordinator.steward.steward import Steward
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
@@ -25,15 +26,16 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         etcd = Etcd(config.etcd, session)
         members = Members(etcd, peers)
         context = Context(config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=members)
-        data = Data(context, prepare=lambda snapshot: queries.frame(snapshot))
-        queries: Queries = Queries(context, data)
+        data = Data(context)
+        steward = Steward(data)
+        queries = Queries(context, data)
         jobs = Jobs(context, data, queries)
 
         app = make_app(config.security)
         serve(app, JOIN, members.join)
         serve(app, PROGRESS, jobs.progress)
-        routes = [*collection_routes(data), *JobRoutes(data, queries, jobs).routes()]
-        api = PublicApi(app, data, routes=routes, checks=[data.health, jobs.health])
+        routes = [*collection_routes(data, queries.frame), *JobRoutes(data, queries, jobs).routes()]
+        api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
         async with running(
             context.lease.keep(config.security),
             every(0.5, members.refresh),
@@ -41,6 +43,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             every(0.3, jobs.oversee),
             queries.sites.run(),
             data.background(),
+            steward.run(),
             api.run(),
         ):
             await run_until_signalled(app, listener)

@@ -27,17 +27,17 @@ _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
 
 
-class Surveyor:
+class Prober:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._surveys = SingleFlight[Status]()
+        self._probes = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
 
     async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float) -> Status:
         """The cluster cannot know how many nodes are yet to join, so the caller says."""
         deadline = time.monotonic() + seconds
         while True:
-            began, found = time.monotonic(), await self.survey(checks)
+            began, found = time.monotonic(), await self.probe(checks)
             if (joined := sum(each.role == "node" for each in found.processes)) < nodes:
                 problems = [*found.problems, f"{joined:,} of {nodes:,} nodes have joined"]
                 found = replace(found, healthy=False, problems=problems)
@@ -45,11 +45,11 @@ class Surveyor:
                 return found
             await asyncio.sleep(min(0.25 + now - began, deadline - now))
 
-    async def survey(self, checks: Sequence[Check]) -> Status:
-        """Callers at the same moment share one survey, for it asks every node."""
-        return await self._surveys.run(tuple(checks), lambda: self._survey(checks))
+    async def probe(self, checks: Sequence[Check]) -> Status:
+        """Callers at the same moment share one probe, for it asks every node."""
+        return await self._probes.run(tuple(checks), lambda: self._ask_all(checks))
 
-    async def _survey(self, checks: Sequence[Check]) -> Status:
+    async def _ask_all(self, checks: Sequence[Check]) -> Status:
         """Without a catalog, it still reports on the processes that this coordinator knew of."""
         (members, etcd_health), (others, catalog_health) = await asyncio.gather(
             self._etcd(), self._processes()

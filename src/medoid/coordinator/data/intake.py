@@ -123,14 +123,28 @@ class Intake:
                         return earlier.rows
                     if now is None or now.record.uid != uid:
                         raise NotFound(f"collection {collection.name!r} has been dropped")
-                    moved, stored = now.revision != stored.revision, now
+                    moved, expected, stored = now.revision != stored.revision, stored, now
                     self._collections.recent[collection.name] = now
                     if not moved or not _fits(prepared, now.record.schema):
                         break
             await self._check_guard(stored.record, write)
             if write.ticket is None and write.import_id is None and not moved:
-                raise Unavailable("the write was held up for too long, and was not made")
-        raise Unavailable("the write could not be committed")
+                break
+        raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
+
+    def _mismatch(self, expected: Stored[Collection], found: Stored[Collection], stamp: int) -> str:
+        """Why the last commit failed."""
+        if found.revision != expected.revision:
+            return (
+                f"other writes keep changing the attributes of {found.key!r}. Its commit expected revision "
+                f"{expected.revision}, and found {found.revision}"
+            )
+        time = self._clock.time
+        if time.floor > stamp:
+            detail = f"the floor at {stamp} or below, and found it at {time.floor}"
+        else:
+            detail = f"to come within {self._window:g} s, and found the horizon at {time.horizon}"
+        return f"it was held up for too long. Its commit expected {detail}"
 
     async def _admit(self, collection: Collection, write: Write, once: _Once, added: int) -> _Once:
         """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""

@@ -1,11 +1,12 @@
 """Reading a collection's layout, and replacing it by compare-and-swap."""
 
+import logging
 from collections.abc import Callable
 
 import msgspec
 
 from medoid.catalog import records
-from medoid.catalog.clock import floor_allows
+from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Collection, Head
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.layout import Layout, Manifest, empty_layout, manifest_name
@@ -13,6 +14,8 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
 from medoid.net.loops import SingleFlight, all_of
+
+log = logging.getLogger(__name__)
 
 Change = Callable[[Head, Layout], tuple[Head, Layout] | None]
 _ATTEMPTS = 8
@@ -70,12 +73,16 @@ class Layouts:
             ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
             ops += [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
             outcome = await self._etcd.txn(
-                [HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid)]
+                [HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid), FLOOR.read("")]
             )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
             if outcome.succeeded or (now and now.record.layout == file):
                 self._latest[uid] = file.name, layout
                 return True
-            if now and now.revision == old.revision:  # the floor has passed the stamp
-                return False
+            if now and now.revision == old.revision:
+                floor = FLOOR.decode(outcome.reads[1][0]).record
+                mismatch = f"the floor at {stamp} or below, and found it at {int(floor)}"
+                break
+            mismatch = f"the head at revision {old.revision}, and found it at {now and now.revision}"
+        log.info("a layout of %s was not committed: expected %s", collection.name, mismatch)
         return False

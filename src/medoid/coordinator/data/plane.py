@@ -1,7 +1,6 @@
 """The data plane's parts, wired together."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 
 from medoid.api.operations import Health
 from medoid.catalog.clock import Clock
@@ -17,21 +16,16 @@ from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
-from medoid.coordinator.data.snapshots import Snapshot, Snapshots
-from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.data.snapshots import Snapshots
 from medoid.net.loops import every
-
-Prepare = Callable[[Snapshot], Awaitable[object]]
-"""Does the work that all jobs on a new snapshot share."""
 
 
 class Data:
-    def __init__(self, context: Context, prepare: Prepare) -> None:
+    def __init__(self, context: Context) -> None:
         self.context = context
-        self.prepare = prepare
         self.clock = clock = Clock(context.etcd, context.lease)
         self.quota = quota = Quota(context, clock)
-        replicas = Replicas(context, clock)
+        self.replicas = replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
         self.layouts = Layouts(context.etcd, replicas)
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
@@ -44,19 +38,13 @@ class Data:
         )
         self.purges = Purges(context, clock, self.sealer, self.blobs, quota)
         self.search = Search(context.peers, replicas, self.layouts)
-        self._steward = Steward(context, clock, replicas, self.layouts, self.snapshots)
 
     async def health(self) -> Health:
-        health = await self._steward.health()
-        health.notes += self.quota.notes()
-        health.notes += await self._steward.purger.notes()
-        health.gauges += self.quota.gauges()
-        return health
+        return Health(notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
 
     async def background(self) -> None:
         await asyncio.gather(
             every(1, self.clock.refresh),
             every(1, self.quota.refresh),
             every(0.5, self.sealer.seal_what_is_due),
-            self._steward.run(),
         )

@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 import pyarrow as pa
@@ -37,9 +37,12 @@ MAX_JSON_ROWS = 16 << 20  # bytes; decoding more would hold up the event loop
 _SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
 
+Prepare = Callable[[Snapshot], Awaitable[object]]
+"""Does the work that all jobs on a new snapshot share."""
 
-def collection_routes(data: Data) -> list[Route]:
-    on, every = _Handlers(data), "/v1/collections"
+
+def collection_routes(data: Data, prepare: Prepare) -> list[Route]:
+    on, every = _Handlers(data, prepare), "/v1/collections"
     one = every + "/{collection}"
     snapshots, imports = one + "/snapshots", one + "/imports"
 
@@ -87,8 +90,9 @@ def collection_routes(data: Data) -> list[Route]:
 
 
 class _Handlers:
-    def __init__(self, data: Data) -> None:
+    def __init__(self, data: Data, prepare: Prepare) -> None:
         self._data = data
+        self._prepare = prepare
         self._exports = Allowance("exports", for_team=4 << 30, in_all=8 << 30)
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
@@ -192,7 +196,7 @@ class _Handlers:
         )
         if request.name and record.rows:
             try:
-                await self._data.prepare(await self._data.snapshots.open(collection, record))
+                await self._prepare(await self._data.snapshots.open(collection, record))
             except Unavailable as error:
                 log.warning(
                     "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error

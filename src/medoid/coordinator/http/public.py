@@ -19,7 +19,7 @@ from medoid.coordinator.http.backups import BackupRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
-from medoid.coordinator.status import Check, Surveyor
+from medoid.coordinator.status import Check, Prober
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
@@ -30,17 +30,23 @@ _SIGN_OFF_WITHIN = 1.5
 
 class PublicApi:
     def __init__(
-        self, app: web.Application, data: Data, routes: Sequence[Route], checks: Sequence[Check]
+        self,
+        app: web.Application,
+        data: Data,
+        routes: Sequence[Route],
+        copies: Check,
+        checks: Sequence[Check],
     ) -> None:
+        """Status runs every check. That of the `copies` also says when a node is drained."""
         self._context = context = data.context
-        self._checks = checks
-        self._surveyor = Surveyor(context)
+        self._checks = [copies, *checks]
+        self._prober = Prober(context)
         access = Access(context)
         self._router = Router(app, access.authorize, Once(context, data.clock))
         self._router.add(
             *routes,
             *access.routes,
-            *NodeRoutes(context, data.health).routes(),
+            *NodeRoutes(context, copies).routes(),
             *BackupRoutes(Backups(data)).routes(),
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
             Route("GET", "/metrics", self._metrics, "read"),
@@ -67,11 +73,11 @@ class PublicApi:
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""
         checks = () if call.query.brief else self._checks
-        return await self._surveyor.await_health(checks, call.query.nodes, call.query.wait)
+        return await self._prober.await_health(checks, call.query.nodes, call.query.wait)
 
     async def _metrics(self, _: Call) -> web.Response:
         """This coordinator's requests and the cluster's state, for Prometheus."""
-        return metrics.exposition(await self._surveyor.survey(self._checks))
+        return metrics.exposition(await self._prober.probe(self._checks))
 
     async def _describe(self, _: web.Request) -> web.Response:
         return web.Response(body=self._description, content_type="application/json")

@@ -9,13 +9,9 @@ import time
 
 from medoid.api.operations import Health
 from medoid.catalog import etcd
-from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import Mirror, Table
-from medoid.coordinator.context import Context
-from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.snapshots import Snapshots
+from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
 from medoid.coordinator.steward.erasure import Erasure
@@ -41,12 +37,11 @@ _LONGEST_REST = 20.0
 
 
 class Steward:
-    def __init__(
-        self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts, snapshots: Snapshots
-    ) -> None:
-        self._context = context
-        self._clock = clock
-        self._layouts = layouts
+    def __init__(self, data: Data) -> None:
+        self._context = context = data.context
+        self._clock = clock = data.clock
+        self._layouts = layouts = data.layouts
+        replicas, snapshots = data.replicas, data.snapshots
         blobs = Mirror(context.etcd, BLOBS)
         held = HeldFiles(context.etcd, replicas)
         self._survey = Survey(context, clock, layouts, blobs, held)
@@ -60,7 +55,7 @@ class Steward:
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         erasure = Erasure(context, clock, replicas, layouts, self._stocktaker, self._expiry)
         survey = Survey(context, clock, layouts, blobs, held=None)
-        self.purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
+        self._purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -78,7 +73,9 @@ class Steward:
 
     async def health(self) -> Health:
         async with self._health_lock:
-            return await check_health(self._context.etcd, self._health_survey, await self._clock.now())
+            health = await check_health(self._context.etcd, self._health_survey, await self._clock.now())
+        health.notes += await self._purger.notes()
+        return health
 
     async def _tick(self) -> None:
         context = self._context
@@ -140,7 +137,7 @@ class Steward:
 
     async def _purge(self) -> None:
         start = time.monotonic()
-        if self.elected and not await self.purger.run():
+        if self.elected and not await self._purger.run():
             await asyncio.sleep(_rest_since(start, 1))
 
     async def _forget_dropped(self) -> None:
