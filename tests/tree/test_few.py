@@ -19,14 +19,16 @@ def test_every_kernel_and_thread_count_gives_the_same_picks(monkeypatch, objecti
     count = sizes.sum()
     weight = random.lognormal(0, 2, count) * (random.random(count) > 0.1)
     loss = random.random(count, np.float32) ** 0.1 * (random.random(count) > 0.1)
-    groups = few.Groups(Corpus(count, 21)[:count], weight, loss, random.permutation(count), sizes, k)
+    groups = few.Groups(
+        Corpus(count, 21)[:count], weight, loss, random.permutation(count), sizes, k + (sizes - k) // 2, k
+    )
     found = []
     for threads, name in enumerate(KERNELS[:-1], 1):
         monkeypatch.setenv("MEDOID_KERNEL", name)
-        found.append(few.picks(Problem(objective, 0, 3, None, threads), groups).tolist())
+        found.append(few.picks(Problem(objective, 0, 3, None, threads), groups, False).tolist())
     assert all(each == found[0] for each in found)
     rows, picks = np.split(groups.order, sizes.cumsum()), np.split(found[0], k.cumsum())
-    for own, chosen, suits in zip(rows, picks, few.suits(objective, sizes, k), strict=False):
+    for own, chosen, suits in zip(rows, picks, few.suits(objective, sizes, k, False), strict=False):
         assert len(np.intersect1d(own, chosen)) == len(chosen) if suits else (chosen == -1).all()
 
 
@@ -74,3 +76,17 @@ def test_given_points_count_in_their_own_group_only():
     vectors = (np.eye(16)[cluster] + 0.05 * random.normal(size=(3000, 16))).astype(np.float32)
     result = medoid.Points(vectors, attributes={"label": label}).select(4, balance="label", given=[0])
     assert sorted((label[row], cluster[row]) for row in result.ids) == [(0, 1), (0, 2), (1, 0), (1, 1)]
+
+
+@pytest.mark.parametrize(("targets", "k"), [(4, 4), (12, 9), (300, 5), (2500, 5)])
+def test_each_group_with_a_target_is_as_good_as_a_job_of_its_own(targets, k):
+    row, roles = (
+        np.arange(12_000),
+        {"represent": f"row < {2 * targets}", "candidates": f"row >= {2 * targets}"},
+    )
+    points = medoid.Points(Corpus(12_000, 32)[:12_000], attributes={"row": row, "label": row % 2}, threads=2)
+    result = points.select(2 * k, balance="label", **roles)
+    apart = [points.select(k, where=f"label = {label}", **roles) for label in (0, 1)]
+    floor = sum(each.random_value_estimate for each in apart)
+    assert min(result.ids) >= 2 * targets
+    assert result.value - floor >= 0.98 * (sum(each.value for each in apart) - floor)

@@ -143,7 +143,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     if len(wrong := own[(sizes != due * groups["is_whole"].to_numpy())[own]]):
         raise Error(f"a group came with {sizes[wrong[0]]:,} rows where the census counted {due[wrong[0]]:,}")
 
-    found = _in_one_call(job, inputs, rows.vectors, weight, number, groups)
+    found = _in_one_call(job, inputs, rows.vectors, whole, groups)
     tables, numbers = [rows[found].to_table()], [number[found]]
     rest = np.setdiff1d(own, numbers[0])
     places = np.full(len(groups), len(rest))
@@ -177,20 +177,20 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def _in_one_call(
-    job: Job, inputs: Inputs, vectors: np.ndarray, weight: np.ndarray, number: np.ndarray, groups: pa.Table
+    job: Job, inputs: Inputs, vectors: np.ndarray, whole: pa.Table, groups: pa.Table
 ) -> np.ndarray:
     """The picked rows of those groups that need no search of their own."""
-    if has_target(job.request) or not len(number):
-        return np.empty(0, np.int64)
+    number, weight, allowed = (whole[name].to_numpy() for name in ("number", "weight", "allowed"))
     problem, loss = problem_of(job, inputs), np.ones(len(number), np.float32)
     if problem.given is not None:
         related = number, _given_numbers(job, inputs, groups)
         closeness = cover(problem.objective, vectors, problem.given, None, problem.threads, related).closeness
         loss[:] = problem.objective.loss(2 - 2 * closeness if problem.objective.unit else -closeness)
-    order, sizes = problem.shuffled(len(number)), np.bincount(number, minlength=len(groups))
-    order = order[sort_by_cell(number[order], len(groups))]
-    quota = groups["picks"].to_numpy()[sizes > 0]
-    found = few.picks(problem, few.Groups(vectors, weight, loss, order, sizes[sizes > 0], quota))
+    order = problem.shuffled(len(number))
+    order = order[sort_by_cell((2 * number + ~allowed)[order], 2 * len(groups))]
+    sizes, candidates = (np.bincount(each, minlength=len(groups)) for each in (number, number[allowed]))
+    counts = (each[sizes > 0] for each in (sizes, candidates, groups["picks"].to_numpy()))
+    found = few.picks(problem, few.Groups(vectors, weight, loss, order, *counts), has_target(job.request))
     return found[found >= 0]
 
 

@@ -128,9 +128,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         is_whole.append(quota is None)
         sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001
     counts_of = served["rows"].to_numpy(), served["picks"].to_numpy()
-    if not has_target(job.request):
-        is_quick = few.suits(objective_of(job.request), *counts_of) & np.array(is_whole, bool)
-        seconds = np.where(is_quick, few.seconds(*counts_of, dim), seconds)
+    is_quick = few.suits(objective_of(job.request), *counts_of, has_target(job.request))
+    seconds = np.where(is_quick & np.array(is_whole, bool), few.seconds(*counts_of, dim), seconds)
 
     wanted = max(
         min(int(seconds.cumsum()[-1:].sum() / _TASK_SECONDS), _USUAL_TASKS), sent * dim // _TASK_NUMBERS

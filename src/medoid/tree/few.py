@@ -20,9 +20,9 @@ _FLOAT_WORK = 1 << 27  # pairs times dimensions
 _TOLERANCE = 0.05  # of the loss that is left: what rounding to int8 may hide
 
 
-def suits(objective: Objective, rows: np.ndarray, k: np.ndarray) -> np.ndarray:
-    """Marks the groups to try."""
-    return (rows <= _tiny(objective)) | (k <= _MOST_PICKS) & objective.smooth
+def suits(objective: Objective, rows: np.ndarray, k: np.ndarray, has_target: bool) -> np.ndarray:
+    """Marks the groups to try. For a target, plain greedy may lose to the candidates nearest to it."""
+    return np.where(rows <= _tiny(objective), not has_target, (k <= _MOST_PICKS) & objective.smooth)
 
 
 def seconds(rows: np.ndarray, k: np.ndarray, dim: int) -> np.ndarray:
@@ -33,26 +33,26 @@ def seconds(rows: np.ndarray, k: np.ndarray, dim: int) -> np.ndarray:
 
 @dataclass(frozen=True)
 class Groups:
-    """Each group's rows are its candidates and its demand."""
-
     vectors: np.ndarray
     weight: np.ndarray
     loss: np.ndarray
     """Of each vector, before any pick."""
     order: np.ndarray
-    """Rows of those arrays, group after group."""
+    """Rows of those arrays, group after group. Each group's candidates come first."""
     sizes: np.ndarray
+    candidates: np.ndarray
     k: np.ndarray
 
     def only(self, marks: np.ndarray) -> "Groups":
         order = self.order[marks.repeat(self.sizes)]
-        return Groups(self.vectors, self.weight, self.loss, order, self.sizes[marks], self.k[marks])
+        counts = self.sizes[marks], self.candidates[marks], self.k[marks]
+        return Groups(self.vectors, self.weight, self.loss, order, *counts)
 
 
-def picks(problem: Problem, groups: Groups) -> np.ndarray:
+def picks(problem: Problem, groups: Groups, has_target: bool) -> np.ndarray:
     """Each group's k rows in turn, best first. They are all -1 if the group needs a search of its own."""
     objective, sizes = problem.objective, groups.sizes
-    found, is_open = np.full(groups.k.sum(), -1), suits(objective, sizes, groups.k)
+    found, is_open = np.full(groups.k.sum(), -1), suits(objective, sizes, groups.k, has_target)
     is_large = (sizes > _TINY_ROWS) | (sizes * sizes * groups.vectors.shape[1] > _FLOAT_WORK)
     if (marks := is_open & is_large & objective.smooth).any():
         space = Space.around(groups.vectors, objective.unit)
@@ -75,7 +75,7 @@ def _in_space(problem: Problem, groups: Groups, space: Space) -> tuple[np.ndarra
     parameter = min(max(objective.gamma, 1e-37), 1e38) if isinstance(objective, Rbf) else objective.reach
     found, left = np.empty(pick_start[-1], np.int64), np.empty(len(groups.k))
     loops(_loops.portable).few_picks(
-        *(*codes.arrays, weight, loss, row_start, pick_start),
+        *(*codes.arrays, weight, loss, row_start, groups.candidates, pick_start),
         *(native_form(objective)[0], parameter, _tiny(objective), TUNING.rows_per_hub * TUNING.safe_share),
         *(problem.salt(1) / 2**24, found, left, problem.threads),
     )

@@ -26,16 +26,10 @@ def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarr
         np.append(0, each.at_stake).cumsum(dtype=np.float64)[-1]
         for each in (others, others.served(rows.codes[:k], threads)[0])
     )
-    care = Evidence(objective, k, 1 - after / before if before else 1).care()  # by what random picks earn
+    # By what random picks earn. A hurried search would miss some hubs.
+    if not Evidence(objective, k, 1 - after / before if before else 1).is_safe:
+        return None
     found = greedy(
-        rows.codes,
-        demand,
-        objective,
-        k,
-        is_paired=True,
-        improve=True,
-        care=care,
-        effort=effort,
-        threads=threads,
+        rows.codes, demand, objective, k, is_paired=True, improve=True, effort=effort, threads=threads
     )
     return order[found.index]

@@ -1,4 +1,5 @@
-// A few picks for each of many groups, in one call. A group's rows are both its candidates and its demand.
+// A few picks for each of many groups, in one call. A group's rows are its demand, and the first of them, or all,
+// its sites: those that can be picked.
 //
 // A tiny group gets plain greedy. In a larger one, greedy on random rows gives a start. Then each pick makes way
 // for a better row near its cell's centre, and a sweep of all rows looks for any that the picks leave much to gain.
@@ -108,9 +109,12 @@ struct Left {
 template <class Code>
 class Group {
  public:
-  Group(const Codes<Code>& rows, const float* weight, const float* opening, Loss loss, int64_t k, double phase)
-      : rows_(rows), weight_(weight), opening_(opening), loss_(loss), k_(k), phase_(phase), stake_(rows.rows) {
+  Group(const Codes<Code>& rows, int64_t sites, const float* weight, const float* opening, Loss loss, int64_t k,
+        double phase)
+      : rows_(rows), sites_(rows.values, rows.scale, rows.norm, sites, rows.width), weight_(weight), opening_(opening),
+        loss_(loss), k_(k), phase_(phase), stake_(rows.rows) {
     for (int64_t row = 0; row < rows.rows; row++) stake_[row] = double(weight[row]) * opening[row];
+    live_ = std::count_if(stake_.begin(), stake_.end(), [](double stake) { return stake > 0; });
   }
 
   struct Found {
@@ -118,13 +122,13 @@ class Group {
     double left;  // about the weighted loss after them
   };
 
-  Found plain_greedy() { return found(spread(rows_.rows), draw(rows_.rows)); }
+  Found plain_greedy() { return found(spread(sites_.rows), draw(live_)); }
 
   // No picks if they earn so little that a hub could hide from the sample, or if sweeps keep finding hubs.
   Found search(double rows_per_hub) {
     favour_unserved();
     const int64_t size = kSample(k_);
-    const Demand<Code> sample = draw(rows_.rows > 2 * size ? size : rows_.rows), few = draw(kStartRows(k_));
+    const Demand<Code> sample = draw(live_ > 2 * size ? size : live_), few = draw(kStartRows(k_));
     Rows picks;
     double least = kInfinity;
     for (int start = 0; start < (k_ > 1 ? std::clamp<int64_t>(kStartPicks / k_, 1, kStarts) : 1); start++) {
@@ -134,7 +138,7 @@ class Group {
     const double whole = total(sample, sample.opening);
     for (int sweeps = 0; sweeps < kSweeps; sweeps++) {
       const double needed = least < whole ? rows_per_hub * k_ * whole / (whole - least) : kInfinity;
-      if (needed > size && rows_.rows > size) break;
+      if (needed > size && live_ > size) break;
       const Rows newcomers = sweep(picks, draw(std::min<double>(needed, size)));
       // If no row would add more than an average pick gains, no k rows gain twice as much as these.
       const Sums left = left_by(newcomers, sample, served(picks, sample));
@@ -158,19 +162,24 @@ class Group {
 
   double next_phase() { return phase_ += 0.6180339887498949, phase_ -= std::floor(phase_); }
 
-  // At most so many rows, evenly spaced.
+  // At most so many sites, evenly spaced.
   Rows spread(int64_t count) {
-    Rows rows(std::min(count, rows_.rows));
-    const int64_t shift = count < rows_.rows ? next_phase() * rows_.rows : 0;
-    for (size_t i = 0; i < rows.size(); i++) rows[i] = (i * rows_.rows + shift) / rows.size();
+    Rows rows(std::min(count, sites_.rows));
+    const int64_t shift = count < sites_.rows ? next_phase() * sites_.rows : 0;
+    for (size_t i = 0; i < rows.size(); i++) rows[i] = (i * sites_.rows + shift) / rows.size();
     return rows;
   }
 
   // Drawn, so that small clusters are among them. But too few rows may have anything at stake.
   Rows start_sites() {
-    const Rows drawn = draw(kStartSites(k_)).numbers, even = spread(k_);
-    Rows sites;
-    std::set_union(drawn.begin(), drawn.end(), even.begin(), even.end(), std::back_inserter(sites));
+    const Demand<Code> drawn = draw(kStartSites(k_));
+    Rows sites = drawn.numbers;
+    if (Losses distance(sites.size()); sites_.rows < rows_.rows)
+      scan<Nearest>(drawn.rows.codes(), sites_, 1, sites.data(), distance.data());
+    for (int32_t site : spread(k_)) sites.push_back(site);
+    std::sort(sites.begin(), sites.end());
+    sites.erase(std::unique(sites.begin(), sites.end()), sites.end());
+    if (sites[0] < 0) sites.erase(sites.begin());  // for a row that is infinitely far from all
     return sites;
   }
 
@@ -184,7 +193,7 @@ class Group {
   // About so many rows, or all that have something at stake: a systematic draw, like that of demand.py.
   Demand<Code> draw(int64_t count) {
     double gap = 0;
-    if (std::count_if(stake_.begin(), stake_.end(), [](double stake) { return stake > 0; }) > count)
+    if (live_ > count)
       for (double wider = kInfinity; !gap || gap < 0.97 * wider;) {
         wider = gap ? gap : wider;
         double rest = 0;
@@ -274,8 +283,8 @@ class Group {
 
   // The rows that would add most to the picks.
   Rows sweep(const Rows& picks, const Demand<Code>& demand) {
-    const Sums left = left_by(rows_, demand, served(picks, demand));
-    Rows best = spread(rows_.rows);
+    const Sums left = left_by(sites_, demand, served(picks, demand));
+    Rows best = spread(sites_.rows);
     const auto end = best.begin() + std::min<size_t>(kNewcomers, best.size());
     std::partial_sort(best.begin(), end, best.end(),
                       [&](int32_t a, int32_t b) { return std::pair(left[a], a) < std::pair(left[b], b); });
@@ -309,10 +318,10 @@ class Group {
 
   // Each pick in turn makes way for the best of the rows near its centre and the newcomers. Returns what is left.
   double recentre(Rows& picks, const Demand<Code>& demand, const Rows& newcomers = {}) const {
-    const int64_t each = std::min(kNear, rows_.rows);
+    const int64_t each = std::min(kNear, sites_.rows);
     Rows near(k_ * each);
     Losses distance(near.size());
-    scan<Top>(centres(picks, demand).codes(), rows_, 1, each, near.data(), distance.data());
+    scan<Top>(centres(picks, demand).codes(), sites_, 1, each, near.data(), distance.data());
 
     std::vector<Losses> by_later(k_, demand.opening);
     for (int64_t slot = k_ - 1; slot; slot--) by_later[slot - 1] = served({picks[slot]}, demand, by_later[slot]);
@@ -331,10 +340,11 @@ class Group {
     return total(demand, by_earlier);
   }
 
-  const Codes<Code> rows_;
+  const Codes<Code> rows_, sites_;
   const float *weight_, *opening_;
   const Loss loss_;
   const int64_t k_;
+  int64_t live_;  // rows with something at stake
   double phase_;  // from 0 to 1: where the next draw starts
   Sums stake_;    // what rows are drawn by
 };
@@ -343,23 +353,24 @@ class Group {
 // numbers of its picks, best first, or -1 if the search gave up. Groups of up to `tiny` rows get plain greedy.
 template <class Code>
 void few_picks(In<Code, 2> values, In<float> scale, In<float> norm, In<float> weight, In<float> opening,
-               In<int64_t> row_start, In<int64_t> pick_start, int kind, double parameter, int64_t tiny,
-               double rows_per_hub, double phase, Out<int64_t> picks, Out<double> left, int threads) {
+               In<int64_t> row_start, In<int64_t> sites, In<int64_t> pick_start, int kind, double parameter,
+               int64_t tiny, double rows_per_hub, double phase, Out<int64_t> picks, Out<double> left, int threads) {
   const Codes<Code> all(values, scale, norm);
   const int64_t groups = int64_t(row_start.size()) - 1;
   require(int64_t(weight.size()) == all.rows && opening.size() == weight.size(), "wrong demand");
   require(groups >= 0 && pick_start.size() == row_start.size() && !row_start(0) && !pick_start(0) &&
               row_start(groups) == all.rows && pick_start(groups) == int64_t(picks.size()), "wrong groups");
-  require(int64_t(left.size()) == groups && kind >= 0 && kind <= 2 && phase >= 0 && phase < 1, "wrong arguments");
+  require(int64_t(left.size()) == groups && sites.size() == left.size(), "one of each for each group");
+  require(kind >= 0 && kind <= 2 && phase >= 0 && phase < 1, "wrong arguments");
   for (int64_t group = 0; group < groups; group++) {
     const int64_t k = pick_start(group + 1) - pick_start(group);
-    require(k >= 1 && k <= row_start(group + 1) - row_start(group), "from one pick to one for each row");
+    require(k >= 1 && k <= sites(group) && sites(group) <= row_start(group + 1) - row_start(group), "wrong counts");
   }
   parallel(groups, threads, [&](Tasks& tasks) {
     for (int64_t group; tasks.next(group);) {
       const int64_t first = row_start(group), k = pick_start(group + 1) - pick_start(group);
       const Codes<Code> rows(all.row(first), all.scale + first, all.norm + first, row_start(group + 1) - first, all.width);
-      Group<Code> one(rows, &weight(first), &opening(first), {Loss::Kind(kind), float(parameter)}, k, phase);
+      Group<Code> one(rows, sites(group), &weight(first), &opening(first), {Loss::Kind(kind), float(parameter)}, k, phase);
       const auto found = rows.rows <= tiny ? one.plain_greedy() : one.search(rows_per_hub);
       for (int64_t i = 0; i < k; i++) picks(pick_start(group) + i) = found.picks.empty() ? -1 : first + found.picks[i];
       left(group) = found.left;
