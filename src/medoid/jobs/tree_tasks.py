@@ -18,7 +18,7 @@ from medoid.kernels.codes import Space
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import HASH, VECTOR, to_matrix
-from medoid.tree import by_hash, by_region, copies, edges, finalists, merge, root, wire
+from medoid.tree import by_hash, by_region, copies, edge_wire, edges, finalists, merge, root, wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.evidence import Evidence
 from medoid.tree.frame import Frame
@@ -104,18 +104,19 @@ def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
     _check(order.intake, len(candidates), len(sample))
     demand, judges = merge.apart(sample, order.is_home)
     care = Evidence(problem.objective, problem.k, order.earned).care(order.part)
-    offers, worth = merge.offers(
-        problem, candidates, demand, order.offers, order.first, order.bar, care, order.room > 0
-    )
+    wanted = merge.Wanted(order.offers, order.first, order.bar, has_edges=order.room > 0)
+    offers, worth = merge.offers(problem, candidates, demand, wanted, care)
     worth, counts = (worth / order.unit).astype("<f4"), _NONE
     table = candidates[offers.picks.index].to_table().append_column("worth", pa.array(worth))
     if order.room:
         as_searched = replace(problem, objective=offers.objective)
-        found = edges.edges_of(as_searched, offers.codes, offers.sample, order.room)
-        counts, losses = found.counts, wire.shorten(found.gains * np.float32(-found.unit / order.unit))
+        found = edges.edges_of(
+            as_searched, offers.codes, offers.sample, order.room, is_careful=care is not None
+        )
+        counts, gains = found.counts, found.gains * np.float32(found.unit / order.unit)
         packed = encode_table(wire.Packer(candidates, judges, 8).buckets([_NONE], sample_at=0))
-        table = table.append_column("rows", wire.blobs(found.rows, counts))
-        table = table.append_column("losses", wire.blobs(losses, counts))
+        for name, column in edge_wire.columns(counts, found.rows, gains).items():
+            table = table.append_column(name, column)
         # The root always takes the first offer.
         table = table.append_column(
             "judges", pa.array([bytes(packed)] + [b""] * (len(table) - 1), pa.large_binary())
@@ -166,10 +167,8 @@ def _after_mergers(
     tables = [pull[0] for pull in inputs.pulled[: order.mergers]]
     table = pa.concat_tables(tables)
     offers, by_worth = Candidates.of(table), np.argsort(-table["worth"].to_numpy(), kind="stable")
-    if "rows" in table.column_names:
-        pieces = [wire.unblob(each["rows"], "<u4") for each in tables]
-        rows, counts = (np.concatenate(part) for part in zip(*pieces, strict=True))
-        losses = wire.lengthened([wire.unblob(each["losses"], "<u2")[0] for each in tables], problem.threads)
+    if "judges" in table.column_names:
+        counts, rows, losses = edge_wire.edges_in(tables, problem.threads)
         _check(order.intake, len(offers), len(rows))
         picks = edges.choose(problem, counts, rows, losses, by_worth)
         packed = pa.concat_tables(decode_table(each["judges"][0].as_py()) for each in tables)

@@ -8,14 +8,18 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from medoid.greedy.cells import Cells
 from medoid.greedy.demand import Demand, Residual
 from medoid.greedy.sparse import Graph, gain_graph, lazy_greedy, swapped
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels.codes import Codes, scramble
+from medoid.kernels.search import Probes
 from medoid.tree.coreset import Role, Sample
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
 _GROWTH = 4
+_SITES_PER_CELL = 64
 _SPARSE = 2  # numbers for each edge, past which the root numbers the rows anew
 
 
@@ -29,12 +33,16 @@ class Edges:
     unit: float
 
 
-def edges_of(problem: Problem, sites: Codes, sample: Sample, room: int) -> Edges:
+def edges_of(problem: Problem, sites: Codes, sample: Sample, room: int, is_careful: bool) -> Edges:
     threads, number = problem.threads, sample.rows["number"]
     near, unit = Residual.of(
         Demand(sample.codes, sample.rows["weight"], sample.rows["ceiling"]), problem.objective
     )
-    near, graph = _graph(sites, near, number, room, threads)
+    probes, share = None, TUNING.edge_pairs / len(sites)
+    if share < GREEDY.dense_share and problem.objective.smooth and not is_careful and near.urn.count:
+        cells = Cells.of(sites, len(sites) // _SITES_PER_CELL + 1, threads, TUNING.edge_pairs * len(near))
+        probes = cells.probes(near, share, GREEDY.leeway, threads)
+    near, graph = _graph(sites, near, number, room, probes, threads)
     # Whichever offer comes first in a cluster is sure to be taken, so the best ones must come first.
     best = lazy_greedy(graph, near, len(sites) // 4, np.arange(len(sites)), hasty=True, threads=threads).index
     order, private = np.append(best, np.delete(np.arange(len(sites)), best)), np.empty(len(sites))
@@ -50,12 +58,12 @@ def edges_of(problem: Problem, sites: Codes, sample: Sample, room: int) -> Edges
 
 
 def _graph(
-    sites: Codes, near: Residual, number: np.ndarray, room: int, threads: int
+    sites: Codes, near: Residual, number: np.ndarray, room: int, probes: Probes | None, threads: int
 ) -> tuple[Residual, Graph]:
     """The edges below the rows' ceilings. If there are too many, the rows are thinned alike in every
     region.
     """
-    times, probes = 1, None
+    times = 1
     while (graph := gain_graph(sites, near, room + len(sites), probes, threads)) is None:
         times *= 2
         loss = np.where(scramble(number) % np.uint64(times) == 0, near.loss, 0)
@@ -103,7 +111,7 @@ def choose(
     graph, size = Graph(ends - counts, ends, rows.view(np.int32), losses), size + len(counts)
     nowhere = Codes(np.empty((size, 0), np.int8), *np.empty((2, 0), np.float32))
     residual, _ = Residual.of(Demand(nowhere, loss=np.zeros(size, np.float32)), problem.objective)
-    swaps = len(rows) <= TUNING.most_swapped_edges
+    swaps = len(rows) <= TUNING.most_swapped_edges and problem.k <= TUNING.most_swapped_picks
     rank = np.argsort(by_worth)
     picks = lazy_greedy(
         graph, residual, problem.k, rank, consume=not swaps, hasty=True, owners=False, threads=problem.threads

@@ -57,7 +57,7 @@ def coreset(
     opening, unit, space = problem.fitted_opening(vectors, weight, shared)
     left = float(opening.at_stake.cumsum(dtype=np.float64)[-1]) if len(vectors) else 0.0
 
-    seeds = min(k, len(vectors)) // TUNING.picks_per_seed
+    seeds = _seed_count(min(k, len(vectors)))
     greedy = LeafGreedy(problem, opening, quota.leaves, seeds)
     # With few picks a longer trial is cheap, and fewer leaves search for hubs by bad luck.
     trial = max(TUNING.trial_rows, min(len(vectors) // 64, _TRIAL_PAIRS // k))
@@ -100,6 +100,11 @@ def coreset(
     is_rough = is_fine and evidence.is_safe and problem.objective.smooth
     bits = _fewest_bits(near, opening, chosen) if is_rough else 8
     return Coreset(picks, finalist, Sample(codes, wire, rows), bits, evidence, left * unit)
+
+
+def _seed_count(k: int) -> int:
+    few, many = TUNING.picks_per_seed
+    return min(max(k - TUNING.unseeded_picks, 0) // few, max(k // many, TUNING.many_seeds))
 
 
 def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:

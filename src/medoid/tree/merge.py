@@ -1,6 +1,7 @@
 """The middle level: greedy on the leaves' picks of one region, or on a random part of them."""
 
-from dataclasses import replace
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -29,49 +30,61 @@ def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
     return demand, sample[order[is_judge & is_home]]
 
 
-def offers(
-    problem: Problem,
-    candidates: Candidates,
-    sample: Sample,
-    count: int,
-    first: int,
-    bar: float,
-    care: Care | None,
-    has_edges: bool,
-) -> tuple[Solution, np.ndarray]:
-    """`count` picks or, while the last is worth more than `bar`, more. And what each is worth, which never
-    rises.
+@dataclass(frozen=True)
+class Wanted:
+    count: int
+    """Offers or, while the last is worth more than `bar`, more."""
+    first: int
+    """About so many will be taken."""
+    bar: float
+    has_edges: bool
 
-    The root takes a prefix, so an offer is worth as much as any after it. About `first` will be taken.
+
+def offers(
+    problem: Problem, candidates: Candidates, sample: Sample, wanted: Wanted, care: Care | None
+) -> tuple[Solution, np.ndarray]:
+    """And what each is worth, which never rises. The root takes a prefix, so an offer is worth as much as any
+    after it.
     """
+    is_plain = care is None and problem.objective.smooth
+    effort = _effort(problem, len(candidates) / max(wanted.count, 1), wanted.has_edges, is_plain)
 
     def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
-        if has_edges and care is None and objective.smooth:
-            # Other regions serve these rows too. The edges still tell the root what a cluster is worth.
-            rows = sample.rows
-            phantom = rows["phantom"] * np.where(rows["role"] == Role.HOME, TUNING.home_phantom, 1).astype(
-                "f4"
-            )
-            demand = replace(demand, loss=np.minimum(rows["opening"], phantom))
-        wanted, effort = (
-            count,
-            TUNING.merger_effort * (1 if has_edges or problem.k > TUNING.small_pool else 2),
-        )
         search = partial(greedy, objective=objective, effort=effort, care=care, threads=problem.threads)
-        head, rest = (
-            search(codes, demand, k=0 if objective.smooth else min(first, count)),
-            np.arange(len(codes)),
-        )
-        if len(head.index):
-            # Under a threshold the first picks are the ones that count, and a long search hurries over them.
-            rest = np.delete(rest, head.index)
-            codes, demand = codes[rest], replace(demand, loss=head.loss)
-        while True:
-            more = search(codes, demand, k=wanted - len(head.index))
-            picks = head.then(replace(more, index=rest[more.index]))
-            if len(picks.index) >= min(problem.k, len(candidates)) or picks.gain[-1] <= bar:
-                return picks
-            wanted = min(_GROWTH * wanted, problem.k)
+        if wanted.has_edges and is_plain:
+            demand = replace(demand, loss=_served_elsewhere(sample.rows))
+        if objective.smooth:
+            return enough(lambda count: search(codes, demand, k=count))
+        # Under a threshold the first picks are the ones that count, and a long search hurries over them.
+        head = search(codes, demand, k=min(wanted.first, wanted.count))
+        rest = np.delete(np.arange(len(codes)), head.index)
+        others, left = codes[rest], replace(demand, loss=head.loss)
 
-    found = solve(problem, candidates, sample, count, run, head=-(-first // 2))
+        def after_head(count: int) -> Picks:
+            more = search(others, left, k=count - len(head.index))
+            return head.then(replace(more, index=rest[more.index]))
+
+        return enough(after_head)
+
+    def enough(make: Callable[[int], Picks]) -> Picks:
+        picks = make(wanted.count)
+        while len(picks.index) < min(problem.k, len(candidates)) and picks.gain[-1] > wanted.bar:
+            picks = make(min(_GROWTH * len(picks.index), problem.k))
+        return picks
+
+    found = solve(problem, candidates, sample, wanted.count, run, head=-(-wanted.first // 2))
     return found, np.maximum.accumulate(found.picks.gain[::-1])[::-1]
+
+
+def _effort(problem: Problem, choice: float, has_edges: bool, is_plain: bool) -> float:
+    """`choice` is the candidates for each offer."""
+    usual = TUNING.merger_effort
+    if not has_edges and problem.k <= TUNING.small_pool:
+        return usual if is_plain and problem.k <= TUNING.quick_picks else 2 * usual
+    return min(max(choice / TUNING.wide_choice, usual / 2), usual) if is_plain and has_edges else usual
+
+
+def _served_elsewhere(rows: np.ndarray) -> np.ndarray:
+    """Other regions serve these rows too. The edges still tell the root what a cluster is worth."""
+    stretch = np.where(rows["role"] == Role.HOME, TUNING.home_phantom, 1).astype(np.float32)
+    return np.minimum(rows["opening"], rows["phantom"] * stretch)

@@ -84,12 +84,12 @@ def _refined(pool: Codes, demand: Demand, opening: Residual, k: int, threads: in
     picks = greedy(pool, demand, opening.objective, k, effort=TUNING.first_effort, threads=threads)
     if picks.is_exact or not opening.urn.count or k >= len(pool):
         return picks
-    rows = min(_refined_rows(pool), TUNING.least_edges * k // (TUNING.refined_depth * len(pool)) * 3 // 2)
+    rows = min(_refined_rows(pool), TUNING.refined_edges * k // (TUNING.refined_depth * len(pool)) * 3 // 2)
     sample = opening.take(*opening.urn.draw(rows))
     # Some other pick will serve a row about as well as the furthest of these. Only what beats that counts.
     distance = search.top(sample.codes, pool[picks.index], TUNING.refined_depth, threads)[1][:, -1]
     sample = replace(sample, loss=np.minimum(sample.loss, opening.objective.loss(distance)))
-    if (graph := gain_graph(pool, sample, 3 * TUNING.least_edges, None, threads)) is None:
+    if (graph := gain_graph(pool, sample, 3 * TUNING.refined_edges, None, threads)) is None:
         return picks
     index = swapped(graph, sample, picks.index, TUNING.swap_passes + 1, threads)
     index = np.append(

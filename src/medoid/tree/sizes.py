@@ -53,7 +53,7 @@ class Sizes:
     @property
     def rows(self) -> int:
         """The sampled demand, unless hubs call for more."""
-        small = min(TUNING.small_rows_per_pick * self.k, TUNING.small_rows)
+        small = min(TUNING.small_rows_per_pick[self.k > TUNING.quick_picks] * self.k, TUNING.small_rows)
         return max(
             min(
                 TUNING.rows_per_pick * self.k,
@@ -67,13 +67,14 @@ class Sizes:
     @property
     def pool(self) -> int:
         """By region: the offers that the root takes."""
-        small = max(min(TUNING.small_pool_per_pick * self.k, TUNING.small_pool), TUNING.least_pool)
+        most = TUNING.small_pool if self.k > TUNING.quick_picks else TUNING.quick_pool
+        small = max(min(TUNING.small_pool_per_pick * self.k, most), TUNING.least_pool)
         return min(self.capacity, max(int(TUNING.pool_per_pick * self.k), small))
 
     @property
     def edges(self) -> int:
         """By region: the edges that come with the pool."""
-        return max(TUNING.edges_per_pick * self.k, TUNING.least_edges)
+        return max(int(TUNING.edges_per_row * min(self.rows, int(self.shares.sum()))), TUNING.least_edges)
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""
@@ -133,8 +134,9 @@ class Sizes:
 
     @property
     def _least_mergers(self) -> int:
-        """A merger compares every offer with every row to list the edges, so its offers must be few."""
+        """Listing the edges is much work, and all cores should share it."""
         most = cell_count(int(self.shares.sum()), self.dim) // TUNING.cells_per_region
+        most = min(most, max(TUNING.regions_per_leaf * len(self.shares), TUNING.few_regions))
         return max(
             TUNING.regions[0], min(self.k // TUNING.picks_per_region, most) * self.needs_edges(self.rows)
         )

@@ -26,7 +26,9 @@ class Tuning:
     """Sampled demand. For the same bytes, 200 with fewer visits lose 0.005 of the gap."""
     least_rows_per_pick: int = 64
     """Half of a small snapshot does for a sample, unless that is less than this."""
-    small_rows_per_pick: int = 800
+    quick_picks: int = 1000
+    """Up to here users expect an answer at once. The root then gets less, for 0.005 of the gap."""
+    small_rows_per_pick: tuple[int, int] = (400, 800)
     small_rows: int = 2_000_000
     """More demand, for up to 0.01 of the gap, as long as it comes to no more than this."""
     least_rows: int = 131_072
@@ -43,8 +45,13 @@ class Tuning:
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 
     # A leaf's greedy.
-    picks_per_seed: int = 4
-    """Random picks stand in for the other leaves' picks. More of them would hide real hubs."""
+    picks_per_seed: tuple[int, int] = (3, 8)
+    many_seeds: int = 2048
+    """Random picks stand in for the other leaves' picks. More of them would hide real hubs and, past so many,
+    leave a share too few rows to judge by.
+    """
+    unseeded_picks: int = 16
+    """Among so few, a random one would make the leaf's own set look poor."""
     seed_copies: int = 32
     """Seeds hide their own clusters, so the leaves send this many leaves' worth of them."""
     leaf_pairs: tuple[int, int] = (400, 5000)
@@ -95,39 +102,49 @@ class Tuning:
     """If the root gets edges. Larger regions take longer to list them, and smaller ones lose at the
     borders.
     """
+    regions_per_leaf: int = 3
+    few_regions: int = 24
+    """Few leaves mean few cores, for which more regions are only more visits."""
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
     root_rows: int = 2_200_000
     """The largest sample that a root searches itself. For a larger one the mergers list the edges."""
-    root_picks: int = 12_000
-    """With more, the root has no time to search the sample well, however small it is."""
+    root_picks: int = 3000
+    """From about here edges do as well as the sample, and the root takes a third of the time."""
     pool_per_pick: float = 2.5
     """Offers that the root takes. At 1.7 it loses 0.008 of the gap, and at 3.5 it gains 0.001."""
     small_pool_per_pick: int = 24
     small_pool: int = 20_000
+    quick_pool: int = 8000
     least_pool: int = 4096
     """A small job can afford more."""
-    offers_per_place: float = 2.5
+    offers_per_place: float = 2
     """A region may deserve far more of the pool than its due."""
     least_offers: int = 256
     """For each merger, unless k is less."""
     merger_effort: float = 0.5
-    """Twice the effort gains 0.002 of the gap if the root has the sample, and is then spent. Else nothing."""
+    """Twice the effort gains 0.002 of the gap if the root has the sample. Else nothing."""
+    wide_choice: int = 64
+    """Candidates for each offer, at an effort of 1. With few, half the usual effort finds as much."""
     first_effort: float = 0.2
     refined_depth: int = 4
+    refined_edges: int = 24_000_000
     refined_pairs: int = 1 << 34
     """A root with a small pool starts roughly, and swaps among all that beat a row's fourth pick. That gains
     0.01 of the gap over a full search of the same cost."""
-    edges_per_pick: int = 850
-    """In the root's graph. This sets how long the root takes."""
-    least_edges: int = 24_000_000
-    """A smaller job can afford more for each pick."""
+    edges_per_row: float = 5.7
+    """In the root's graph. This sets how long the root takes. At the main job 4 lose 0.005 of the gap."""
+    least_edges: int = 22_000_000
+    """A smaller job can afford more for each row."""
+    edge_pairs: int = 1000
+    """Offers that a row meets when the edges are listed. Half as many lose 0.003 of the gap."""
     phantom_picks: float = 1.0
     """A visitor counts as served so well elsewhere that it has this many picks to gain from."""
     home_phantom: float = 1.1
     """Times that loss, where a region's own rows start if the root gets edges. It gains 0.005 of the gap."""
     swap_passes: int = 3
     most_swapped_edges: int = 26_000_000
+    most_swapped_picks: int = 20_000
     """Swaps gain at most 0.005 of the gap, and take twice as long as greedy."""
 
     # The finalists.
