@@ -28,13 +28,40 @@ k = 500 reached 0.997 of the plain job's gain, and with k = 20,000 it reached 0.
   | 12,000, 50 | 336 | 161, 0.997 | 94, 0.984 | 91, 0.963 |
   | 60,000, 10 | 752 | 243, 0.959 | 149, 0.936 | 103, 0.929 |
 
-- Greedy on the whole matrix takes 0.1 ms for 30 rows and 1.3 ms for 500, where the graph takes 1.1 and 4.4.
 - A wrong guess: falling back on the root's search when picks earn little. Two picks always earn little, so the largest groups ran three
-  searches, and 100,000 rows took 4.0 CPU s in place of 0.8. The one search now gets its care beforehand.
+  searches, and 100,000 rows took 4.0 CPU s in place of 0.8.
 - Another: that CPU time tells the wall time. On a quiet 32-core machine, 1,000 groups in 100,000 rows took 4.1 s against the plain
   job's 1.5 s, with half of its CPU time, because threads passed the GIL at every small call. Letting one thread at a time work on tiny
   groups took a busier machine from 5.5 s to 2.4 s, beside 3.4 s for the plain job. Groups of thousands of rows still contend: 700 of
-  them took 29 s against 12.7 s. A native loop over groups would end that.
+  them took 29 s against 12.7 s.
+
+## Many groups in one call
+
+With 365 groups in 10M rows and k = 1,000, quotas took 2.8 times the plain job. The GIL was blamed, but CPU time alone was 149 s against 48: greedy's
+shortlist, cells, graph and polish took 390 ms to find three picks. So batching the same search would not have done.
+
+`few.cpp` is a search made for a few picks, and it takes all of a task's groups at once. It needs one kernel: for each of some rows, the loss that would
+be left if it were picked. Greedy on random rows gives a start. Lloyd's rounds then show where better picks lie, since under a smooth objective the best
+row for a cell is near its mean, and a mean has far less noise than a sample's verdict on every row. Each pick makes way for the best of the 31 rows near there.
+The exact pass also takes the groups in one call, where it had made one for each group in each partition. The job now takes 23 CPU s, and its value is higher.
+
+Gap closed against a job for each group, on slices of the corpus with 32 dimensions, and CPU ms for a group:
+
+| rows, k | 27,000, 3 | 4,000, 10 | 12,000, 50 | 60,000, 10 | 330,000, 10 | 60,000, 60 |
+|---|---|---|---|---|---|---|
+| in NumPy: one round, 8 rows near each centre | 0.991 | 0.963 | 0.928 | 0.950 | 0.948 | 0.880 |
+| three rounds, 16 rows | 0.998 | 0.989 | 0.980 | 0.982 | 0.985 | 0.933 |
+| native: 31 rows, a sweep, a sample of 8,192 | 0.981, 17 | 0.983, 9 | 0.993, 127 | 1.007, 33 | 0.963, 95 | 0.990, 426 |
+| a sample of 16,384, up to three larger starts (about as built) | 1.003, 29 | 0.991, 26 | 0.996, 179 | 0.999, 99 | 0.999, 152 | 0.995, 527 |
+
+- Past 64 picks it is no quicker than greedy, which therefore stays. Thresholds keep greedy too, at 1.2 times the plain job's CPU time (2M rows, 73 groups).
+- On the other generated shapes and on Fashion-MNIST's pixels, under cosine and rbf, it closed 0.978 to 1.04. On uniform data, which has no means to find, 0.91 to 1.08.
+- Half of greedy: a sweep tries every row on a sample in which a hub has dozens of rows. If none would add more than an average pick gains, no set gains twice as much.
+  If the picks earn too little for such a sample, the group gets a root's full search. The hurried greedy, tried there first, missed one hub in eight.
+- A start among uniformly drawn rows missed one of seven small clusters beside a huge one. Its rows are now drawn by what random picks leave.
+- One int8 space serves all of a task's groups, since fitting one for each is Python again. A group for which it proves too coarse is searched again in float32.
+- Groups with a target had a root's search each: 62 CPU s at 2M rows and 73 groups, against 11 without quotas. In the one call they take 2.0.
+- A trap: a C++ `float` parameter made nanobind try its conversions, and so pass float32 codes to the int8 overload. Cosine's 2.0 needed none, and hid it.
 
 ## Targets
 
