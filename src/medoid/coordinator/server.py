@@ -12,7 +12,7 @@ from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.jobs.queries import Queries
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
-from medoid.coordinator.memory import keep_freed_pages
+from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.steward.steward import Steward
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
@@ -42,6 +42,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),
             queries.sites.run(),
+            collect_seldom(),
             data.background(),
             steward.run(),
             api.run(),
