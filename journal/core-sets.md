@@ -147,7 +147,7 @@ listing then took four times version 1's mergers, so regions also follow k. And 
 | 3.6M, 50,000, 72 | 2,492,222 | 2,498,400 | not taken, 120 to 150 |
 
 The ranges run from many regions to eight; the setting kept lies between. **With few rows a pick this tree is slower than shuffling
-every row,** and that is the next thing to mend: the edges are listed by comparing all pairs, where cells would skip most.
+every row,** and that was the next thing to mend ([cheaper-tree.md](cheaper-tree.md)).
 
 ## What it costs elsewhere
 

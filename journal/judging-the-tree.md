@@ -128,6 +128,17 @@ Where a hub has only a few rows this gives up recall, and the trace says so. No 
 uniform rows. The time stays large. Scaled from 8M rows, `coverage` 0.7 takes some 30,000 CPU s, and by its pairs `cosine` at 768
 dimensions takes over 100,000. A leaf then holds up to twice the memory that its task declares, since the plan cannot know beforehand.
 
+A note in the trace does not keep a promise, so we measured where half of greedy ends. 100,000 rows, k = 100, a task's memory cut down:
+
+| share of a hub's rows that meet it | 0.49 | 0.32 | 0.22 | 0.13 | 0.06 |
+|---|---|---|---|---|---|
+| stars of 3 | 0.81 | 0.60 | 0.47 | 0.42 | 0.34 |
+| stars of 5 | 0.90 | 0.67 | 0.51 | 0.30 | 0.26 |
+| stars of 20, decoys of 6 | 0.90 | 0.66 | 0.53 | 0.45 | 0.40 |
+| stars of 40 | 1.00 | 1.00 | 0.98 | 0.92 | 0.72 |
+
+By hash, stars of 5 gave 0.74 at 0.35 and 0.59 at 0.26. **Below a third the job is now refused.** Every job in the table above is over that.
+
 ## The two trees, on held-out data
 
 | | jobs | median | under 0.90 | worst |

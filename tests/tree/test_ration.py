@@ -1,10 +1,11 @@
-"""A search for hubs that outgrows a task's memory is cut to fit. It is not refused, and it is not quiet."""
+"""A search for hubs that outgrows a task's memory is cut to fit, or refused if half of greedy needs more."""
 
 from dataclasses import replace
 
 import pytest
 
 from bench.generators.traps import Recipe, Trap
+from medoid.errors import TooLarge
 from medoid.jobs import plan
 from medoid.tree import costs
 
@@ -34,10 +35,19 @@ def test_large_hubs_are_found_in_a_thinner_sample(monkeypatch, routing):
     assert SHORTFALL not in reasons
 
 
-def test_the_trace_says_when_small_hubs_may_be_missed(monkeypatch):
-    share, reasons = run_with_room(monkeypatch, 15_000, star=8)
+@pytest.mark.parametrize("star", [3, 8])
+def test_the_narrowest_search_still_gives_half_and_is_in_the_trace(monkeypatch, star):
+    share, reasons = run_with_room(monkeypatch, 16_500, star=star)
     assert share >= 0.55
     assert SHORTFALL in reasons
+
+
+@pytest.mark.parametrize(
+    ("routing", "rows", "advice"), [("region", 10_000, "threshold"), ("hash", 40_000, "region")]
+)
+def test_a_narrower_one_is_refused(monkeypatch, routing, rows, advice):
+    with pytest.raises(TooLarge, match=f"would not fit in memory; try .*{advice}"):
+        run_with_room(monkeypatch, rows, star=5, routing=routing)
 
 
 def test_a_sample_that_the_root_has_no_room_for_comes_as_edges(monkeypatch):

@@ -8,7 +8,7 @@ from functools import cache
 import msgspec
 import numpy as np
 
-from medoid.errors import Error
+from medoid.errors import Error, TooLarge
 from medoid.jobs import eligible, lookup, tree_tasks
 from medoid.jobs.orders import Intake, LeafBuckets, LeafOrder, LeafReport, MergeOrder, MergeReport, RootOrder
 from medoid.jobs.request import objective_of
@@ -72,6 +72,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if name != _AGAIN and leaves.picks < min(job.request.k, leaves.candidates):
         # Only a list made from the placement itself leaves its rows in so few partitions.
         return planner.leaves(_AGAIN, 1)
+    if leaves.recall < TUNING.least_recall:
+        raise _blind(job, leaves)
     fits_root = planner.sizes.is_flat(leaves.candidates, leaves.picks, leaves.sampled)
     if fits_root and all(leaf.suits_root for leaf in leaves.reports):
         return planner.root_over_leaves(leaves)
@@ -134,12 +136,15 @@ class _Leaves:
         return math.fsum(leaf.earned * leaf.left for leaf in self.reports) / left if left else 1.0
 
     @property
+    def recall(self) -> float:
+        return math.fsum(leaf.recall for leaf in self.reports) / len(self.reports)
+
+    @property
     def shortfall(self) -> str:
-        """For the trace, if memory has cut the search for hubs short."""
-        recall = math.fsum(leaf.recall for leaf in self.reports) / len(self.reports)
-        if round(recall, 2) >= TUNING.recall:
+        """For the trace, if memory has narrowed the search for hubs."""
+        if round(self.recall, 2) >= TUNING.recall:
             return ""
-        return f"; for want of memory only {recall:.0%} of a hub's rows meet it, so small hubs may be missed"
+        return f"; for want of memory only {self.recall:.0%} of a hub's rows meet it"
 
     @property
     def buckets(self) -> LeafBuckets:
@@ -151,6 +156,18 @@ class _Leaves:
 
     def pull(self, buckets: tuple[int, int], leaves: tuple[int, int] | None = None) -> Pull:
         return Pull(self.stage, leaves or (0, len(self.reports)), buckets)
+
+
+def _blind(job: Job, leaves: _Leaves) -> TooLarge:
+    """Refuses a job that could fall below half of greedy."""
+    advice = {"coverage": ["a lower threshold (or auto)"], "rbf": ["a lower gamma (or auto)"]}.get(
+        str(job.request.objective), []
+    )
+    advice += ["routing by region"] * (job.request.routing == "hash") + ["a filter that keeps fewer rows"]
+    return TooLarge(
+        f"ordinary picks earn only {leaves.earned:.2g} of what there is to gain, and the search for better "
+        f"ones among {leaves.candidates:,} rows would not fit in memory; try {', or '.join(advice)}"
+    )
 
 
 @dataclass(frozen=True)

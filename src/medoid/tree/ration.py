@@ -2,7 +2,7 @@
 
 The rows that go to a merger with too little room are thinned. That adds noise but no bias, and costs nothing
 while a hub keeps enough rows to stand out. Past that, rows also visit fewer regions if more of them then meet
-their hub. A hub may now be missed, and the trace says so.
+their hub. The plan refuses a job in which too few would.
 """
 
 from collections.abc import Callable

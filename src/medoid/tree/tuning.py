@@ -82,6 +82,8 @@ class Tuning:
     """A leaf that would need a larger graph to tell sends every candidate."""
     recall: float = 0.8
     """Of the pairs that matter, both across regions and within one. So two thirds meet."""
+    least_recall: float = 1 / 3
+    """Across regions, if memory allows no more. The smallest stars then give 0.6 of greedy; at 0.22, 0.47."""
     doubtful_share: float = 0.15
     """Of the rows that picks seem to cover in int8. On ordinary data it is a few in a hundred."""
     hidden_share: float = 0.05
