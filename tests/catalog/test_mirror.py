@@ -8,7 +8,8 @@ from medoid.catalog.tables import Mirror, Table
 
 
 @pytest.fixture
-async def store(cluster):
+async def store(cluster, monkeypatch):
+    monkeypatch.setattr("medoid.catalog.tables._COUNTED_AT_ONCE", 110)
     async with cluster.etcd() as store:
         scan, store.scans = store.scan, 0
 

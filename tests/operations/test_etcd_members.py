@@ -12,8 +12,10 @@ import aiohttp
 import pytest
 
 from medoid.catalog import etcd, records
+from medoid.catalog.member import roster
 from medoid.catalog.member.config import name_of
 from medoid.catalog.member.disk import Disk
+from medoid.catalog.member.notice import BUSY, Notices
 from medoid.catalog.member.seats import PROGRESS
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import running
@@ -240,3 +242,25 @@ async def test_etcd_admits_only_the_clusters_certificates(local, machines):
         assert not await answers(address.url(tls=True), anonymous)
         assert not await answers(address.url(tls=True), stranger)
         assert not await answers(address.url(tls=False), True)
+
+
+async def test_clients_leave_a_member_that_is_about_to_stall_and_keepers_stall_one_at_a_time(local):
+    async with local.etcd() as keeper, local.etcd() as client:
+        await member_ids(client)
+        await roster.follow(client)
+        members = (await roster.ROSTER.get(client, "")).record.members
+
+        async def in_use():
+            await roster.follow(client)
+            return (await client.call("maintenance/status", {}))["header"]["member_id"]
+
+        async with Notices(keeper) as later:
+            async with Notices(keeper) as first:
+                waiting = None
+                for member, its_id in zip(members, await member_ids(client), strict=True):
+                    await first.give(member)
+                    waiting = waiting or asyncio.create_task(later.give(members[0]))
+                    assert await in_use() != its_id
+                assert not waiting.done()
+            await asyncio.wait_for(waiting, 30)
+        assert await BUSY.get(client, "") is None

@@ -9,6 +9,7 @@ member that returns a damaged one counts as not answering.
 
 import asyncio
 import contextlib
+import itertools
 import time
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
@@ -198,6 +199,11 @@ class Etcd:
         """From now on, try the other configured URLs only when all of these have failed."""
         self.urls = list(members)
 
+    def leave(self, member: str) -> None:
+        """Send the next requests to another member. They come back to this one only if that fails."""
+        if self._current == member and member in self.urls:
+            self._current = self.urls[(self.urls.index(member) + 1) % len(self.urls)]
+
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
         # etcd answers a transaction without a write from one member, which can be stale after a pause.
@@ -254,20 +260,28 @@ class Etcd:
             entries += page
         return entries
 
-    async def changes(self, prefix: str, after: int) -> tuple[dict[str, Entry | None], int, int]:
+    async def changes(
+        self, prefix: str, after: int, cuts: Sequence[str] = ()
+    ) -> tuple[dict[str, Entry | None], int, int]:
         """What became of the keys under `prefix` since a revision, how many it has now, and the revision now.
 
         It replays etcd's history, since a range that is filtered by revision still reads every value. A key
         just before the prefix, which must end in "/", is written to mark the present in that history.
+        `cuts` are keys under the prefix, in order, between which the keys are counted a part at a time.
         """
         mark, changed = prefix[:-1] + ".", dict[str, Entry | None]()
         revision = (await self.txn((), [put(mark, b"")])).revision
-        count = (await self._range({**_span(prefix, True), "count_only": True}, revision)).get("count", 0)
+        count = 0
+        for start, stop in itertools.pairwise(
+            [*map(_key, [prefix, *cuts]), _span(prefix, True)["range_end"]]
+        ):
+            part = await self._range({"key": start, "range_end": stop, "count_only": True}, revision)
+            count += int(part.get("count", 0))
         watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1}
         async with contextlib.aclosing(self._events(watch)) as events:
             async for key, written, entry in events:
                 if written >= revision:
-                    return changed, int(count), revision
+                    return changed, count, revision
                 if key != mark:
                     changed[key] = entry
         raise Unavailable("the catalog's history no longer reaches back that far")

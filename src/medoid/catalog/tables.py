@@ -1,6 +1,7 @@
 """Records of one type under one prefix."""
 
 import asyncio
+import itertools
 from typing import Generic, TypeVar
 
 import msgspec
@@ -12,6 +13,7 @@ from medoid.net.loops import breathing
 
 T = TypeVar("T")
 _READ_WHOLE = 500  # records; fewer are read in less time than etcd takes to start a watch
+_COUNTED_AT_ONCE = 10_000  # keys; a member applies no write while it counts
 
 
 class Stored(msgspec.Struct, Generic[T], frozen=True, gc=False):
@@ -95,8 +97,9 @@ class Mirror(Generic[T]):
             return list(self._records.values())
 
     async def _catch_up(self) -> bool:
+        cuts = sorted(itertools.islice(self._records, _COUNTED_AT_ONCE, None, _COUNTED_AT_ONCE))
         try:
-            changed, count, revision = await self._etcd.changes(self._table.prefix, self._revision)
+            changed, count, revision = await self._etcd.changes(self._table.prefix, self._revision, cuts)
         except Unavailable:
             return False
         async for key, entry in breathing(changed.items()):

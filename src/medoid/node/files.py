@@ -113,24 +113,26 @@ class Files:
         await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)
 
     async def _inventory(self, since: str, _: memoryview) -> Inventory:
-        def look() -> bool:
+        before = self._inventories.pop(since, None)
+
+        def look() -> tuple[frozenset[str], Inventory]:
             if time.monotonic() >= self._next_rescan:
                 start = time.thread_time()
                 self._disk.rescan()
                 self._next_rescan = time.monotonic() + min(_RESCAN_REST * (time.thread_time() - start), 60)
-            return self._disk.is_full()
+            full, names = self._disk.is_full(), frozenset(self._disk.sizes())
+            return names, Inventory(
+                version=secrets.token_hex(8),
+                whole=before is None,
+                added=list(names.difference(before or ())),
+                removed=list(before - names) if before else [],
+                damaged=self._disk.damaged(),
+                full=full,
+                space=calls.Space(*self._disk.space()),
+            )
 
-        full = await self._shelf.work(look)
-        names, before = frozenset(self._disk.sizes()), self._inventories.pop(since, None)
-        self._inventories[version := secrets.token_hex(8)] = names
+        names, inventory = await self._shelf.work(look)
+        self._inventories[inventory.version] = names
         if len(self._inventories) > _REMEMBERED:
             del self._inventories[next(iter(self._inventories))]
-        return Inventory(
-            version=version,
-            whole=before is None,
-            added=list(names.difference(before or ())),
-            removed=list(before - names) if before else [],
-            damaged=self._disk.damaged(),
-            full=full,
-            space=calls.Space(*await self._shelf.work(self._disk.space)),
-        )
+        return inventory

@@ -12,9 +12,9 @@ import secrets
 import shutil
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from medoid.errors import BadRequest, Unavailable
@@ -27,8 +27,7 @@ _PROBE, _PROBE_SIZE = "probe", 1 << 20
 _MOST_RESERVED = 1 << 30
 
 
-@dataclass
-class _Copy:
+class _Copy(msgspec.Struct, gc=False):
     stamp: int
     size: int
     modified: int

@@ -9,6 +9,7 @@ import msgspec
 
 from medoid.catalog import etcd
 from medoid.catalog.member.config import MemberConfig, client_url, raft_url
+from medoid.catalog.member.notice import Notices
 from medoid.catalog.member.program import Version, parse_version
 from medoid.catalog.member.seats import COMMIT, Seat
 from medoid.errors import Error
@@ -16,16 +17,13 @@ from medoid.net.addresses import Address
 
 _EVERY, _RETRY_AFTER = 10.0, 1.0
 _REST_FACTOR = 50  # hashing reads the whole database, so a large one is audited less often
+_STALLS_FROM = 16 << 20  # bytes. A member applies no write while it lists the keys to hash: 3 ms for each MB
 _HUNG_AFTER = 20  # looks of up to 3 s, so that time in which the keeper was paused too does not count
 _TIMEOUT = aiohttp.ClientTimeout(total=30)
 
 
-class _Header(msgspec.Struct):
-    revision: int
-
-
 class _Hash(msgspec.Struct):
-    header: _Header
+    header: dict  # which an error lacks
     hash: int = 0
     compact_revision: int = 0
 
@@ -40,31 +38,40 @@ async def cluster_version(others: list[Address], session: aiohttp.ClientSession)
     return ()
 
 
-async def until_damaged(config: MemberConfig, seat: Seat, session: aiohttp.ClientSession) -> str:
+async def until_damaged(
+    config: MemberConfig, seat: Seat, store: etcd.Etcd, session: aiohttp.ClientSession
+) -> str:
     """Return if this member's records differ from those on which the other two agree.
 
     etcd keeps no checksums of its database, and would serve a flipped bit for ever.
     """
-
-    async def hash_of(member: Address, revision: int) -> _Hash:
-        # Members ask each other this way. The JSON gateway of etcd 3.4 cannot reach the same call.
-        url = f"{raft_url(member)}/members/hashkv"
-        async with session.get(url, json={"revision": revision}, timeout=_TIMEOUT) as response:
-            return msgspec.json.decode(await response.read(), type=_Hash)
-
     while True:
         rest = _RETRY_AFTER
-        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-            began, others = time.monotonic(), seat.others[:2]
-            revision = (await hash_of(config.address, 0)).header.revision
-            rest = max(rest, _REST_FACTOR * min(time.monotonic() - began, 10))
+        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Error):
+            status = await store.call_member(client_url(config.address), "maintenance/status", {}, 30)
             await asyncio.sleep(0.1)  # for the others to get that far
-            mine, one, other = [await hash_of(member, revision) for member in (config.address, *others)]
+            hashes = []
+            async with Notices(store) as notices:
+                for member in config.address, *seat.others[:2]:
+                    if int(status["dbSize"]) > _STALLS_FROM:
+                        await notices.give(member)
+                    began = time.monotonic()
+                    hashes.append(await _hash_of(member, int(status["header"]["revision"]), session))
+                    if member == config.address:
+                        rest = max(rest, _REST_FACTOR * min(time.monotonic() - began, 10))
+            mine, one, other = hashes
             if mine.compact_revision == one.compact_revision == other.compact_revision:
                 if mine.hash != one.hash == other.hash:
                     return "this member's records differ from those of both others"
                 rest = max(rest, _EVERY)
         await asyncio.sleep(rest)
+
+
+async def _hash_of(member: Address, revision: int, session: aiohttp.ClientSession) -> _Hash:
+    # Members ask each other this way. The JSON gateway of etcd 3.4 cannot reach the same call.
+    url = f"{raft_url(member)}/members/hashkv"
+    async with session.get(url, json={"revision": revision}, timeout=_TIMEOUT) as response:
+        return msgspec.json.decode(await response.read(), type=_Hash)
 
 
 async def until_hung(config: MemberConfig, seat: Seat, store: etcd.Etcd, learner: bool) -> str:

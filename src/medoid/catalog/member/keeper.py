@@ -229,7 +229,7 @@ class _Keeper:
             log.info("caught up, and voting again")
         async with running(self._keep_up()):
             fault = await first_of(
-                until_damaged(self._config, self._seat, self._session),
+                until_damaged(self._config, self._seat, self._others, self._session),
                 until_hung(self._config, self._seat, self._others, False),
                 self._keep_seated(),
             )

@@ -8,6 +8,7 @@ import msgspec
 
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.member.config import client_url
+from medoid.catalog.member.notice import BUSY
 from medoid.catalog.tables import Table
 from medoid.net.addresses import Address
 
@@ -37,6 +38,9 @@ SPARES = Table("etcd-spares/", Address)  # name; leased to the spare
 
 
 async def follow(store: Etcd) -> None:
-    """Have a client call the members of the moment."""
-    if stored := await ROSTER.get(store, ""):
+    """Have a client call the members of the moment, and leave one that is about to stall."""
+    roster, busy = (await store.txn((), [ROSTER.read(""), BUSY.read("")])).reads
+    if stored := ROSTER.one(roster):
         store.prefer([client_url(member) for member in stored.record.members])
+    if notice := BUSY.one(busy):
+        store.leave(client_url(notice.record))

@@ -121,6 +121,9 @@ class Expiry:
 
     async def compact_history(self) -> None:
         self._revisions.append((time.monotonic(), self._etcd.revision))
+        # etcd reads all its records for that, so a large catalog does it seldom.
+        if self._revisions[0][0] > time.monotonic() - self._history - (self._history - _HISTORY) / 2:
+            return
         old = 0
         while self._revisions[0][0] < time.monotonic() - self._history:
             old = self._revisions.popleft()[1]
