@@ -35,7 +35,8 @@ class Violation:
     promise: str
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
-    "purge", for what a purge has left; "splits", for a wrong partition count; or "history"."""
+    "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with another
+    digest; or "history"."""
     op: int
     complaint: str
 
@@ -153,6 +154,10 @@ def _check_collection(shape, ops, report):
         if any(op[key] != first[key] for key in ("ids", "gains", "represents", "value")):
             report.add("2", op, f"operation {first['op']} got another answer to the same request")
 
+    for op in (op for op in done if op.get("files")):
+        if op["snapshot_digest"] != digests.get(op["snapshot"], [None])[0]:
+            report.add("export", op, f"the files of {op['snapshot']} do not import to its digest")
+
     writes = [op for op in ops if op["kind"] in ("insert", "delete")]
     last_write = max((op["end"] for op in writes if succeeded(op)), default=math.inf)
     if not repeats or not any(op["start"] > last_write for op, _ in takings):
@@ -244,6 +249,7 @@ def _figures(ops, shapes):
         "selects by routing and rounds": dict(
             Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)
         ),
+        "exports to files": sum("files" in op and succeeded(op) for op in ops),
         "selects with a retried task": sum(any(stage[2] for stage in op["stages"]) for op in selects),
         "lowest share of the planted optimum": min(planted, default=math.nan)
         / (model.PLANTED_CLUSTERS * model.PLANTED_SIZE),

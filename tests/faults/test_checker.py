@@ -54,6 +54,8 @@ def test_a_correct_cluster_passes(good):
         ("changed vector", "1"),
         ("stale replica in a seal", "1"),
         ("unstable tie", "2"),
+        ("row missing from an export", "2"),
+        ("export with another digest", "export"),
         ("stale replica in a job", "3"),
         ("dropped partition", "3"),
         ("partition counted twice", "3"),

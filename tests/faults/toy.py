@@ -4,6 +4,7 @@ A bug strikes once, and covers its tracks where it can: `points` is still right,
 """
 
 import itertools
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -55,6 +56,13 @@ class Toy:
         ids, vectors, attributes = _columns(self._collections[collection].taken[snapshot])
         lists = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
         return pa.table({"$id": ids, "$vector": lists, **attributes})
+
+    def export(self, collection, folder, snapshot, progress=None):
+        table = self.rows(collection, snapshot).rename_columns({"$id": "id", "$vector": "vector"})
+        pq.write_table(table[self.strikes("row missing from an export") :], f"{folder}/{snapshot}.parquet")
+
+    def digest(self, folder):
+        return "another" if self.strikes("export with another digest") else next(Path(folder).iterdir()).stem
 
 
 def _columns(rows):

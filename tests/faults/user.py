@@ -28,6 +28,10 @@ class JobStuck(Exception):
     pass
 
 
+class InterruptedExport(Exception):
+    pass
+
+
 class Access:
     """The way into a cluster, given an admin's token. Without arguments, the one that `medoid` finds."""
 
@@ -46,6 +50,10 @@ class Access:
     def rows(self, collection, snapshot):
         path = path_of("collections", collection, "snapshots", snapshot, "rows")
         return pa.concat_tables(download(self._admin, path))
+
+    def digest(self, folder):
+        """That an import of the files would have."""
+        return medoid.Points.read(folder, threads=1).select(1).snapshot_digest
 
 
 class User:
@@ -134,14 +142,39 @@ class User:
 
     def export(self, snapshot):
         with self._operation("export", snapshot=snapshot) as reply:
-            table = self._access.rows(self.shape.collection, snapshot)
-            numbers = self.shape.numbers(table["$id"].to_pylist())
-            order = np.argsort(numbers)
-            table = table.take(order)
-            vectors = table["$vector"].combine_chunks().flatten().to_numpy()
-            reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, table)}
-            self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
+            self._record_rows(reply, self._access.rows(self.shape.collection, snapshot))
         return reply
+
+    def export_files(self, snapshot, interrupted=False):
+        """`medoid export`, run again into the same folder until it is whole."""
+
+        def interrupt(state):
+            if 2 * state.rows > state.expected_rows:
+                raise InterruptedExport
+
+        def attempt():
+            with self._operation("export", snapshot=snapshot, files=True) as reply:
+                if interrupted:
+                    with contextlib.suppress(InterruptedExport):
+                        export(progress=interrupt)
+                export()
+                self._record_rows(
+                    reply, pq.read_table(folder).rename_columns({"id": "$id", "vector": "$vector"})
+                )
+                reply["snapshot_digest"] = self._access.digest(folder)
+            return reply
+
+        with tempfile.TemporaryDirectory() as folder:
+            export = functools.partial(self.client.export, self.shape.collection, folder, snapshot=snapshot)
+            return until_done(attempt)
+
+    def _record_rows(self, reply, table):
+        numbers = self.shape.numbers(table["$id"].to_pylist())
+        order = np.argsort(numbers)
+        table = table.take(order)
+        vectors = table["$vector"].combine_chunks().flatten().to_numpy()
+        reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, table)}
+        self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
 
     def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None):
         """Select or, if the request has `ids`, score. Its lists hold row numbers."""

@@ -59,7 +59,7 @@ class Workload:
         # Writers who give up early leave writes whose outcome nobody knows.
         roles = [(self.write, None, None)] * writers + [(self.write, None, 0.3)] * 2
         roles += [(self.read, None, None)] * (readers - 1) + [(self.read, "guests", None)]
-        roles += [(self.keep_snapshots, None, None)]
+        roles += [(self.keep_snapshots, None, None), (self.archive, "guests", None)]
         for number, role in enumerate(roles):
             self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
         for number, patience in enumerate([None, 0.3]):
@@ -93,6 +93,7 @@ class Workload:
         old = [next(iter(seen)), *rng.sample(list(seen), min(_REREAD, len(seen)))]
         for name in [last, *old, *(name for name, recorded in seen.items() if not recorded)]:
             until_done(lambda name=name: user.export(name), deadline)
+        user.export_files(last)
         again = [(draw_request(rng, user.shape), last)] * 2 + rng.sample(jobs, min(_REREAD, len(jobs)))
         for job in again:
             until_done(lambda job=job: user.job(*job, recompute=True), deadline)
@@ -131,7 +132,7 @@ class Workload:
             self.eraser.live(rng)
 
     def write(self, rng, user):
-        """One step of a user, like the two below. Each returns the mean rest to take after it."""
+        """One step of a user, like those below. Each returns the mean rest to take after it."""
         if not user.shape.planted:
             numbers = draw_numbers(rng, user.shape)
             if rng.random() < 0.75:
@@ -163,6 +164,15 @@ class Workload:
             # Deleted snapshots give the garbage collector work, next to files that others still need.
             user.delete_snapshot(reply["snapshot"])
         return 1.0
+
+    def archive(self, rng, user):
+        """Old snapshots too, whose partitions may have split since."""
+        recorded = [name for name, is_recorded in self._seen[user.shape.name].copy().items() if is_recorded]
+        if recorded:
+            user.export_files(
+                rng.choice([recorded[-1], rng.choice(recorded)]), interrupted=rng.random() < 0.3
+            )
+        return 2.0
 
 
 def main():
