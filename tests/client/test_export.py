@@ -1,6 +1,7 @@
 """An export imports back to the same digest."""
 
 import datetime
+import gc
 import signal
 import subprocess
 import sys
@@ -137,6 +138,16 @@ def test_a_killed_export_is_never_read_and_resumes(client, name, tmp_path, chang
     assert done.resumed == 0 if changed else 0 < done.resumed <= 150
     assert len(list(tmp_path.iterdir())) == 7
     assert imported(client, f"{name}-2", tmp_path).digest == collection.snapshot().digest
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
+def test_a_failed_export_prints_no_traceback_and_can_run_again_at_once(client, name, tmp_path):
+    digest = filled(client, name).snapshot("v1").digest
+    with pytest.raises(ZeroDivisionError):
+        client.export(name, tmp_path, snapshot="v1", progress=lambda _: 1 / 0)
+    client.export(name, tmp_path, snapshot="v1")
+    gc.collect()
+    assert imported(client, f"{name}-2", tmp_path).digest == digest
 
 
 def test_nothing_is_overwritten_and_damage_is_found(client, name, tmp_path):

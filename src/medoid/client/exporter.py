@@ -9,6 +9,7 @@ import re
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -128,7 +129,8 @@ class Export:
         try:
             list(pool.map(self._write, range(len(self._names))))
         finally:
-            self._stopped = True
+            with self._lock:
+                self._stopped = True
             pool.shutdown(wait=False, cancel_futures=True)
 
     def _write(self, partition: int) -> None:
@@ -137,16 +139,27 @@ class Export:
             if path.exists():
                 return self._count_again(path)
         writing = self._drafts / f"{name}.tmp"
-        with pa.OSFile(str(writing), "wb") as file:
+        with self._unless_stopped():
+            file = pa.OSFile(str(writing), "wb")
+        with file, ExitStack() as stack:
             writer = ExportWriter(file, self._schema, self._stamp)
+            stack.callback(writer.finish)  # or Arrow would try, after the file is closed
             for rows in in_batches(
                 self._read(partition), min(_GROUP_ROWS, _GROUP_VALUES // self._schema.dim)
             ):
                 writer.write(rows)
                 self._count(rows)
-            writer.finish()
         sync_path(writing)  # the collection may be dropped as soon as the export has ended
-        writing.replace(self._drafts / name)
+        with self._unless_stopped():
+            writing.replace(self._drafts / name)
+
+    @contextmanager
+    def _unless_stopped(self) -> Iterator[None]:
+        """A failed run does not wait for its threads, and the next run may have the folder by now."""
+        with self._lock:
+            if self._stopped:
+                raise Cancelled("another part of the export has failed")
+            yield
 
     def _count_again(self, path: Path) -> None:
         names = {self._stamp.id_column: ID, self._stamp.vector_column: VECTOR}
@@ -155,11 +168,9 @@ class Export:
                 self._count(file.read_row_group(group).rename_columns(names), resumed=True)
 
     def _count(self, rows: pa.Table, resumed: bool = False) -> None:
-        if self._stopped:
-            raise Cancelled("another part of the export has failed")
         hashes = pa.array(hash_ids(rows[ID], self._stamp.placement_key))
         checksum = total(checksums(rows.append_column(HASH, hashes)))
-        with self._lock:
+        with self._unless_stopped():
             self._checksum += checksum
             self._state.rows += len(rows)
             self._state.resumed += len(rows) * resumed
