@@ -69,9 +69,7 @@ def main() -> None:
             print(f"small job alone: {min(job(100) for _ in range(3)):.2f} s")
             with repeated(lambda: job(100), STREAMS) as small:
                 time.sleep(15)
-            print(
-                f"{STREAMS} streams of them, alone: {statistics.median(small):.2f} s (slowest {max(small):.2f})"
-            )
+            print(f"{STREAMS} streams of them: {statistics.median(small):.2f} s (slowest {max(small):.2f})")
             for _ in range(options.repeats):
                 alone = job(options.k)
                 with repeated(lambda: job(100), STREAMS) as small:

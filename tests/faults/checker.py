@@ -35,8 +35,8 @@ class Violation:
     promise: str
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
-    "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with another
-    digest; or "history"."""
+    "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with
+    another digest; or "history"."""
     op: int
     complaint: str
 

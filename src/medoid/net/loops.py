@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
 from typing import Any, Generic, TypeVar
 
@@ -11,6 +12,7 @@ from medoid.errors import Unavailable
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _BETWEEN_BREATHS = 250
+_NAP, _NAP_EVERY = 0.0001, 0.002  # seconds
 
 
 async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
@@ -61,9 +63,14 @@ async def first_of(*work: Coroutine[Any, Any, T]) -> T:
 
 async def breathing(items: Iterable[T]) -> AsyncIterator[T]:
     """The items, with pauses in which the event loop answers heartbeats and inserts."""
+    napped = time.monotonic()
     for count, item in enumerate(items, 1):
         yield item
         if count % _BETWEEN_BREATHS == 0:
+            if time.monotonic() - napped > _NAP_EVERY:
+                # A loop that never idles takes the GIL back before a waiting thread has woken, for seconds.
+                time.sleep(_NAP)
+                napped = time.monotonic()
             await asyncio.sleep(0)
 
 

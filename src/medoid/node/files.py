@@ -119,7 +119,8 @@ class Files:
             if time.monotonic() >= self._next_rescan:
                 start = time.thread_time()
                 self._disk.rescan()
-                self._next_rescan = time.monotonic() + min(_RESCAN_REST * (time.thread_time() - start), 60)
+                rest = min(_RESCAN_REST * (time.thread_time() - start), 60)
+                self._next_rescan = time.monotonic() + random.uniform(0.5, 1) * rest  # a box's nodes in turn
             full, names = self._disk.is_full(), frozenset(self._disk.sizes())
             return names, Inventory(
                 version=secrets.token_hex(8),
