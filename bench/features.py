@@ -9,6 +9,7 @@ Jobs are cold (--recompute). The last column is the command's own peak memory.
 import argparse
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -32,6 +33,7 @@ from medoid.rows.schema import from_matrix
 SHARD = 250_000
 ZIPF = np.cumsum(1 / np.arange(1, 1001))
 PROGRAM = Path(sys.executable).with_name("medoid")
+_only = ""
 
 
 def write_shards(data: Corpus) -> None:
@@ -97,6 +99,8 @@ class Curl:
 
 def row(feature: str, *ways: Callable[[], object] | None, between: Callable[[], None] = lambda: None) -> None:
     """Time the command line, Python and HTTP, in that order."""
+    if not re.search(_only, feature):
+        return
     cells, memory = [], ""
     for index, way in enumerate(ways):
         between()
@@ -119,6 +123,9 @@ def time_import(client: medoid.Client, curl: Curl, data: Corpus) -> None:
         lambda: curl.load("c", data),
         between=start_afresh,
     )
+    if not client.collections():  # that row was left out
+        client.import_files("c", "emb", metadata="meta")
+        client.collection("c").snapshot("v1")
 
 
 def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None:
@@ -244,7 +251,10 @@ def main() -> None:
     parser.add_argument("--dim", type=int, default=32)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("-k", type=int, default=1000)
+    parser.add_argument("--only", default="", help="a pattern for the names of the rows to time")
     options = parser.parse_args()
+    global _only
+    _only = options.only
     data = Corpus(options.points, options.dim, dtype="float16")
     with tempfile.TemporaryDirectory(prefix="medoid-") as folder, local_cluster(options.nodes):
         os.chdir(folder)
