@@ -28,8 +28,8 @@ def run(
 ) -> Output:
     """The job's result; for "assign", the tables of all partitions in one.
 
-    The request is resolved, `job.attachments` is filled in, and a "select" without a "frame" attachment makes
-    its own. `on_stage` is called as each stage starts. `shares` is called from several threads.
+    The request is resolved, `job.attachments` is filled in, and a job without a "frame" attachment makes its
+    own if a task needs one. `on_stage` is called as each stage starts. `shares` is called from any thread.
     """
     threads = threads or _usable_cores()
     tables = dict(attachments or {})
@@ -38,8 +38,6 @@ def run(
     job = msgspec.structs.replace(job, attachments=lists)
     if job.kind == "select":
         largest_sure_stage(job)  # refuses before any work is done
-        if "frame" not in tables:
-            tables["frame"] = frame_of(job, shares, threads, on_stage)
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}
@@ -57,6 +55,8 @@ def run(
         return plan.run_task(job, stage.name, task, inputs)
 
     while (stage := plan.next_stage(job, reports)) is not None:
+        if "frame" not in tables and any("frame" in task.attachments for task in stage.tasks):
+            tables["frame"] = frame_of(job, shares, threads, on_stage)
         if on_stage is not None:
             on_stage(stage)
         sharing = _workers(stage, threads)

@@ -13,6 +13,7 @@ from medoid.rows.schema import ARROW_TYPES, Schema
 from medoid.tree.coreset import ROW, Candidates, Sample
 
 FLOAT_BITS = 32
+_LARGE_CHUNK = 1 << 20
 _SHORT = ("weight", "opening", "ceiling", "phantom")
 _ROLE_SHIFT = 14  # a loss is at most 1, so the top two bits of its short form are free
 
@@ -48,6 +49,13 @@ def blobs(values: np.ndarray, counts: np.ndarray) -> pa.Array:
 
 def unblob(column: pa.ChunkedArray, dtype: np.dtype | str) -> tuple[np.ndarray, np.ndarray]:
     """The inverse of `blobs`."""
+    if column.num_chunks > 1 and column.chunk(0).nbytes > _LARGE_CHUNK:
+        # Arrow would copy even a lone piece, and into small pages, which takes several times as long.
+        pieces, counts = zip(
+            *(unblob(pa.chunked_array([part]), dtype) for part in column.chunks), strict=True
+        )
+        filled = [piece for piece in pieces if len(piece)] or pieces[:1]
+        return filled[0] if len(filled) == 1 else np.concatenate(filled), np.concatenate(counts)
     joined = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
     if not len(joined):
         return np.empty(0, dtype), np.empty(0, np.int64)

@@ -24,11 +24,11 @@ class Axes {
   Axes(const In<float, 2>& columns, int64_t width, int64_t mixed)
       : dim(columns.shape(0)), width(width), columns_(0, 0) {
     Matrix axes(width, dim);
-    std::vector<float> row(2 * width);
+    std::vector<float> row(width);
     const Mixer mixer(mixed);
     for (int64_t i = 0; i < dim; i++) {
       std::copy_n(&columns(i, 0), width, row.data());
-      mixer.mix(row.data(), row.data() + width);
+      mixer.mix(row.data());
       for (int64_t axis = 0; axis < width; axis++) axes.row(axis)[i] = row[axis];
     }
     const float factor = 1 / stretch(axes);

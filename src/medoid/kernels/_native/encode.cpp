@@ -26,7 +26,7 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
   require(int64_t(values.shape(0)) == rows && int64_t(scale.size()) == rows && norm.size() == scale.size(), "wrong output shape");
   parallel(divide_up(rows, kChunk), threads, [&](Tasks& tasks) {
     Reader<Stored> reader(vectors, unit);
-    std::vector<float> buffer(2 * width);
+    std::vector<float> buffer(width);
     const float* __restrict middle = centre.data();
     const int64_t given = dim, length = width;
     for (int64_t task; tasks.next(task);)
@@ -36,7 +36,7 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
         for (int64_t i = 0; i < given; i++) row[i] = from[i] - middle[i];
         for (int64_t i = given; i < length; i++) row[i] = 0;
         for (size_t pass = 0; pass < signs.shape(0); pass++)
-          rotate(row + pass * (length - size), signs.data() + pass * size, size, row + length);
+          rotate(row + pass * (length - size), signs.data() + pass * size, size);
 
         // Without their signs, floats order as their bits do, and an integer maximum vectorises.
         int32_t peak_bits = 0, square = 0;

@@ -115,9 +115,9 @@ class Mixer {
   // Two transforms of up to 12 levels round each coordinate at most 32 times, by 2^-24 each.
   static constexpr float kError = 4e-6f;
 
-  MEDOID_INLINE void mix(float* row, float* spare) const {
-    rotate(row, signs_.data(), turned_, spare);
-    if (turned_ < width_) rotate(row + width_ - turned_, signs_.data() + turned_, turned_, spare);
+  MEDOID_INLINE void mix(float* row) const {
+    rotate(row, signs_.data(), turned_);
+    if (turned_ < width_) rotate(row + width_ - turned_, signs_.data() + turned_, turned_);
   }
 
  private:
@@ -159,14 +159,14 @@ class Grid {
     const int64_t count = rows.size();
     Gridded out(rows, width_, step_);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
-      std::vector<float> buffer(2 * width_);
+      std::vector<float> buffer(width_);
       float* row = buffer.data();
       for (int64_t task; tasks.next(task);)
         for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++) {
           read(vectors, rows[place], row);
           std::fill(row + dim_, row + width_, 0);
           const float size = out.lengths[place] = length(row, width_);
-          mixer_.mix(row, row + width_);
+          mixer_.mix(row);
           const int32_t square = round_row(row, out.code(place), width_);
           std::fill(out.code(place) + width_, out.code(place) + out.stride, 0);
           out.sizes[place] = {square, length(row, width_) * 1.001f + size * Mixer::kError + 1e-3f};

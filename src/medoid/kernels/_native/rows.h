@@ -1,5 +1,7 @@
 // Reading one stored vector, and rotating it.
 #pragma once
+#include <utility>
+
 #include "simd.h"
 
 MEDOID_BEGIN
@@ -53,20 +55,37 @@ struct Reader {
   }
 };
 
+// One level of the transform, between the lanes that lie Stride apart.
+template <int Stride, int... Lane>
+MEDOID_INLINE Floats butterflies(Floats values, std::integer_sequence<int, Lane...> lanes) {
+  if constexpr (Stride >= kLanes) return values;
+  else return butterflies<2 * Stride>(Floats{values[Lane ^ Stride]...} + values * Floats{(Lane & Stride ? -1.0f : 1.0f)...}, lanes);
+}
+
 // Flips signs, then applies the orthonormal Walsh-Hadamard transform of a power-of-two size.
-MEDOID_INLINE void rotate(float* row, const float* signs, int64_t size, float* spare) {
+MEDOID_INLINE void rotate(float* row, const float* signs, int64_t size) {
   const float factor = 1 / std::sqrt(float(size));
-  for (int64_t i = 0; i < size; i++) row[i] *= signs[i] * factor;
-  float *from = row, *to = spare;
-  for (int64_t level = 1; level < size; level *= 2, std::swap(from, to)) {
-    const float* __restrict in = from;
-    float *__restrict sums = to, *__restrict differences = to + size / 2;
-    for (int64_t i = 0; i < size / 2; i++) {
-      sums[i] = in[2 * i] + in[2 * i + 1];
-      differences[i] = in[2 * i] - in[2 * i + 1];
-    }
+  if (size < kLanes) {
+    for (int64_t i = 0; i < size; i++) row[i] *= signs[i] * factor;
+    for (int64_t stride = 1; stride < size; stride *= 2)
+      for (int64_t i = 0; i < size; i++)
+        if (const float low = row[i], high = row[i | stride]; !(i & stride)) row[i] = low + high, row[i | stride] = low - high;
+    return;
   }
-  if (from != row) std::copy_n(from, size, row);
+  for (int64_t i = 0; i < size; i += kLanes)
+    store(row + i, butterflies<1>(load(row + i) * (load(signs + i) * factor), std::make_integer_sequence<int, kLanes>{}));
+  int64_t stride = kLanes;
+  for (; 4 * stride <= size; stride *= 4)  // two levels at once
+    for (int64_t first = 0; first < size; first += 4 * stride)
+      for (float* at = row + first; at < row + first + stride; at += kLanes) {
+        const Floats a = load(at), b = load(at + stride), c = load(at + 2 * stride), d = load(at + 3 * stride);
+        store(at, (a + b) + (c + d)), store(at + stride, (a - b) + (c - d));
+        store(at + 2 * stride, (a + b) - (c + d)), store(at + 3 * stride, (a - b) - (c - d));
+      }
+  for (float* at = row; stride < size && at < row + stride; at += kLanes) {
+    const Floats a = load(at), b = load(at + stride);
+    store(at, a + b), store(at + stride, a - b);
+  }
 }
 
 MEDOID_END

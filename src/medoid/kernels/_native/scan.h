@@ -35,6 +35,13 @@ MEDOID_INLINE Floats least(const Floats (&distance)[kStrip][2], int half) {
   return low;
 }
 
+// In each lane, the first of the strip's rows that is no further than `low`.
+MEDOID_INLINE Ints first_within(const Floats (&distance)[kStrip][2], int half, Floats low) {
+  Ints slot = splat(kStrip - 1);
+  MEDOID_UNROLL for (int i = kStrip - 2; i >= 0; i--) slot = distance[i][half] <= low ? splat(i) : slot;
+  return slot;
+}
+
 struct Nearest {
   int32_t* index_out;
   float* distance_out;
@@ -51,9 +58,7 @@ struct Nearest {
       const int lane = first + half * kLanes;
       const Floats before = load(best + lane), low = greater(least(distance, half), Floats{});
       if (!below(low, before)) continue;
-      Ints slot = splat(kStrip - 1);
-      MEDOID_UNROLL for (int i = kStrip - 2; i >= 0; i--) slot = distance[i][half] <= low ? splat(i) : slot;
-      store(index + lane, low < before ? slot + site : load(index + lane));
+      store(index + lane, low < before ? first_within(distance, half, low) + site : load(index + lane));
       store(best + lane, lesser(low, before));
     }
   }
@@ -77,25 +82,30 @@ struct Top {
     index.assign(kPanel * wanted, -1);
     best.assign(kPanel * wanted, kInfinity);
   }
-  static void insert(float* best, int32_t* index, int64_t rank, const float* values, int32_t site) {
-    const Floats value = greater(load(values), Floats{});
-    Floats here = load(best + rank * kLanes);
-    for (; below(value, here); rank--) {
+  // A short list is gone through whole, which costs less than guessing where to stop.
+  static MEDOID_INLINE void insert(float* best, int32_t* index, int64_t last, Floats value, Ints site) {
+    Floats here = load(best + last * kLanes);
+    for (int64_t rank = last; rank >= 0 && (last < 4 || below(value, here)); rank--) {
       const Floats above = rank ? load(best + (rank - 1) * kLanes) : splat(-1.0f);
-      const Ints moved = value < above ? load(index + (rank ? rank - 1 : 0) * kLanes) : splat(site);
+      const Ints moved = value < above ? load(index + (rank ? rank - 1 : 0) * kLanes) : site;
       store(index + rank * kLanes, value < here ? moved : load(index + rank * kLanes));
       store(best + rank * kLanes, lesser(here, greater(above, value)));
       here = above;
     }
   }
+  // Seldom does a lane take more than one of a strip, so all lanes insert their nearest together.
   MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
+    Floats left[kStrip][2];
     MEDOID_UNROLL for (int half = 0; half < 2; half++) {
-      const int64_t list = (first + half * kLanes) * wanted;
-      if (!below(least(distance, half), load(&best[list + (wanted - 1) * kLanes]))) continue;
-      float values[kStrip][kLanes];
-      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) store(values[i], distance[i][half]);
-      for (int i = 0; i < std::min<int64_t>(kStrip, sites - site); i++)
-        insert(&best[list], &index[list], wanted - 1, values[i], site + i);
+      const int64_t list = (first + half * kLanes) * wanted, last = wanted - 1;
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) left[i][half] = distance[i][half];
+      if (site + kStrip > sites)
+        MEDOID_UNROLL for (int i = 1; i < kStrip; i++) left[i][half] = site + i < sites ? left[i][half] : splat(kInfinity);
+      for (Floats low; below(low = greater(least(left, half), Floats{}), load(&best[list + last * kLanes]));) {
+        const Ints slot = first_within(left, half, low);
+        insert(&best[list], &index[list], last, low, slot + site);
+        MEDOID_UNROLL for (int i = 0; i < kStrip; i++) left[i][half] = slot == i ? splat(kInfinity) : left[i][half];
+      }
     }
   }
   void finish(int64_t point, int count) {
