@@ -11,7 +11,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.greedy import budget
+from medoid.greedy.demand import Residual
 from medoid.greedy.greedy import Demand, greedy
+from medoid.greedy.settle import settle
 from medoid.kernels import search
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space, embed
@@ -64,6 +66,7 @@ def shrunk(**more):
     """Budgets so small that a few thousand points take every path that millions do."""
     sizes = {"least_edges": 3000, "least_pairs": 1 << 16, "pairs_per_row": 200, "least_rows": 256}
     sizes |= {"shortlist_extra": 50, "shortlist_pairs_per_candidate": 400}
+    sizes |= {"settled_picks": (30, 600), "survey_pairs_per_candidate": 400, "settled_pairs_per_row": 50}
     return mock.patch.object(budget, "TUNING", replace(budget.TUNING, **sizes, **more))
 
 
@@ -167,6 +170,44 @@ def test_near_copies_take_little_memory_and_hide_nothing(noise):
         scores(rare, vectors[picks.index], Cosine()).max(1).sum()
         > 0.99 * scores(rare, alone, Cosine()).max(1).sum()
     )
+
+
+@pytest.mark.parametrize("objective", OBJECTIVES[:2])
+@pytest.mark.parametrize("k", [400, 1000])
+def test_settling_closes_the_gap_with_weights_and_given_points(medium, objective, k):
+    codes, rng = Space.around(medium, objective.unit).encode(medium), np.random.default_rng(k)
+    weight = rng.lognormal(0, 1.5, len(medium)) * (rng.random(len(medium)) < 0.8)
+    given = scores(medium, medium[:50], objective).max(1)
+    demand = Demand(codes, weight, (1 - given).clip(0).astype(np.float32))
+    with mock.patch.object(budget.Budget, "exact", True):
+        best = greedy(codes, demand, objective, k).index
+    with mock.patch("medoid.greedy.greedy.Phases", side_effect=AssertionError):
+        picks = greedy(codes, demand, objective, k, is_paired=True, improve=True).index
+    low, high, reached = (
+        weight @ np.maximum(given, scores(medium, medium[index], objective).max(1))
+        for index in (np.arange(50, 50 + k), best, picks)
+    )
+    assert (reached - low) / (high - low) > 0.99
+
+
+def test_heavy_rows_that_outnumber_the_scaffold_are_all_picked():
+    vectors, weight = clustered(20_000), np.ones(20_000)
+    weight[::25] = 1000
+    reached = set(pick(vectors, Cosine(), 1000, weight).index)
+    assert len(reached & set(range(0, 20_000, 25))) >= 795
+
+
+@pytest.mark.parametrize("noise", [0, 0.02])
+def test_a_ceiling_does_not_stand_in_for_a_tight_clusters_pick(noise):
+    """Of k arbitrary sites, three or more fall into every twelfth cluster, which then seems to be served."""
+    rng, k = np.random.default_rng(5), 300
+    label = rng.integers(k, size=3000)
+    vectors = unit(rng.standard_normal((k, 64)))[label] + noise * unit(rng.standard_normal((3000, 64)))
+    codes = Space.around(vectors, True).encode(vectors)
+    residual, _ = Residual.of(Demand(codes), Cosine())
+    allowed = budget.Budget(k, len(codes), len(codes), 1.0, codes.pair_cost)
+    picks = settle(codes, np.arange(len(codes)), None, residual, allowed, 1)
+    assert set(label[picks.index]) == set(label) and picks.loss.max() < 0.01
 
 
 def test_one_heavy_row_among_many_light_ones_is_served():

@@ -30,6 +30,7 @@ class Budget:
     care: Care | None = None
     census: bool = False
     """Whether the shortlist counts all the demand, with no scaffold."""
+    is_smooth: bool = False
 
     @property
     def exact(self) -> bool:
@@ -42,6 +43,13 @@ class Budget:
         return self.improve and not self.exact
 
     @property
+    def settles(self) -> bool:
+        """Whether one graph is to give all the picks, with no phases."""
+        least, most = TUNING.settled_picks
+        is_usual = self.is_smooth and self.care is None and self.effort >= 1
+        return self.swaps and is_usual and least <= self.k <= most
+
+    @property
     def swap_passes(self) -> int:
         """With few rows for each pick, one pass finds nearly every swap. With very many picks too, that
         pass would be most of what one core has to do alone.
@@ -52,6 +60,8 @@ class Budget:
 
     @property
     def shortlist(self) -> int:
+        if self.settles:
+            return int(math.sqrt(self.effort) * TUNING.survey_per_pick * self.k)
         extra = TUNING.census_extra if self.census else TUNING.shortlist_extra
         return int(math.sqrt(self.effort) * TUNING.shortlist_per_pick * self.k + self.effort * extra) + 1
 
@@ -63,13 +73,16 @@ class Budget:
 
     @property
     def shortlist_rows(self) -> int:
-        return max(self._scaled(TUNING.shortlist_rows_per_pick * self.k, TUNING.least_rows), self._cared_rows)
+        per_pick = TUNING.survey_rows_per_pick if self.settles else TUNING.shortlist_rows_per_pick
+        return max(self._scaled(per_pick * self.k, TUNING.least_rows), self._cared_rows)
 
     @property
     def shortlist_pairs(self) -> int:
         if self.census:
             pairs = min(TUNING.census_pairs_per_candidate * self.candidates, TUNING.most_census_pairs)
             return int(pairs / max(self.pair_cost, 0.5))
+        if self.settles:
+            return self._scaled(TUNING.survey_pairs_per_candidate * self.candidates)
         return self._scaled(
             TUNING.shortlist_pairs_per_candidate * self.candidates, self._cheap(TUNING.least_pairs) // 2
         )
@@ -115,6 +128,11 @@ class Budget:
             return self.candidates * self.rows + 1
         rows = max(min(self.rows, TUNING.rows_per_pick * self.k), min(self.candidates, self.shortlist))
         return int(self._scaled(TUNING.edges_per_row * rows, TUNING.least_edges) * math.sqrt(goal / self.k))
+
+    @property
+    def settled_pairs_per_row(self) -> int:
+        """More picks need a longer shortlist, and each row must meet a fair part of it."""
+        return self._scaled(TUNING.settled_pairs_per_row + self.k // 2)
 
     @property
     def whole_edges(self) -> int:

@@ -136,3 +136,11 @@ class Urn:
         start = int(scramble(np.array([salt]))[0]) % gap
         rows = np.searchsorted(ends, np.arange(start, ends[-1], gap), side="right")
         return rows, gap / size[rows]
+
+
+def with_certain(rows: np.ndarray, times: np.ndarray, own: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Adds the sites' own rows to a sample: a site gains most from that row, so luck must not decide it."""
+    if (times == 1).all():
+        return rows, times
+    others = ~np.isin(rows, own, kind="table")
+    return np.append(rows[others], own), np.append(times[others], np.ones(len(own)))

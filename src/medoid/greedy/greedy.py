@@ -1,7 +1,7 @@
 """Greedy facility location on one machine, for any k.
 
 Small inputs get exact greedy. For large ones a few candidates for each pick are shortlisted, greedy runs
-on those in phases, and swaps improve its answer.
+on those, in phases or on one graph, and swaps improve its answer.
 """
 
 from dataclasses import replace
@@ -13,6 +13,7 @@ from medoid.greedy.budget import Budget, Care
 from medoid.greedy.demand import Demand, Residual
 from medoid.greedy.phases import Phases
 from medoid.greedy.polish import polish
+from medoid.greedy.settle import settle
 from medoid.greedy.shortlist import needs_census, shortlist
 from medoid.greedy.sparse import Picks
 from medoid.greedy.tuning import TUNING
@@ -50,6 +51,7 @@ def greedy(
         by_rank, rank = np.argsort(-demand.weight, kind="stable"), np.empty_like(rank)
         rank[by_rank] = np.arange(len(rank))
     whole = Budget(k, len(candidates), len(demand), effort, candidates.pair_cost, is_paired, improve, care)
+    whole = replace(whole, is_smooth=objective.smooth)
 
     picks = Picks.none(residual)
     # A shortlist can run dry while other candidates still gain, and then another is drawn up.
@@ -88,11 +90,14 @@ def _best_of(
 ) -> Picks:
     def run(sites: np.ndarray) -> tuple[Picks, np.ndarray]:
         own_rows = sites if budget.is_paired else None
-        phases = Phases(candidates[sites], rank[sites], own_rows, residual, budget, threads)
+        task = candidates[sites], rank[sites], own_rows, residual, budget, threads
+        if budget.settles and (picks := settle(*task)):
+            return replace(picks, index=sites[picks.index]), sites[:0]
+        phases = Phases(*task)
         picks = phases.run(budget.k)
         return replace(picks, index=sites[picks.index]), sites[phases.swap_candidates]
 
     picks, swap_candidates = run(sites)
-    if not len(swap_candidates) or len(picks.index) < budget.k:
+    if not (budget.polish_rows and len(picks.index) == budget.k < len(sites)):
         return picks
     return run(np.sort(polish(candidates, picks.index, swap_candidates, residual, budget, threads)))[0]

@@ -11,7 +11,7 @@ import numpy as np
 
 from medoid.greedy.budget import Budget
 from medoid.greedy.cells import Cells
-from medoid.greedy.demand import Residual
+from medoid.greedy.demand import Residual, with_certain
 from medoid.greedy.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
 from medoid.greedy.tuning import TUNING
 from medoid.kernels.codes import Codes
@@ -98,7 +98,7 @@ class Phases:
             )
             count = max(1, len(rows) // 2)
             if self.own_rows is not None and 2 * len(self.sites) < len(rows):
-                rows, times = _with_certain(rows, times, self.own_rows[residual.at_stake[self.own_rows] > 0])
+                rows, times = with_certain(rows, times, self.own_rows[residual.at_stake[self.own_rows] > 0])
             if len(rows) == residual.urn.count > TUNING.nearly_all * len(residual):
                 rows, sample = np.arange(len(residual)), residual
             else:
@@ -126,11 +126,3 @@ class Phases:
         after, owner = self.residual.served(self.sites[picks.index], self.threads)
         total = (after.weight * (self.residual.loss - after.loss)).cumsum(dtype=np.float64)[-1]
         return Picks(picks.index, picks.gain * (total / picks.gain.cumsum()[-1]), owner, after.loss)
-
-
-def _with_certain(rows: np.ndarray, times: np.ndarray, own: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Adds the sites' own rows to a sample: a site gains most from that row, so luck must not decide it."""
-    if (times == 1).all():
-        return rows, times
-    others = ~np.isin(rows, own, kind="table")
-    return np.append(rows[others], own), np.append(times[others], np.ones(len(own)))

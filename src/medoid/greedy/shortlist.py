@@ -62,7 +62,11 @@ def shortlist(
     sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
 
     own_row, bonus = np.full(len(candidates), -1), np.zeros(len(candidates))
-    if paired and (times > 1).any():
+    if paired and budget.settles:
+        # Outliers would fill the list for the sake of their own rows, and no more than k can be picked.
+        own_row[rows] = np.arange(len(rows))
+        scaffold.append(rows[np.argsort(-sample.at_stake / times, kind="stable")[: budget.k]])
+    elif paired and (times > 1).any():
         # A sampled edge to a candidate's own row would dwarf its others, so its true gain stands in.
         own_loss = residual.objective.loss(search.row_distances(candidates, residual.codes))
         bonus += residual.weight * np.maximum(residual.loss - own_loss, 0)
@@ -90,15 +94,24 @@ def _best(
         sample, budget.shortlist_pairs / (len(candidates) * len(sample)), leeway, threads, budget.care
     )
 
+    size, room, batch_threads = _BATCH, _BATCH_ROOM, 1
+    if budget.settles:
+        # A smaller sample's graph can be taken whole, so that no two batches list rivals for one place.
+        size, room, batch_threads = len(order) + 1, 2 * budget.shortlist_edges, threads
+
     def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
         # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
         # damped greedy of its own, on a graph that fits in cache.
         cell = cells.cell[batch]
         near = search.Probes(cell - cell[0], probes.visits[cell[0] : cell[-1] + 1])
-        graph = gain_graph(candidates[batch], sample, max(_BATCH_ROOM, len(sample)), near)
+        graph = gain_graph(candidates[batch], sample, max(room, len(sample)), near, batch_threads)
         if graph is None:
             return [part for half in np.array_split(batch, 2) for part in marginal_gains(half)]
-        quota = min(len(batch), TUNING.batch_slack * count * len(batch) // len(order) + 32)
+        quota = min(
+            len(batch),
+            count if budget.settles else len(batch),
+            TUNING.batch_slack * count * len(batch) // len(order) + 32,
+        )
         picks = lazy_greedy(
             graph,
             sample,
@@ -107,9 +120,10 @@ def _best(
             step=TUNING.damping,
             own=(own[0][batch], own[1][batch]),
             consume=True,
+            threads=batch_threads,
         )
         return [(batch[picks.index], picks.gain)]
 
-    batches = map_in_threads(marginal_gains, np.array_split(order, len(order) // _BATCH + 1), threads)
+    batches = map_in_threads(marginal_gains, np.array_split(order, len(order) // size + 1), threads)
     index, gain = map(np.concatenate, zip(*(part for parts in batches for part in parts), strict=True))
     return index[np.lexsort((rank[index], -gain))[:count]]

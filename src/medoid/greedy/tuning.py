@@ -86,6 +86,31 @@ class Tuning:
     leeway: int = 3
     """As for the shortlist. A search with care gets at least this."""
 
+    # Settling, which replaces the phases where only the whole set counts. journal/settling.md has the trials.
+    settled_picks: tuple[int, int] = (400, 3000)
+    """With fewer, the phases close 0.01 more of the gap. With more, they are as quick."""
+    survey_per_pick: int = 8
+    """The shortlist. 6 lose 0.002 of the gap."""
+    survey_rows_per_pick: int = 64
+    """Twice as many gain nothing for the same pairs."""
+    survey_pairs_per_candidate: int = 2000
+    """Half as many lose 0.008 of the gap."""
+    ceiling_depth: int = 3
+    """At 2, a ceiling too often stands in for a pick that is needed, which loses up to 0.16 of the gap."""
+    settled_pairs_per_row: int = 1000
+    """And half of k. Twice as many gain up to 0.01 of the gap."""
+    settled_sites_per_cell: int = 32
+    """Cells of 64 need half as many pairs again. Smaller ones leave the kernel's lanes empty."""
+    settled_passes: int = 1
+    """Of swaps. A second gains 0.001 of the gap."""
+    settled_room: int = 3
+    """Times the edges that are expected. Only copies of one point make more."""
+    unpaid_share: float = 0.01
+    """Of the gain below the ceilings, or of the loss that is left. If rows lose more above their ceilings,
+    those are raised."""
+    settling_rounds: int = 4
+    """Ceilings that still mislead after so many leave the job to the phases."""
+
     # Cells.
     most_cells: int = 1024
     """Every row is compared with each, and has a bit for each."""
