@@ -37,6 +37,7 @@ def test_no_job_needs_less_than_was_foreseen(request_, lists):
     data, stages = Snapshot(3000, 4), []
     job = data.job("select", **{"k": 50, **request_})
     data.run(job, on_stage=stages.append, **lists)
+    data.run(data.job("frame"), on_stage=stages.append)  # a cluster makes it whether or not a task needs it
     foreseen = largest_sure_stage(replace(job, attachments={name: len(rows) for name, rows in lists.items()}))
     assert memory(foreseen) <= max(memory(stage) for stage in stages if stage.name == foreseen.name)
     if not lists and request_.keys() <= {"k"}:  # no count is in doubt
