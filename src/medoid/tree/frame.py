@@ -102,23 +102,33 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> tuple[np.n
 
 def _ward_order(distance: np.ndarray, counts: np.ndarray) -> list[int]:
     """The leaves of Ward's dendrogram from left to right, by the nearest-neighbour chain."""
-    size = counts.astype(np.float64)
-    distance = np.nan_to_num(np.maximum(distance, distance.T), nan=0)
-    cost = distance * (size * size[:, None] / (size + size[:, None]))
-    np.fill_diagonal(cost, np.inf)
+    first_size, size, cost = counts.astype(np.float64), counts.astype(np.float64), np.empty(distance.shape)
     members = {cell: [cell] for cell in range(len(size))}
+    closed, grown_at, read_at = np.zeros(len(size)), np.zeros(len(size), int), np.full(len(size), -1)
+
+    def costs(cell: int) -> np.ndarray:
+        """Its row, brought up to date. To write each merge's column would miss the cache for every cell."""
+        row = cost[cell]
+        if read_at[cell] < 0:
+            shared = first_size * first_size[cell] / (first_size + first_size[cell])
+            row[:], row[cell] = np.nan_to_num(distance[cell], nan=0) * shared, np.inf
+        newer = np.flatnonzero(grown_at > max(read_at[cell], 0))
+        row[newer], read_at[cell] = cost[newer, cell], len(size) - len(members)
+        return np.add(row, closed, out=row)
+
     chain: list[int] = []
     while len(members) > 1:
         chain = chain or [next(iter(members))]
-        last = chain[-1]
-        best = int(cost[last].argmin())
-        if len(chain) == 1 or cost[last, best] < cost[last, chain[-2]]:
+        row = costs(chain[-1])
+        best = int(row.argmin())
+        if len(chain) == 1 or row[best] < row[chain[-2]]:
             chain.append(best)
             continue
         gone, kept = chain.pop(), chain.pop()
-        joined = (size[gone] + size) * cost[gone] + (size[kept] + size) * cost[kept] - size * cost[gone, kept]
+        joined = (size[gone] + size) * row + (size[kept] + size) * costs(kept) - size * row[kept]
         size[kept] += size[gone]
-        cost[kept] = cost[:, kept] = joined / (size[kept] + size)
-        cost[:, gone] = np.inf
+        cost[kept] = joined / (size[kept] + size)
         members[kept] += members.pop(gone)
+        grown_at[kept] = read_at[kept] = len(size) - len(members)
+        closed[gone], grown_at[gone] = np.inf, 0
     return members.popitem()[1]
