@@ -40,6 +40,7 @@ CASES = {
         "usual",
         {"k": 60, "given": range(1, 24_000, 600), "weight": "weight", "where": "shelf != 0", "seed": 3},
     ),
+    "settled": ("usual", {"k": 500, "given": range(1, 24_000, 600), "weight": "weight"}),
     "string-ids-float16": ("named", {"k": 60, "seed": 4}),
     "three-dimensions": ("flat", {"k": 60, "objective": "rbf", "gamma": 20.0, "seed": 5}),
     "large-small-k": ("large", {"k": 20, "seed": 6, "merge_capacity": 100_000}),

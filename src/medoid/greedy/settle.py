@@ -37,7 +37,7 @@ def settle(
     capped, graph = _below_ceilings(sites, sample, budget, threads)
     if graph is None:
         return None
-    index = lazy_greedy(graph, capped, budget.k, rank, threads=threads).index
+    index = lazy_greedy(graph, capped, budget.k, rank, hasty=True, owners=False, threads=threads).index
     index = np.append(index, np.setdiff1d(np.arange(len(sites)), index, True)[: budget.k - len(index)])
     for _ in range(TUNING.settling_rounds):
         index = swapped(graph, capped, index, TUNING.settled_passes, threads)

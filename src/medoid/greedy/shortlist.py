@@ -120,6 +120,8 @@ def _best(
             step=TUNING.damping,
             own=(own[0][batch], own[1][batch]),
             consume=True,
+            hasty=budget.settles,
+            owners=False,
             threads=batch_threads,
         )
         return [(batch[picks.index], picks.gain)]
