@@ -10,12 +10,14 @@ import argparse
 import math
 import statistics
 import time
+from collections.abc import Callable
 from itertools import islice
 
 import numpy as np
 from joblib import Parallel, delayed, effective_n_jobs
 from threadpoolctl import threadpool_limits
 
+from bench.generators.stream import unit
 from bench.harness import suite
 from bench.harness.store import fingerprint, record, stored
 from bench.harness.suite import Case
@@ -86,26 +88,29 @@ class Peers:
         union = np.concatenate([share[rows] for share, rows in zip(shares, chosen, strict=True)])
         return [self._greedy_among(union, shares[0], case)]
 
+    def _by_centres(self, method: Callable, case: Case, *more: int) -> list[np.ndarray]:
+        """Cosine and coverage share one run."""
+        spherical = case.objective_name != "rbf"
+        if (key := (method, spherical, case.k)) not in self.found:
+            vectors = self.vectors.astype(np.float32)
+            self.found[key] = method(unit(vectors) if spherical else vectors, case.k, spherical, *more)
+        return [self.found[key]]
+
     def kmeans(self, case: Case) -> list[np.ndarray]:
-        """FAISS k-means with its default settings, then the point nearest to each centre."""
-        from bench.harness.blas import faiss
+        from bench.harness.kmeans import by_faiss
 
         points, dim = self.vectors.shape
-        if min(points, 256 * case.k) * case.k * dim > KMEANS_MOST_PRODUCTS:
-            return []
-        spherical = case.objective_name != "rbf"
-        if (spherical, case.k) not in self.found:
-            vectors = self.vectors.astype(np.float32)
-            if spherical:
-                faiss.normalize_L2(vectors)
-            model = faiss.Kmeans(dim, case.k, spherical=spherical, min_points_per_centroid=1)
-            model.train(vectors)
-            self.found[spherical, case.k] = faiss.knn(model.centroids, vectors, 1)[1][:, 0]
-        return [self.found[spherical, case.k]]
+        is_slow = min(points, 256 * case.k) * case.k * dim > KMEANS_MOST_PRODUCTS
+        return [] if is_slow else self._by_centres(by_faiss, case)
+
+    def superkmeans(self, case: Case) -> list[np.ndarray]:
+        from bench.harness.kmeans import by_superkmeans
+
+        return self._by_centres(by_superkmeans, case, self.threads)
 
 
 YARDSTICKS = ("random", "greedy", "screened")
-METHODS = (*YARDSTICKS, "sample", "papers", "kmeans")
+METHODS = (*YARDSTICKS, "sample", "papers", "kmeans", "superkmeans")
 
 
 def mean_value(case: Case, vectors: np.ndarray, subsets: list[np.ndarray]) -> float:

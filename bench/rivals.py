@@ -3,6 +3,7 @@
     python -m bench.rivals scoring   a cold job on a cluster, against merely scoring its answer in float32
     python -m bench.rivals kmeans    against FAISS k-means, the nearest point to each centre, then scoring
     python -m bench.rivals apricot   in process on one core, against apricot on a FAISS neighbour graph
+    python -m bench.rivals centres   in process on one core, against SuperKMeans and FAISS k-means
 
 Every value that is printed comes from bench.check, which is not timed.
 """
@@ -23,6 +24,7 @@ from bench import check
 from bench.cluster import load, local_cluster
 from bench.corpus import Corpus
 from bench.harness.blas import faiss, kernels
+from bench.harness.kmeans import by_faiss, by_superkmeans
 from bench.job import print_trace
 from bench.scoring import faiss_maxima, numpy_maxima, timed
 
@@ -154,22 +156,46 @@ def against_apricot(data: Corpus, options: argparse.Namespace) -> None:
     print_table(rows)
 
 
+def against_centres(data: Corpus, options: argparse.Namespace) -> None:
+    """The peers' times include the point nearest to each centre, but not the scoring that ours include."""
+    vectors, k, cores = data[:], options.k, options.cores
+    peers = {
+        "SuperKMeans": lambda: by_superkmeans(vectors, k, True, cores),
+        "FAISS k-means": lambda: by_faiss(vectors, k, True),
+    }
+    medoid.select(vectors[:1000], 10)  # imports are not counted
+    by_superkmeans(vectors[:2000], 200, True, cores)
+    with threadpool_limits(cores):
+        rows = {"medoid in process": in_process(vectors, options)}
+        for name, peer in peers.items():
+            runs = [timed(peer) for _ in range(options.repeats)]
+            rows[name] = [seconds for seconds, _ in runs], check.value(vectors, picks := vectors[runs[0][1]])
+        scoring, _ = timed(numpy_maxima, vectors, picks)
+    print_table(rows)
+    random = check.value(vectors, vectors[np.random.default_rng(0).choice(len(vectors), k, replace=False)])
+    gains = {name: value - random for name, (_, value) in rows.items()}
+    shares = (f"{name} {gains[name] / gains['medoid in process']:.2f}" for name in peers)
+    print(f"share of medoid's gain over random: {', '.join(shares)}; scoring would add {scoring:.2f} s")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("rival", choices=("scoring", "kmeans", "apricot"))
-    parser.add_argument("--cores", type=int, help="default: all, but one against apricot")
-    parser.add_argument("--points", type=int, help="default: 200,000 a core; 4M; 200,000")
-    parser.add_argument("-k", type=int, help="default: 50,000; 20,000; 5,000")
+    parser.add_argument("rival", choices=("scoring", "kmeans", "apricot", "centres"))
+    parser.add_argument("--cores", type=int, help="default: all, but one in process")
+    parser.add_argument("--points", type=int, help="default: 200,000 a core; 4M; 200,000; 200,000")
+    parser.add_argument("-k", type=int, help="default: 50,000; 20,000; 5,000; 1,000")
     parser.add_argument("--dim", type=int, default=64)
     parser.add_argument("--data-seed", type=int, default=0)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    cores = sorted(os.sched_getaffinity(0))[: options.cores or (1 if options.rival == "apricot" else None)]
+    is_local = options.rival in ("apricot", "centres")
+    cores = sorted(os.sched_getaffinity(0))[: options.cores or (1 if is_local else None)]
     os.sched_setaffinity(0, cores)  # later threads and processes inherit this
     compare, points, k = {
         "scoring": (against_scoring, PARTITION * len(cores), 50_000),
         "kmeans": (against_kmeans, 4_000_000, 20_000),
         "apricot": (against_apricot, 200_000, 5000),
+        "centres": (against_centres, 200_000, 1000),
     }[options.rival]
     options.cores, options.k = len(cores), options.k or k
     data = Corpus(options.points or points, options.dim, options.data_seed)

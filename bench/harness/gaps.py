@@ -5,7 +5,12 @@ from collections.abc import Iterator, Sequence
 
 from bench.harness import store
 
-PEERS = {"sample": "greedy on a sample", "kmeans": "FAISS k-means", "papers": "the papers' merge"}
+PEERS = {
+    "sample": "greedy on a sample",
+    "kmeans": "FAISS k-means",
+    "superkmeans": "SuperKMeans",
+    "papers": "the papers' merge",
+}
 GOAL = 0.9  # for every job
 
 
@@ -40,7 +45,7 @@ def job_line(row: dict, variants: Sequence[str]) -> str:
     start = f"{row['data']:<16}{row['objective']:<9}{row['k']:>6}{row['partitions']:>7}"
     if not gaps:
         return f"{start}  NO YARDSTICK for this data: run python -m bench.peers --data {row['data']}"
-    cells = [f"{gaps[peer]:.3f}" if peer in gaps else "-" for peer in PEERS]
+    cells = [(f"{gaps[peer]:.3f}" if peer in gaps else "-").rjust(len(peer)) for peer in PEERS]
     cells += [f"{gaps[v]:.3f} {runs[v]['rounds']}r {runs[v]['seconds']:5.1f}s" for v in variants]
     return _line(f"{start}{row['random_share']:>11.3f}", cells)
 
