@@ -86,9 +86,12 @@ def _workers(stage: Stage, threads: int) -> tuple[int, int]:
 
 
 def _threads_for(index: int, tasks: int, workers: int, threads: int) -> int:
-    """An equal part each, but the tasks of the last wave share out the cores that would be idle."""
+    """An equal part each, but the tasks of the last wave share out the cores that would be idle.
+
+    Their parts are rounded up, as no task keeps all its threads busy.
+    """
     last_wave = tasks % workers
-    return threads // (last_wave if index >= tasks - last_wave else workers)
+    return -(-threads // last_wave) if index >= tasks - last_wave else threads // workers
 
 
 def _usable_cores() -> int:
