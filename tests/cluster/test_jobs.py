@@ -102,8 +102,10 @@ def test_an_accepted_job_survives_a_restart_of_the_whole_cluster(cluster, points
 
 
 def test_old_jobs_expire(start_cluster):
-    cluster = start_cluster(nodes=3, job_ttl=3)
+    cluster = start_cluster(nodes=3)
     job = load(cluster).select(5).job
+    cluster.down()
+    cluster.up(job_ttl=3)  # only now, or a slow client would find its result gone
     eventually(lambda: not cluster.client().jobs())
     with pytest.raises(NotFound):
         cluster.client().job(job)

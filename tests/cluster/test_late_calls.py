@@ -250,7 +250,7 @@ def test_a_job_that_expired_is_not_started_again_nor_its_successor_cancelled(sta
     )
     collection.snapshot("v1")
     with post.copying():
-        collection.select(3)
+        collection.submit(3)  # its result may expire before it could be fetched
         http.call("POST", "/v1/jobs", message=asked)
     with post.holding(), pytest.raises(medoid.Unavailable):
         http.call("DELETE", "/v1/jobs/my-own-id", patience=0.05)
@@ -262,9 +262,11 @@ def test_a_job_that_expired_is_not_started_again_nor_its_successor_cancelled(sta
 
 
 def test_a_copy_that_comes_after_its_answer_is_forgotten_is_refused(start_cluster, name):
-    cluster = start_cluster(nodes=3, request_ttl=2)
-    client, post = cluster.client(), Post()
-    collection, idle = filled(client, name), cluster.client().collection(name)
+    cluster = start_cluster(nodes=3)
+    filled(cluster.client(), name)  # on a busy machine, that may not fit in the short window
+    cluster.down()
+    client, post = cluster.up(request_ttl=2).client(), Post()
+    collection, idle = client.collection(name), cluster.client().collection(name)
     with post.copying(), pytest.raises(medoid.NotFound):
         collection.submit(3, snapshot="v1")
     collection.snapshot("v1")

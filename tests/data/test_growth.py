@@ -27,14 +27,15 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
 
     async def pinned(change):
         async with coordinator(cluster) as data:
-            snapshot = await data.snapshots.take(points.name, last)
-            if change == "pin":
-                assert (await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job"))).succeeded
-            else:
-                await data.context.etcd.txn((), data.snapshots.unpin(snapshot.uid, last, "job"))
+            if change == "unpin":
+                snapshot = await data.snapshots.take(points.name, last)
+                return await data.context.etcd.txn((), data.snapshots.unpin(snapshot.uid, last, "job"))
+            snapshot = await data.snapshots.take(points.name, None)  # again, in case it has expired
+            assert snapshot.name == last
+            return (await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job"))).succeeded
 
     last = points.snapshot()
-    asyncio.run(pinned("pin"))
+    eventually(lambda: asyncio.run(pinned("pin")))
     eventually(lambda: [found["name"] for found in points.call("GET", "/snapshots")] == ["v2", last])
 
     def segments():

@@ -132,10 +132,12 @@ async def test_every_read_that_decides_a_seal_or_a_snapshot_goes_through_the_log
 
 
 def test_a_retry_after_the_window_is_refused(start_cluster):
-    points = Tracked(start_cluster(nodes=3, request_ttl=3))
+    points = Tracked(start_cluster(nodes=3))
     once, vectors = {"request_id": "r", "ticket": points.call("GET")["ticket"]}, points.vectors(1)
     points.send([1], vectors, **once)
     points.insert([1])
+    points.cluster.down()
+    points.cluster.up(request_ttl=3)  # only now, or a slow first write would be refused too
     eventually(lambda: points.call("GET")["ticket"] > once["ticket"] + 5)
     with pytest.raises(Conflict, match="no longer known"):
         points.send([1], vectors, **once)
