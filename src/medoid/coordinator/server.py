@@ -9,7 +9,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
-from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
@@ -28,20 +28,20 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         context = Context(config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=members)
         data = Data(context)
         steward = Steward(data)
-        queries = Queries(context, data)
-        jobs = Jobs(context, data, queries)
+        executor = Executor(context, data)
+        jobs = Jobs(context, data, executor)
 
         app = make_app(config.security)
         serve(app, JOIN, members.join)
         serve(app, PROGRESS, jobs.progress)
-        routes = [*collection_routes(data, queries.frame), *JobRoutes(data, queries, jobs).routes()]
+        routes = [*collection_routes(data, executor.frame), *JobRoutes(data, executor, jobs).routes()]
         api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
         async with running(
             context.lease.keep(config.security),
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),
-            queries.sites.run(),
+            executor.sites.run(),
             collect_seldom(),
             data.background(),
             steward.run(),

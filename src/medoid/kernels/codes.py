@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from medoid import splitmix
 from medoid.kernels import reference
 from medoid.kernels._native import loops
 
@@ -151,10 +152,9 @@ def spread(rows: np.ndarray, count: int) -> np.ndarray:
 
 def scramble(numbers: np.ndarray, salt: int = 0) -> np.ndarray:
     """A fixed 64-bit hash of each number (SplitMix64). NumPy's generators may change between releases."""
-    bits = (numbers.astype(np.uint64) + np.uint64((salt << 32) + 1)) * np.uint64(0x9E3779B97F4A7C15)
-    bits = (bits ^ (bits >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
-    bits = (bits ^ (bits >> 27)) * np.uint64(0x94D049BB133111EB)
-    return bits ^ (bits >> 31)
+    bits = (numbers.astype(np.uint64) + np.uint64((salt << 32) + 1)) * np.uint64(splitmix.GOLDEN)
+    splitmix.finish(bits)
+    return bits
 
 
 def _stored(vectors: np.ndarray) -> np.ndarray:

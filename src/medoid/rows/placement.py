@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
+from medoid import splitmix
 from medoid.errors import BadRequest
 from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
 
@@ -20,7 +21,6 @@ SPLIT_AT = 250_000
 MAX_PARTITIONS = 16_384
 
 _WORD = (1 << 64) - 1
-_GOLDEN = 0x9E3779B97F4A7C15
 _BLOCK = 1 << 15  # words hashed at a time, so that every pass stays in the cache
 
 
@@ -44,24 +44,15 @@ def check_partitions(partitions: int) -> int:
 
 def mix(words: np.ndarray, key: int) -> np.ndarray:
     """Two keyed SplitMix64 rounds over 64-bit words. For each key this is a bijection."""
-    round_keys = np.array([(key + _GOLDEN) & _WORD, (key + 2 * _GOLDEN) & _WORD], np.uint64)
-    _scramble(round_keys)
+    round_keys = np.array([(key + splitmix.GOLDEN) & _WORD, (key + 2 * splitmix.GOLDEN) & _WORD], np.uint64)
+    splitmix.finish(round_keys)
     mixed = words.astype(np.uint64)
     for start in range(0, len(mixed), _BLOCK):
         block = mixed[start : start + _BLOCK]
         for round_key in round_keys:
             block ^= round_key
-            _scramble(block)
+            splitmix.finish(block)
     return mixed
-
-
-def _scramble(words: np.ndarray) -> None:
-    """SplitMix64's output function, in place."""
-    words ^= words >> np.uint64(30)
-    words *= np.uint64(0xBF58476D1CE4E5B9)
-    words ^= words >> np.uint64(27)
-    words *= np.uint64(0x94D049BB133111EB)
-    words ^= words >> np.uint64(31)
 
 
 def hash_ids(ids: pa.Array | pa.ChunkedArray, key: int = DEFAULT_PLACEMENT_KEY) -> np.ndarray:

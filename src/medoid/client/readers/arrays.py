@@ -56,7 +56,7 @@ class ArrayReader(Reader):
     def __init__(self, file: File, vector_column: str | None) -> None:
         super().__init__(file)
         with file.open() as source:
-            arrays = _survey(source, file.suffix if file.suffix in SUFFIXES else ".npy")
+            arrays = _infer_schema(source, file.suffix if file.suffix in SUFFIXES else ".npy")
         arrays = {name: _squeezed(array, len(arrays) > 1) for name, array in arrays.items()}
         if "" in arrays and len(shape := arrays[""].shape) == 1 and shape[0] and arrays[""].dtype.kind == "f":
             arrays[""] = arrays[""]._replace(shape=(1, *shape))  # a file for each point
@@ -149,7 +149,7 @@ def _choose_vectors(arrays: dict[str, _Array], named: str | None, file: File) ->
     return chosen
 
 
-def _survey(source: Any, suffix: str) -> dict[str, _Array]:
+def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:
     size = source.size()
     if suffix == ".npy":
         return {"": _npy(source, size)}

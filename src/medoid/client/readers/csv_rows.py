@@ -59,7 +59,7 @@ class CsvReader(Reader):
         self.names = [name for name in self._columns if name not in taken]
         self._not_plain: set[str] = set()
         self._not_whole_floats: set[str] = set()
-        self._survey(has_vectors)
+        self._infer_schema(has_vectors)
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
@@ -83,7 +83,7 @@ class CsvReader(Reader):
             raise BadRequest(f"{error}. {_ADVICE}") from None
         self.vector = self._vectors.name
 
-    def _survey(self, has_vectors: bool) -> None:
+    def _infer_schema(self, has_vectors: bool) -> None:
         for block in self._blocks():
             if not has_vectors and block[FAULT].null_count < len(block):
                 row = pc.index(block[FAULT].is_valid(), True).as_py()
@@ -93,7 +93,7 @@ class CsvReader(Reader):
                 self.dim = usual_length(self._vectors.lists(block))
             for name in self.names:
                 self._refuse_swallowed_rows(block[name])
-                self._survey_column(name, block[name])
+                self._infer_kind(name, block[name])
         self.all_null = set(self.names) - self.kinds.keys()
         self.not_integers = self._not_plain & self._not_whole_floats
 
@@ -112,7 +112,7 @@ class CsvReader(Reader):
         found, expected = row.actual_columns, row.expected_columns
         return f"it has {found:,} cells, and the header has {expected:,}: {row.text[:40]!r}"
 
-    def _survey_column(self, name: str, column: pa.Array) -> None:
+    def _infer_kind(self, name: str, column: pa.Array) -> None:
         if self.kinds.get(name) != "string" and (kind := cells.kind_of(column, self._decimal_comma)):
             self.kinds[name] = widest([kind, self.kinds.get(name, kind)])
             if kind == "string":

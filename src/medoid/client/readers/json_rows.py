@@ -52,7 +52,7 @@ class JsonReader(Reader):
                 self.dim = usual_length(pa.chunked_array([self._read_vectors(self._vectors, block)]))
                 if self.dim is None and all(FAULT in row for row in block):
                     raise BadRequest(block[0][FAULT])
-            self._survey(block)
+            self._infer_schema(block)
         self.names = [*self._types, *sorted(self._too_wide - self._types.keys())]
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
@@ -90,7 +90,7 @@ class JsonReader(Reader):
                 row[FAULT] = fault
         return read[VECTOR]
 
-    def _survey(self, block: list[Row]) -> None:
+    def _infer_schema(self, block: list[Row]) -> None:
         taken = {FAULT, *(self._vectors.columns if self._vectors else ())}
         names = [name for name in _names(block) if name not in taken]
         # An object whose keys are data, such as counts of words, does not become columns.

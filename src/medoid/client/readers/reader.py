@@ -16,7 +16,7 @@ MOST_NESTED = 64  # an object with more keys than this does not become attribute
 
 
 class Reader(ABC):
-    """One file. Making a reader surveys the file; it holds nothing open."""
+    """One file. Making a reader infers its schema; it holds nothing open."""
 
     # Text has no types of its own, so any column can be read as a string.
     is_text = False

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
-from medoid.client.readers import account, survey
+from medoid.client.readers import account, common_schema
 from medoid.client.readers.files import File, PathLike, reading, shown
 from medoid.client.readers.layout import Layout
 from medoid.client.readers.reader import FAULT, Reader
@@ -53,7 +53,7 @@ class Batch(NamedTuple):
 def open_source(
     paths: PathLike | Sequence[PathLike], options: ReadOptions | None = None, into: Schema | None = None
 ) -> "Source":
-    """Survey files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
+    """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
     options = options or ReadOptions()
     layout = Layout(options.vector_column)
     pairs = layout.pairs(_many(paths), _many(options.metadata or []))
@@ -82,7 +82,7 @@ class Source:
             raise BadRequest(
                 f"{shards[0].name}: vectors must be a 2-D array, a row each, but it holds a 1-D one"
             )
-        survey.common_vector_column(shards)
+        common_schema.common_vector_column(shards)
         for shard in shards:
             if shard.metadata and shard.metadata.vector and not options.metadata:
                 self._check_twins(shard.vectors.file, shard.metadata)
@@ -90,7 +90,9 @@ class Source:
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
         )
-        attributes = survey.common_attributes(shards, self._wanted(names), into.attributes if into else {})
+        attributes = common_schema.common_attributes(
+            shards, self._wanted(names), into.attributes if into else {}
+        )
         self.ignored_columns = [name for name in names if name not in attributes]
         numbered = self.id_column is None and options.id_from_path is None
         self.notes = account.notes(
@@ -105,7 +107,7 @@ class Source:
         all_half = all(shard.vectors.vector_type == "float16" for shard in shards)
         self.schema = check_schema(
             Schema(
-                dim=survey.common_dim(shards, into.dim if into else None),
+                dim=common_schema.common_dim(shards, into.dim if into else None),
                 id_type=into.id_type if into else id_type,
                 vector_type=into.vector_type if into else "float16" if all_half else "float32",
                 attributes=dict(sorted(attributes.items())),
@@ -216,9 +218,9 @@ class Source:
                     "import each folder with a prefix of its own"
                 )
             return None, "string"
-        column = survey.common_id_column(shards, self.options.id_column)
+        column = common_schema.common_id_column(shards, self.options.id_column)
         if column is not None:
-            return column, survey.common_id_type(shards, column)
+            return column, common_schema.common_id_type(shards, column)
         if not self.options.row_numbers:
             raise BadRequest(
                 f"{shards[0].name} has no ID column. Name one with --id-column (the columns are "

@@ -26,7 +26,7 @@ class _TypedReader(Reader):
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
         self._vectors: VectorColumns | None = None
-        self._schema = self._survey()
+        self._schema = self._infer_schema()
         empty = pa.Table.from_batches([], self._schema)
         self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
         empty = _flattened(empty)
@@ -46,7 +46,7 @@ class _TypedReader(Reader):
                     self.all_null.add(field.name)
 
     @abstractmethod
-    def _survey(self) -> pa.Schema:
+    def _infer_schema(self) -> pa.Schema:
         """Count the rows."""
 
     @abstractmethod
@@ -107,7 +107,7 @@ class _TypedReader(Reader):
 
 
 class ParquetReader(_TypedReader):
-    def _survey(self) -> pa.Schema:
+    def _infer_schema(self) -> pa.Schema:
         with self.file.open() as source:
             parquet = _open(source)
         self.rows = parquet.metadata.num_rows
@@ -119,7 +119,7 @@ class ParquetReader(_TypedReader):
 
 
 class ArrowReader(_TypedReader):
-    def _survey(self) -> pa.Schema:
+    def _infer_schema(self) -> pa.Schema:
         with self.file.open() as source:
             schema = self._opened(source).schema
         self.rows = sum(map(len, self._batches([], 0)))

@@ -15,7 +15,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs import reports
-from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Conflict, Forbidden, from_status
 from medoid.net.loops import all_of
@@ -47,9 +47,9 @@ class Reporting(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class JobRoutes:
-    def __init__(self, data: Data, queries: Queries, jobs: Jobs) -> None:
+    def __init__(self, data: Data, executor: Executor, jobs: Jobs) -> None:
         self._data = data
-        self._queries = queries
+        self._executor = executor
         self._jobs = jobs
 
     def routes(self) -> list[Route]:
@@ -123,7 +123,7 @@ class JobRoutes:
             )
             (scored,) = [
                 each
-                async for each in self._queries.stream(record.info.team, "score", snapshot, request, lists)
+                async for each in self._executor.stream(record.info.team, "score", snapshot, request, lists)
             ]
             result = await asyncio.to_thread(reports.completed, result, scored, *columns)
         return web.Response(text=await asyncio.to_thread(render, result, *columns), content_type="text/html")
@@ -133,7 +133,7 @@ class JobRoutes:
         record = await self._own(call)
         lists = _with_picks(record, decode_table(await self._stored(record)).num_rows)
         snapshot, request = await self._data.snapshots.of_job(record), await self._jobs.requests.whole(record)
-        outputs = self._queries.stream(record.info.team, "assign", snapshot, request, lists)
+        outputs = self._executor.stream(record.info.team, "assign", snapshot, request, lists)
         async with contextlib.aclosing(outputs):
             return await stream_tables(
                 call.request, (with_public_names(output.table) async for output in outputs)
@@ -144,7 +144,7 @@ class JobRoutes:
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.query.snapshot, call.query.partial, call.uid, call.caller.team
         )
-        return await self._queries.describe(call.caller.team, snapshot)
+        return await self._executor.describe(call.caller.team, snapshot)
 
     async def _own(self, call: Call) -> JobRecord:
         record = await self._jobs.record(call.path["job"])

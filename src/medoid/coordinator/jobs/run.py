@@ -17,7 +17,7 @@ from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work, digest_of
-from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests
 from medoid.errors import Cancelled, Error, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -58,14 +58,14 @@ class Run:
         self,
         catalog: JobCatalog,
         data: Data,
-        queries: Queries,
+        executor: Executor,
         requests: Requests,
         record: JobRecord,
         sealing: float = 0,
     ) -> None:
         self._catalog = catalog
         self._data = data
-        self._queries = queries
+        self._executor = executor
         self._requests = requests
         self._record = _under_this_algorithm(record)
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
@@ -151,7 +151,7 @@ class Run:
         attachments = {name: job_blob(info, name) for name in record.attachments}
         if info.kind == "select":
             started = time.monotonic()
-            attachments["frame"] = await self._queries.frame(snapshot)
+            attachments["frame"] = await self._executor.frame(snapshot)
             self._preparation[0].seconds += time.monotonic() - started
         job = Job(
             kind="select" if info.kind == "select" else "score",
@@ -164,7 +164,7 @@ class Run:
         work = Work(
             id=info.job, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=attachments
         )
-        async with self._queries.execute(work) as execution:
+        async with self._executor.execute(work) as execution:
             self._execution, self._obstacle = execution, None
             (output,) = [output async for output in execution.outputs()]
         return result_table(

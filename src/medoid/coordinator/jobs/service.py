@@ -23,7 +23,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import digest_of
-from medoid.coordinator.jobs.queries import Queries
+from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.upgrade import require_upgraded
@@ -56,10 +56,10 @@ PROGRESS: Rpc[Watch, JobInfo | None] = Rpc("jobs.progress", Watch, JobInfo | Non
 
 
 class Jobs:
-    def __init__(self, context: Context, data: Data, queries: Queries) -> None:
+    def __init__(self, context: Context, data: Data, executor: Executor) -> None:
         self._context = context
         self._data = data
-        self._queries = queries
+        self._executor = executor
         self.catalog = JobCatalog(context.etcd)
         self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
@@ -236,7 +236,7 @@ class Jobs:
             await require_upgraded(self._context, f"a job with {options[0]}")
         lists = await asyncio.to_thread(_lists, asked, snapshot)
         if is_auto(request):
-            frame = decode_table(await self._data.blobs.read(await self._queries.frame(snapshot)))
+            frame = decode_table(await self._data.blobs.read(await self._executor.frame(snapshot)))
             request = without_auto(request, lists["ids"][0] if kind == "score" else None, frame)
         outline, long_request = set_aside(request)
         info = JobInfo(
@@ -284,7 +284,7 @@ class Jobs:
 
     async def _check_memory(self, record: JobRecord, job: Job) -> None:
         try:
-            self._queries.sites.roster().with_room(largest_sure_stage(job))
+            self._executor.sites.roster().with_room(largest_sure_stage(job))
         except TooLarge:
             if record.recompute or not await self.catalog.answered(record.digest):  # that would need none
                 raise
@@ -294,7 +294,7 @@ class Jobs:
         if lease and await self.catalog.claim(job, self._context.config.url, lease) and job not in self._runs:
             log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
             run = self._runs[job] = Run(
-                self.catalog, self._data, self._queries, self.requests, record, sealing
+                self.catalog, self._data, self._executor, self.requests, record, sealing
             )
             run.task.add_done_callback(lambda _: self._runs.pop(job))
 

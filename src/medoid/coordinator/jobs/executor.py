@@ -1,4 +1,4 @@
-"""Where all work on a snapshot starts: a recorded job's, and that of *queries*.
+"""Where all work on a snapshot starts: a recorded job's, and that of *executor*.
 
 A query, such as a description or a job's assignments, has no record, and lasts only while its caller waits.
 """
@@ -24,7 +24,7 @@ from medoid.rows.describe import Description
 _SYSTEM = ""  # no team has this name
 
 
-class Queries:
+class Executor:
     def __init__(self, context: Context, data: Data) -> None:
         self._context = context
         self._data = data
