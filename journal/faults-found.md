@@ -183,6 +183,9 @@ looked up in the catalog afresh. A drop, or the expiry of a deleted snapshot, di
 Looking for other ways to fail after the headers found a second: a date beyond Python's years, such as a database's `infinity`, raised
 `OverflowError` in the JSON writer, in a result's columns and in a job's groups. A result without nulls gave it as a bare number.
 
+Some 340 tests of the transport, the catalog and whole clusters were then run on one core, shared with one or two busy loops, and passed. Reading them
+found six that could still lose a race: five had one to three seconds to use a result, a ticket or a snapshot, and one slept while etcd committed.
+
 ## Runs that found nothing
 
 Seeds 1 to 8 at 912f6c1 (241 faults), seeds 41 and 42 with `--extremes` (60), and six faults held for 70 s each, past the

@@ -134,7 +134,8 @@ async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local, killed):
         await store.txn([], [etcd.put("precious", b"the right value")])
         database = local.data_dir("etcd-2") / "member/snap/db"
         eventually(lambda: b"the right value" in database.read_bytes())
-        await asyncio.sleep(0.5)  # until etcd has committed those pages, and will not replay the write
+        # Hashing makes etcd commit those pages, so that it will not replay the write.
+        await store.call_member(store.urls[2], "maintenance/hash", {}, 60)
         local.kill(killed)
         database.write_bytes(database.read_bytes().replace(b"the right value", b"the sight value"))
         await asyncio.to_thread(local.up)

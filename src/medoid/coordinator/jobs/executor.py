@@ -1,4 +1,4 @@
-"""Where all work on a snapshot starts: a recorded job's, and that of *executor*.
+"""Where all work on a snapshot starts: a recorded job's, and that of *queries*.
 
 A query, such as a description or a job's assignments, has no record, and lasts only while its caller waits.
 """
