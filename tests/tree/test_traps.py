@@ -55,6 +55,19 @@ def test_every_route_sees_when_int8_is_too_coarse(kind, options):
     assert Trap(Recipe(rows=30_000, k=10, star=60, **kind, **options)).run(threads=2)[0] >= 0.9
 
 
+ONE_TASK_KINDS = {
+    "clumps with cells of their own": Recipe(2, 240_000, k=5, cosine=0.6, star=2000, clump=333, hollow=10),
+    "every pair scores a little": Recipe(rows=120_000, k=20, objective="rbf", cosine=0.9, reach=0.3, star=8),
+}
+
+
+@pytest.mark.parametrize("kind", ONE_TASK_KINDS)
+def test_one_task_finds_the_hubs(kind):
+    share, result = Trap(replace(ONE_TASK_KINDS[kind], dim=128)).run(threads=2)
+    assert result.rounds == 2
+    assert share >= 0.95
+
+
 LARGE_K_KINDS = {
     "wide decoys that every region offers": {
         **{"star": 20, "cosine": 0.55, "partitions": 100},

@@ -15,6 +15,10 @@ class Care:
     """Of the pairs at that squared distance, so many must meet."""
     rows: int
     """The least demand on which a candidate may be dropped."""
+    earned: float
+    """The share of the demand that picks in hand earn."""
+    average: float
+    """The share of this search's own demand that one of them earns."""
 
 
 @dataclass(frozen=True)

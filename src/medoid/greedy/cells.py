@@ -14,6 +14,7 @@ from medoid.kernels.codes import Codes, scramble, spread
 _PAIRS_PER_MEAN = 300  # what adding a row to a mean costs
 _TRIAL_ROWS = 257
 _TRIAL_HUBS = 512
+_TRIAL_POINTS = 8192
 _FAR = 1e38
 _CROWDED = 16  # times the mean size
 _ALWAYS_CROWDED = 1 << 15
@@ -73,7 +74,7 @@ class Cells:
         order = np.argsort(excess)
         within = int(size[order].cumsum().searchsorted(budget * len(rows), "right"))
         factor = excess[order[min(within, len(order) - 1)]] if len(order) else np.float64(0)
-        margin = np.where(is_open, np.minimum(factor * reach, _FAR), -np.inf)
+        margin = np.where(is_open, _FAR if share >= 1 else np.minimum(factor * reach, _FAR), -np.inf)
         return search.probes(residual.codes, self.centres, self.cell, margin, most, threads)
 
 
@@ -83,6 +84,8 @@ def meeting_share(points: Codes, centres: Codes, group: np.ndarray | None, care:
     It is tried on made-up spokes around some of the points. A row may visit whole groups of cells, each a
     run.
     """
+    if _lie_on_clumps(centres, points, care):
+        return 1.0
     hubs, *others = (
         points[scramble(np.arange(_TRIAL_HUBS), salt) % np.uint64(len(points))] for salt in range(3)
     )
@@ -113,6 +116,17 @@ def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | Non
     for _ in range(rounds):
         centres = points.means(search.nearest(points, centres, threads)[0], len(centres), weight, threads)
     return centres
+
+
+def _lie_on_clumps(centres: Codes, points: Codes, care: Care) -> bool:
+    """Whether clumps of near copies have cells of their own, and are a good part of what picks earn.
+
+    No margin then holds. A clump's rows never leave its cell, and no others come to a hub that lies in it.
+    """
+    if care.rows > TUNING.clump_rows_per_cell * len(centres):
+        return False
+    distance = search.nearest(points[spread(np.arange(len(points)), _TRIAL_POINTS)], centres)[1]
+    return int(np.count_nonzero(distance < care.radius / 4)) > care.earned / 4 * len(distance)
 
 
 def _first_copies(codes: Codes) -> np.ndarray:

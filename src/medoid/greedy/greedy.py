@@ -54,11 +54,25 @@ def greedy(
     whole = replace(whole, is_smooth=objective.smooth)
 
     picks = Picks.none(residual)
+    if _has_faint_edges(candidates, residual, whole):
+        picks = _near_hubs(candidates, rank, residual, whole, threads)
+        residual = replace(residual, loss=picks.loss)
+    picks = _continued(picks, candidates, rank, residual, whole, threads)
+
+    spare = by_rank[~np.isin(by_rank, picks.index, kind="table")][: k - len(picks.index)]
+    gain = np.append(picks.gain * weight_unit, np.zeros(len(spare)))
+    return replace(picks, index=np.append(picks.index, spare), gain=gain, is_exact=whole.exact)
+
+
+def _continued(
+    picks: Picks, candidates: Codes, rank: np.ndarray, residual: Residual, whole: Budget, threads: int
+) -> Picks:
+    """The picks, and more while any gain. `residual` is what they have left."""
     # A shortlist can run dry while other candidates still gain, and then another is drawn up.
     for _ in range(TUNING.attempts):
-        if len(picks.index) == k or not residual.urn.count:
+        if len(picks.index) == whole.k or not residual.urn.count:
             break
-        budget = replace(whole, k=k - len(picks.index))
+        budget = replace(whole, k=whole.k - len(picks.index))
         sites = np.arange(len(candidates))
         if _needs_shortlist(candidates, residual, budget):
             budget = replace(budget, census=needs_census(candidates, residual, budget, threads))
@@ -68,10 +82,33 @@ def greedy(
         picks, residual = picks.then(more), replace(residual, loss=more.loss)
         if budget.exact or not len(more.index):
             break
+    return picks
 
-    spare = by_rank[~np.isin(by_rank, picks.index, kind="table")][: k - len(picks.index)]
-    gain = np.append(picks.gain * weight_unit, np.zeros(len(spare)))
-    return replace(picks, index=np.append(picks.index, spare), gain=gain, is_exact=whole.exact)
+
+def _has_faint_edges(candidates: Codes, residual: Residual, budget: Budget) -> bool:
+    """Whether pairs that score next to nothing would take the room of the rows that care asks for."""
+    if budget.care is None or budget.exact or not residual.objective.smooth or not budget.k:
+        return False
+    rows, _ = residual.urn.draw(budget.care.rows)
+    affordable = TUNING.edges_per_row * TUNING.scaffold_per_pick * budget.k  # rows, if every pair is an edge
+    is_starved = len(rows) > affordable and budget.care.rows > TUNING.most_thinning * affordable
+    return is_starved and residual.edges(candidates, rows) > budget.shortlist_edges
+
+
+def _near_hubs(
+    candidates: Codes, rank: np.ndarray, residual: Residual, budget: Budget, threads: int
+) -> Picks:
+    """Greedy's picks if only pairs within care's radius count, while they beat an average pick in hand."""
+    assert budget.care is not None
+    far = residual.objective.loss(np.array([budget.care.radius], np.float32))
+    near = replace(residual, loss=np.minimum(residual.loss, far))
+    found = _continued(Picks.none(near), candidates, rank, near, budget, threads)
+    bar = budget.care.average * residual.at_stake.cumsum(dtype=np.float64)[-1]
+    is_hub = found.gain > bar
+    if not is_hub.any():
+        return Picks.none(residual)
+    after, owner = residual.served(candidates[found.index[is_hub]], threads)
+    return Picks(found.index[is_hub], found.gain[is_hub], owner, after.loss)
 
 
 def _needs_shortlist(candidates: Codes, residual: Residual, budget: Budget) -> bool:

@@ -117,6 +117,12 @@ class Tuning:
     training_share: float = 0.04
     """Of the search that the cells serve. More training saves less than it costs."""
 
+    # A search with care.
+    clump_rows_per_cell: int = 270
+    """If care asks for more rows, picks in hand earn under a tenth of a cell, so no cell is one clump."""
+    most_thinning: int = 4
+    """Of the rows that care asks for, so that their edges fit. A hub then keeps a dozen."""
+
     # Swaps and the polish.
     swap_passes: int = 3
     """Later passes find next to nothing."""

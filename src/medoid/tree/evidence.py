@@ -48,7 +48,10 @@ class Evidence:
 
     def care(self, part: float = 1.0) -> Care | None:
         """For a greedy that has this part of the sample."""
-        return None if self.is_safe else Care(self.radius, self.recall, math.ceil(self.rows * part))
+        if self.is_safe:
+            return None
+        average = self.earned / self.k / part if part else math.inf
+        return Care(self.radius, self.recall, math.ceil(self.rows * part), self.earned, average)
 
     def __str__(self) -> str:
         known = f"a set in hand earns {self.earned:.2g} of what is left to gain"
