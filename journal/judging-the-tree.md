@@ -90,6 +90,8 @@ The holes came from reading the rules, and then from drawing recipes with the fi
 | 0.54 | 0.995 | `rows=1200000 k=13000 cosine=0.6 star=50 decoys=3500 decoy_size=100 decoy_width=0.5` | Every region that a wide cluster touches offers it, and the copies filled the root's pool. |
 | 0.67 | 0.88 | `rows=1400000 dim=32 k=12500 partitions=16 cosine=0.88 star=10 margin=0.002 misses=3000 decoys=90000 decoy_size=8` | Near misses led a merger's list, but were under 15% of all of it. Its head is now checked too, so they can still take 15% of the picks. |
 | 0.70 | 0.99 | `rows=1200000 k=13000 cosine=0.6 star=50 margin=0.001 decoys=13000 decoy_size=28` | Offers were found leniently, and their edges listed strictly in int8. The mergers' own set, a finalist, often hid this. |
+| 0.50 | 1.00 | `seed=2 rows=240000 dim=128 k=5 cosine=0.6 star=2000 clump=333 hollow=10` | A clump of near copies has a cell of its own. Its rows never leave it, and no others come to a hub that lies there. A drawn recipe with k = 1 reached 0.17. |
+| 0.61 | 1.00 | `rows=240000 dim=128 objective=rbf cosine=0.9 reach=0.3 star=10` | With a small gamma every pair is an edge, so greedy thinned its rows thirtyfold to fit them, whatever hubs needed. With mergers, 0.62 became 0.85. |
 
 Choices in the cures:
 
@@ -98,6 +100,10 @@ Choices in the cures:
 - **Copies.** A pool of every offer above the bar would slow all searches for hubs. Instead each offer names two of its rows, drawn by a
   hash, and one that shares a row with a better offer comes on top of the pool. Regions see different parts of a cluster, so one row is too few.
 - **Edges.** Listing them in float32 is exact, and by our arithmetic doubles a merger's time. They are now as lenient as the search that was checked.
+- **Clumps.** Where they are a good part of what picks earn, and k is small beside the cells, every row visits every cell. On 1.5M rows of
+  `bench.corpus` that took `coverage` at k = 10 from 23 to 35 CPU s, for the same value, and left k = 100 alone.
+- **Faint edges.** A second shortlist from the near pairs alone reached 0.80 to 0.99, as the phases after it were thinned too. So greedy first
+  runs on the near pairs, keeps the picks that beat an average one in hand, and goes on from there.
 
 **Wrong guess:** two shares of 0.02 and 0.04 under `filter=candidates` were the floor's fault. It counted picks that the filter forbids.
 
