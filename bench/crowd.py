@@ -60,7 +60,7 @@ class StandIn(Runner):
         task = start.task
         attachments = {name: await self._attachment(order, name) for name in task.attachments}
         async with (
-            self._files.share(start.partition) if start.partition else contextlib.nullcontext() as share
+            self._shares.share(start.partition) if start.partition else contextlib.nullcontext() as share
         ):
 
             def compute() -> None:

@@ -141,6 +141,7 @@ def test_a_lone_task_has_a_twin_and_neither_shares_a_box_with_their_inputs():
     job = Job(parts, last, nodes=make_nodes(160, per_box=8))
     job.end(inputs := job.step())
     first, twin = job.step()
+    assert first.beside and twin.beside and not any(each.beside for each in inputs)
     assert twin.spare and not first.spare and first.node.box != twin.node.box
     assert not {first.node.box, twin.node.box} & {each.node.box for each in inputs}
     job.end([twin])

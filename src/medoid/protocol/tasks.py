@@ -63,6 +63,8 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     keeper: str | None
     """The relay on this box, which fetches shared tables for it."""
     quick: bool
+    beside: bool
+    """Its tasks run beside whatever has the cores. If they held them, every job would wait."""
     due: float
     """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
 

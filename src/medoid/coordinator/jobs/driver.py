@@ -272,6 +272,7 @@ class Driver:
             sources=[self._for(node, stage, *pair) for pair in zip(task.pulls, sources, strict=True)],
             relays=stage.placement.relays if relayed else [],
             keeper=stage.placement.keeper(node) if relayed else None,
+            beside=stage.placement.is_sparse and task.partition is None,
             spare=bool(slot.attempts)
             and any(self._world.is_up(other.node.name) for other in slot.attempts)
             and now - (slot.late_since or now) < _WEDGED_AFTER,

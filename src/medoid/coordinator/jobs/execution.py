@@ -179,6 +179,7 @@ class Execution:
             relays=first.relays,
             keeper=first.keeper,
             quick=quick,
+            beside=first.beside,
             # In a burst of small jobs the oldest finishes before the next takes its cores.
             due=first.box_seconds - (first.started - self._began) * quick,
         )

@@ -54,6 +54,7 @@ class Placement:
         self._turns: dict[str, deque[NodeInfo]] = {}
         self._loads = dict.fromkeys(self._sites, 0.0)
         self.is_wide = len(self._sites) >= MANY_BOXES
+        self.is_sparse = self.is_wide and 4 * tasks <= len(self._sites)
         self._preferred = [box for box in self._sites if box not in slow]
         if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]

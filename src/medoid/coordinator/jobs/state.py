@@ -65,6 +65,7 @@ class Attempt:
     sources: list[Source]
     relays: list[str]
     keeper: str | None
+    beside: bool
     spare: bool
     """It is only worth an idle core, since a live node has the task already."""
     counts: bool = True

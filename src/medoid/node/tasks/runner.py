@@ -28,6 +28,7 @@ from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
+from medoid.node.tasks.gathered import Gathered
 from medoid.node.tasks.inbox import Inbox
 from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
@@ -47,7 +48,8 @@ class Runner:
         self._config = config
         self._site = site_of(config.box, config.machine)
         self._peers = peers
-        self._files = files
+        self._shares = Gathered(files.share)
+        board.before_shrinking = self._shares.forget
         self._board = board
         self._cache = Cache(board, config.data_dir)
         self._exchange = Exchange(config.url, peers, self._cache)
@@ -110,7 +112,8 @@ class Runner:
         pulling = time.monotonic() - began
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            need = Need(task.memory, 0 if sites else start.threads, order.team, order.quick, order.due)
+            cores = 0 if order.beside else start.threads
+            need = Need(task.memory, 0 if sites else cores, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
             if sites:
                 pulling -= time.monotonic()
@@ -126,7 +129,7 @@ class Runner:
                     )
                 shared |= {each: inbox[each] for each in sites}
                 pulling += time.monotonic()
-                await turn.take_cores(start.threads)
+                await turn.take_cores(cores)
             started = time.monotonic()
             pulled = [[shared[each] for each in of_pull] for of_pull in slices]
             inputs = Inputs(
@@ -183,7 +186,7 @@ class Runner:
     ) -> int:
         async with turn:
             job = msgspec.msgpack.decode(order.plan, type=Job)
-            loading = self._files.share(start.partition) if start.partition else contextlib.nullcontext()
+            loading = self._shares.share(start.partition) if start.partition else contextlib.nullcontext()
             async with loading as share:
                 # A copy: the table may point into a share's file, which is checked only while the task runs,
                 # or keep alive inputs that are far larger than itself.
