@@ -41,8 +41,8 @@ _BIG_JOBS_QUICK_SECONDS = 0.1
 _STEP_EVERY = 0.1
 _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
 _FEW = 16
-"""So many sites are watched closely. If a stage has more, each may be silent for longer until few are left:
-help for one cannot come before others are idle."""
+"""So many sites are watched closely. If more read partitions, each may be silent for longer until few are left:
+help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
 _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
 _HELPED_THREADS, _HELPED_MEMORY = 4, 256 << 20  # a task with that much has neighbours pull for it
@@ -141,7 +141,7 @@ class Execution:
                         self._sites.cancel(ticket)
                 beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
                 for attempts in orders.values():
-                    self._start(attempts, beat, packed)
+                    self._start(attempts, BEAT if attempts[0].task.partition is None else beat, packed)
                 if self.driver.finished:
                     return
                 await self._wake.wait()
