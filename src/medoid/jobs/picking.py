@@ -17,7 +17,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.tree.copies import is_copy
 from medoid.tree.costs import TASK_MEMORY, Costs
 from medoid.tree.evidence import Evidence
-from medoid.tree.packing import Load, deal, dues, parted
+from medoid.tree.packing import Load, best_first, deal, dues, parted
 from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 
@@ -346,7 +346,7 @@ class _Planner:
         # Every merger's first offer is taken, because it may bring judges.
         worth = np.concatenate([merger.worth for merger in mergers])
         worth[offered.cumsum() - offered] = np.inf
-        best = np.argsort(-worth, kind="stable")
+        best = best_first(worth)
         edges = np.concatenate([merger.edges for merger in mergers])
         edges = edges[best].cumsum(dtype=np.int64) if len(edges) else np.zeros(len(best), np.int64)
         if len(marks := np.concatenate([merger.marks for merger in mergers])):

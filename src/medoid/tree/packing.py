@@ -68,3 +68,10 @@ def _runs(sizes: np.ndarray, target: int, limit: int) -> list[tuple[int, int, in
             start, total = place, 0
         total += size
     return [*runs, (start, len(sizes), total)] if total else runs
+
+
+def best_first(worth: np.ndarray) -> np.ndarray:
+    """The stable order of float32 values, largest first. Sorting unique keys is far faster than argsort."""
+    bits = (np.float32(0) - worth).view(np.int32).astype(np.int64)  # a zero of either sign becomes +0
+    keys = np.where(bits < 0, bits ^ 0x7FFFFFFF, bits) << 32 | np.arange(len(worth))
+    return np.sort(keys) & 0xFFFFFFFF

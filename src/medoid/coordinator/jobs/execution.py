@@ -41,7 +41,7 @@ _BIG_JOBS_QUICK_SECONDS = 0.1
 _STEP_EVERY = 0.1
 _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
 _FEW = 16
-"""So many sites are watched closely. If more read partitions, each may be silent for longer until few are left:
+"""So many sites are watched closely. If more read partitions, they may be quieter until few are left:
 help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
 _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
