@@ -149,7 +149,9 @@ async def test_a_site_that_keeps_a_helper_waiting_is_pinged(network):
     network.paused.add("i")
     puller.answers = lambda url: url not in network.doubted
     inbox, wanted = puller.inbox(), sites_of(*(Slice(site, site) for site in "bcdefghi"))
-    assert await inbox.fill("j", wanted, [helper.url]) == [Slice("i", "i")]
+    warnings = []
+    assert await inbox.fill("j", wanted, [helper.url], warnings.append) == [Slice("i", "i")]
+    assert warnings == [["i"]]
     inbox.close()
 
 

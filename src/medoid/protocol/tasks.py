@@ -130,8 +130,15 @@ class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):
     output: Place
 
 
+class Waiting(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The task goes on, and only these nodes keep it waiting. The driver may want to ping them too."""
+
+    urls: list[str]
+
+
+Interim = Copied | Waiting
 Command = Run | Cancel | Release
-News = Done | Lost | Failed | Copied
+News = Done | Lost | Failed | Interim
 
 
 def output_key(digest: str, stage: str, index: int) -> str:

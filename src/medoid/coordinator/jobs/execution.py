@@ -29,7 +29,7 @@ from medoid.protocol.dispatch import Ticket
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
-from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, output_key
+from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, Waiting, output_key
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
@@ -198,6 +198,10 @@ class Execution:
     def _hear(self, attempt: Attempt, news: News) -> None:
         if isinstance(news, Copied):
             return self.driver.copied(*news.output)
+        if isinstance(news, Waiting):  # the second opinion is then ready when the task reports a loss
+            for url in news.urls:
+                self._peers.doubt(url)
+            return
         del self._tickets[attempt]
         if isinstance(news, Done):
             return self._end(attempt, news)
@@ -220,9 +224,16 @@ class Execution:
                 log.info("%s failed: %s", where, error, extra={"job": self._work.id})
                 await self._peers.probe(attempt.node.url)
             return
-        urls = filter(self._peers.answers, {url for *_, url in news.outputs})
-        if probes := [asyncio.ensure_future(self._peers.probe(url)) for url in urls]:
-            await asyncio.wait(probes, timeout=_SECOND_OPINION)
+        urls, give_up = {url for *_, url in news.outputs}, time.monotonic() + _SECOND_OPINION
+        probes = {
+            asyncio.ensure_future(self._peers.probe(url)): url for url in filter(self._peers.answers, urls)
+        }
+        while time.monotonic() < give_up and (
+            unsure := [
+                probe for probe, url in probes.items() if not probe.done() and self._peers.answers(url)
+            ]
+        ):
+            await asyncio.wait(unsure, timeout=_STEP_AFTER)
         self._end(attempt, news)
 
     async def _follow_files(self) -> None:

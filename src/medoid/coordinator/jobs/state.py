@@ -115,7 +115,7 @@ class StageRun:
     durations: list[float] = field(default_factory=list)
     times: list[tuple[float, ...]] = field(default_factory=list)
     took: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
-    """For how long each task ran on its first box."""
+    """For how long each task ran on its first box. Waiting for other jobs does not make a box slow."""
     beaten: set[str] = field(default_factory=set)
     """The boxes that lost a task to a backup."""
     behind: set[str] = field(default_factory=set)
@@ -144,7 +144,7 @@ class StageRun:
             if slot.attempts and slot.attempts[0].started < attempt.started:
                 first = slot.attempts[0]
                 self.beaten.add(first.node.box)
-            self.took[first.node.box].append(now - first.started)
+            self.took[first.node.box].append(now - first.started - done.wait)
 
     def close(self, now: float) -> list[bytes]:
         """Complete its trace, and give its reports."""

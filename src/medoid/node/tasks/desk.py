@@ -10,7 +10,19 @@ from medoid.errors import Error
 from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher, Ticket
-from medoid.protocol.tasks import Cancel, Command, Copied, Done, Failed, News, Order, Release, Run, Start
+from medoid.protocol.tasks import (
+    Cancel,
+    Command,
+    Copied,
+    Done,
+    Failed,
+    Interim,
+    News,
+    Order,
+    Release,
+    Run,
+    Start,
+)
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +78,7 @@ class Desk:
             tell(Failed(Error.status, f"internal error: {fault!r}"))
 
     def _tell(self, run: Run, began: float, number: int, news: News) -> None:
-        if not isinstance(news, Copied):
+        if not isinstance(news, Interim):
             self._open.pop(number, None)
         may_wait = isinstance(news, Done | Copied) and any(other in self._open for other in run.starts)
         wait = min(max(_GATHER * (time.monotonic() - began), _LEAST_GATHER), _MOST_GATHER)

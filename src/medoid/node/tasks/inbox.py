@@ -5,7 +5,7 @@ import random
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import pyarrow as pa
 
@@ -39,11 +39,17 @@ class Inbox:
         for _, pull in self._pulls.values():
             pull.cancel()
 
-    async def fill(self, job: str, sites: Mapping[Slice, int], helpers: Sequence[str] = ()) -> list[Slice]:
+    async def fill(
+        self,
+        job: str,
+        sites: Mapping[Slice, int],
+        helpers: Sequence[str] = (),
+        warn: Callable[[list[str]], None] = lambda _: None,
+    ) -> list[Slice]:
         """Pull slices from their sites, and return those that did not come.
 
         The first time that only silent sites are left it returns, with their calls still under way: the
-        driver may know better, and if it does not, nothing is lost.
+        driver may know better, and if it does not, nothing is lost. With `helpers` it first calls `warn`.
         """
         lacking = self._lacking(list(sites))
         by_site = defaultdict[int, list[Slice]](list)
@@ -59,14 +65,17 @@ class Inbox:
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
 
         asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}
-        left = set(asked_by)
+        left, warned = set(asked_by), False
         while left:
             done, left = await asyncio.wait(left, timeout=_LOOK_EVERY)
             for pull in done:
                 pull.result()
-            if helpers and len(left) < _HELPED_FROM and time.monotonic() - began > PING_AFTER:
-                for pull in left:  # a site that a helper called owes this node no answer
-                    self._peers.doubt(asked_by[pull])
+            if helpers and 0 < len(left) < _HELPED_FROM and time.monotonic() - began > PING_AFTER:
+                for url in (late := [asked_by[pull] for pull in left]):
+                    self._peers.doubt(url)  # a site that a helper called owes this node no answer
+                if not warned:
+                    warn(late)
+                warned = True
             if left - self._reported and not any(self._peers.answers(asked_by[pull]) for pull in left):
                 self._reported |= left
                 break

@@ -34,7 +34,18 @@ from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import site_of
 from medoid.protocol.outputs import Shared, Slice
-from medoid.protocol.tasks import Bytes, Copied, Done, Lost, Order, Source, Start, output_key
+from medoid.protocol.tasks import (
+    Bytes,
+    Copied,
+    Done,
+    Interim,
+    Lost,
+    Order,
+    Source,
+    Start,
+    Waiting,
+    output_key,
+)
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +80,7 @@ class Runner:
     async def background(self) -> None:
         await every(10, self._cache.expire)
 
-    async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
+    async def run(self, order: Order, start: Start, tell: Callable[[Interim], None]) -> Done | Lost:
         name, memory = self._config.name, self._config.memory
         if order.algorithm != ALGORITHM_VERSION:
             raise Unavailable(f"{name} runs algorithm {ALGORITHM_VERSION}, not {order.algorithm}")
@@ -87,7 +98,7 @@ class Runner:
         return outcome
 
     async def _attempt(
-        self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
+        self, key: str, order: Order, start: Start, tell: Callable[[Interim], None]
     ) -> Done | Lost:
         task, began, cpu_start = start.task, time.monotonic(), time.process_time()
         if order.stage == "root":  # all other machines wait for it
@@ -118,7 +129,8 @@ class Runner:
             if sites:
                 pulling -= time.monotonic()
                 inbox = self._take_inbox(key)
-                if lacking := set(await self._fill(key, inbox, inbox.fill(order.job, sites, start.helpers))):
+                filling = inbox.fill(order.job, sites, start.helpers, lambda urls: tell(Waiting(urls)))
+                if lacking := set(await self._fill(key, inbox, filling)):
                     return Lost(
                         [
                             (pull.stage, index, each.holder)
