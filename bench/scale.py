@@ -149,6 +149,8 @@ def strike(options: argparse.Namespace) -> None:
     if options.log:
         if not _runs_root(options.log, name, options.wait):
             return
+        if any(trace.name == stage and trace.retries for trace in client.job(name).poll().trace):
+            return  # the first root's machine has been struck already
     else:
         watched = _once_submitted(client, name, options.wait)
         while stage not in [trace.name for trace in watched.poll().trace] and watched.info.state == "running":
