@@ -20,8 +20,8 @@ def load(cluster, rows, partitions):
 def test_a_job_that_can_never_fit_is_refused_at_submission_with_the_memory_that_it_needs(start_cluster):
     cluster = start_cluster(nodes=3, memory="256M")
     collection = load(cluster, 100_000, partitions=4)
-    with pytest.raises(TooLarge, match=r"the stage 'root' needs --memory 0.4G"):  # its leaves would fit
-        collection.submit(5_000)
+    with pytest.raises(TooLarge, match=r"the stage 'root' needs --memory 0.4G.*--merge-capacity"):
+        collection.submit(5_000)  # its leaves would fit
     assert not cluster.client().jobs()
     assert len(collection.select(10, where="day = 3").ids) == 10
 

@@ -14,7 +14,10 @@ def fits(task: int, memory: int) -> bool:
 
 def never_fits(stage: str, task: int, memory: int) -> TooLarge:
     needed = math.ceil(10 * task / (1 - KEPT_SHARE) / 2**30) / 10
+    advice = "use more partitions, fewer picks or shorter lists of IDs"
+    if stage in ("merge", "root"):  # these do not read a partition
+        advice = "lower --merge-capacity or k"
     return TooLarge(
         f"a task of the stage {stage!r} needs --memory {needed:.1f}G on its box, and the largest has "
-        f"{memory / 2**30:.1f}G; raise that, or use more partitions, fewer picks or shorter lists of IDs"
+        f"{memory / 2**30:.1f}G; raise that, or {advice}"
     )
