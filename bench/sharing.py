@@ -59,7 +59,7 @@ def main() -> None:
             return time.perf_counter() - began
 
         def held() -> tuple[int, int]:
-            time.sleep(0.05)
+            time.sleep(0.2)  # a look takes a twentieth of a second, and holds up the nodes
             memory = [node.memory_full_info() for node in nodes]
             return sum(each.pss for each in memory), sum(each.rss for each in memory)
 
@@ -70,13 +70,13 @@ def main() -> None:
             with repeated(lambda: job(100), STREAMS) as small:
                 time.sleep(15)
             print(f"{STREAMS} streams of them: {statistics.median(small):.2f} s (slowest {max(small):.2f})")
-            for _ in range(options.repeats):
+            for streams in (1, STREAMS) * options.repeats:
                 alone = job(options.k)
-                with repeated(lambda: job(100), STREAMS) as small:
+                with repeated(lambda: job(100), streams) as small:
                     beside = job(options.k)
                 print(
-                    f"large job: {alone:.1f} s alone, {beside:.1f} s beside {len(small)} small ones, which "
-                    f"took {statistics.median(small):.2f} s (slowest {max(small):.2f})",
+                    f"large job: {alone:.1f} s alone, {beside:.1f} s beside {streams} streams, whose "
+                    f"{len(small)} jobs took {statistics.median(small):.2f} s (slowest {max(small):.2f})",
                     flush=True,
                 )
     pss, rss = (max(column) / 2**30 for column in zip(*samples, strict=True))

@@ -43,6 +43,16 @@ def test_a_quick_task_does_not_wait_for_long_ones():
     assert admit(board({"state": RUNNING, "threads": 8}, {}, {"quick": True}), cores=8, memory=100) == [2]
 
 
+def test_beside_long_tasks_quick_ones_get_half_of_the_memory():
+    long = [{"state": RUNNING, "memory": 10}] * 5 + [{"memory": 10}]
+    assert admit(board(*long, *[{"quick": True, "memory": 10}] * 6), cores=8, memory=100) == [6, 7, 8, 9, 10]
+
+
+def test_a_quick_task_with_every_thread_leaves_half_of_the_cores_to_others():
+    rows = board({"state": RUNNING, "threads": 4, "quick": True}, *[{"quick": True}] * 3)
+    assert admit(rows, cores=4, memory=100) == [1, 2]
+
+
 def test_a_task_waits_for_memory_but_an_idle_box_always_starts_one():
     assert admit(board({"state": RUNNING, "memory": 50}, {"memory": 30}), cores=8, memory=100) == []
     assert admit(board({"memory": 90}, {"memory": 1}), cores=8, memory=100) == [0]

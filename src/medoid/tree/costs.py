@@ -26,7 +26,8 @@ class Costs:
 
     def leaf(self, rows: int, k: int) -> tuple[int, float]:
         memory = _BASE_MEMORY + rows * (10 * self.dim + _GRAPH_BYTES) + self.given_rows * 10 * self.dim
-        return memory, rows * (1e-6 + min(k, 2000) * 1e-9 + self.given_rows * 2e-10) * self._width + 0.004
+        greedy = min(k, 50_000) ** 0.5 * 3e-8  # as the pairs that it compares for each row
+        return memory, rows * (1e-6 + greedy + self.given_rows * 2e-10) * self._width + 0.004
 
     def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
         memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)

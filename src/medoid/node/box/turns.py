@@ -26,7 +26,10 @@ ROW = np.dtype(
     ],
     align=True,
 )
-_QUICK_SHARE = 0.25
+_SHARE = 0.5
+"""Of the memory, while both lanes ask. With less, a small box's quick lane could not fill its cores."""
+_MOST_LONG = 0.75
+"""Long tasks do not end soon, so some memory stays free for a quick one."""
 
 
 class _Waiter(NamedTuple):
@@ -73,10 +76,10 @@ class Turns(NamedTuple):
 
 def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
-    long_share = memory * (1 - _QUICK_SHARE)
-    lanes = _Lane(long_share, most=long_share), _Lane(memory * _QUICK_SHARE, most=memory)
+    lanes = _Lane(memory * _SHARE, most=memory * _MOST_LONG), _Lane(memory * _SHARE, most=memory)
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
-        task, lane = _Waiter(due, row, size, team, threads), lanes[quick]
+        # A short task spends much of its time on one thread, however many it has.
+        task, lane = _Waiter(due, row, size, team, -(-threads // 2) if quick else threads), lanes[quick]
         if state == READY:
             lane.add(task._replace(threads=0))
             lane.waiting.append(task._replace(memory=0))
