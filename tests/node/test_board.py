@@ -53,6 +53,13 @@ def test_a_quick_task_with_every_thread_leaves_half_of_the_cores_to_others():
     assert admit(rows, cores=4, memory=100) == [1, 2]
 
 
+@pytest.mark.parametrize(("memory", "threads"), [(5, 1), (30, 4), (50, 8), (90, 8)])
+def test_the_tasks_that_fit_in_memory_together_take_all_the_cores(tmp_path, memory, threads):
+    box = Board(tmp_path, cores=8, memory=100 << 30)
+    assert box.threads_for(memory << 30, quick=False, asked=1) == threads
+    assert box.threads_for(memory << 30, quick=False, asked=6) == max(threads, 6)
+
+
 def test_a_task_waits_for_memory_but_an_idle_box_always_starts_one():
     assert admit(board({"state": RUNNING, "memory": 50}, {"memory": 30}), cores=8, memory=100) == []
     assert admit(board({"memory": 90}, {"memory": 1}), cores=8, memory=100) == [0]

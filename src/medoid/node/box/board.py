@@ -23,7 +23,7 @@ import numpy as np
 
 from medoid.errors import Busy
 from medoid.node.box.memory import Heap
-from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit
+from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit, least_threads
 from medoid.protocol.memory import KEPT_SHARE
 
 _NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
@@ -127,6 +127,9 @@ class Board:
             return contextlib.nullcontext()
         return self.turn(Need(memory, quick=quick))
 
+    def threads_for(self, memory: int, quick: bool, asked: int) -> int:
+        return max(asked, least_threads(memory, quick, self._cores, self._for_work()))
+
     def is_full(self) -> bool:
         """Whether every core has work, or is about to."""
         return bool(self._rows["threads"][self._live()].sum() >= self._cores)
@@ -181,7 +184,7 @@ class Board:
 
     def _dispatch(self, ring: bool = True) -> None:
         live = self._live()
-        admitted, short = admit(self._rows[live], self._cores, self._memory - int(self._nodes["held"].sum()))
+        admitted, short = admit(self._rows[live], self._cores, self._for_work())
         ports = set[int]()
         for index in live[admitted].tolist():
             if index in self._mine:
@@ -198,6 +201,9 @@ class Board:
         for port in ports if ring else ():
             with contextlib.suppress(OSError):
                 self._bell.sendto(b"", ("127.0.0.1", port))
+
+    def _for_work(self) -> int:
+        return self._memory - int(self._nodes["held"].sum())
 
     def _is_over(self, live: np.ndarray) -> bool:
         running = live[self._rows["state"][live] != WAITING]

@@ -74,9 +74,18 @@ class Turns(NamedTuple):
     """Some task has a core, and waits only for memory."""
 
 
+def least_threads(task: int, quick: bool, cores: int, memory: int) -> int:
+    """For a task of so many bytes: where memory lets only a few run at once, those few take all the cores."""
+    return cores // max(int(_most(memory, quick) // max(task, 1)), 1)
+
+
+def _most(memory: int, quick: bool) -> float:
+    return memory if quick else memory * _MOST_LONG
+
+
 def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
-    lanes = _Lane(memory * _SHARE, most=memory * _MOST_LONG), _Lane(memory * _SHARE, most=memory)
+    lanes = [_Lane(memory * _SHARE, _most(memory, quick)) for quick in (False, True)]
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
         # A short task spends much of its time on one thread, however many it has.
         task, lane = _Waiter(due, row, size, team, -(-threads // 2) if quick else threads), lanes[quick]

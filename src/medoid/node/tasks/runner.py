@@ -121,9 +121,10 @@ class Runner:
                 tell(Copied((pull.stage, pull.tasks[0], keeper)))
 
         pulling = time.monotonic() - began
+        threads = self._board.threads_for(task.memory, order.quick, start.threads)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            cores = 0 if order.beside else start.threads
+            cores = 0 if order.beside else threads
             need = Need(task.memory, 0 if sites else cores, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
             if sites:
@@ -144,9 +145,7 @@ class Runner:
                 await turn.take_cores(cores)
             started = time.monotonic()
             pulled = [[shared[each] for each in of_pull] for of_pull in slices]
-            inputs = Inputs(
-                None, pulled, dict(zip(task.attachments, attachments, strict=True)), start.threads
-            )
+            inputs = Inputs(None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads)
             # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
             work = asyncio.create_task(self._compute(key, order, start, inputs, stack.pop_all()))
             self._computing[key] = work
