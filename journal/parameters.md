@@ -54,14 +54,15 @@ every large one, and quotas were refused. Ways out:
 
 Prefixes remain for what one task cannot hold.
 
-## Time
+## What given points cost
 
-Seconds through Python, on 8 nodes of one box with a load of 60 to 90, k = 1,000, 32 dimensions, one run each. The differences are within the noise.
+Timing every option on a quiet machine found one far from the plain job: 1,000 given points took 22 s against 6.7, at 10M rows and k = 1,000. The picks earn
+only 0.11 of what is left, so every leaf searches for hubs. Its radius assumed that each row starts at a loss of 1, where the given points had left about 0.4,
+so it compared nearly all pairs. The radius now follows the loss that only a negligible part of the weight exceeds. At 2M rows that took the leaves from 32 CPU s
+to 19, beside 6 to 7 for the plain job. On four sets of 100 loose stars under a given point it cost 0.002 to 0.012 of the optimum, and the least share was 0.94.
 
-| rows | plain | `--gamma auto` | `--min-gain`, the median gain | 999 given and one missing | report with pictures, scored again |
-|---|---|---|---|---|---|
-| 100,000 | 2.5 | 1.9 | 2.1 | | 0.4 |
-| 10M | 10.2 | 10.7 | 10.0 | 7.9 | 1.7 |
+The mergers' visits still use the wide radius. Counting the given points' value toward promise 5 would end the search altogether, but the user asks for what the
+new picks add.
 
 ## New fields in a request
 

@@ -6,6 +6,7 @@ import pytest
 
 import medoid
 from bench.corpus import Corpus
+from medoid.greedy.demand import Residual
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Space, embed
 from medoid.kernels.objectives import Cosine, Coverage, Rbf
@@ -125,3 +126,11 @@ def test_the_trace_says_what_each_level_sent_and_why():
     assert "greedy picks" in leaf.reason and "half of greedy is safe" in merge.reason
     assert 100 <= root.picks < merge.picks < 200_000 // 2
     assert merge.demand and root.demand
+
+
+@pytest.mark.parametrize(("unserved", "opening"), [(0, 0.25), (2, 0.25), (10, 1.0), (4000, 1.0)])
+def test_given_points_narrow_the_search_unless_they_leave_rows_that_matter(unserved, opening):
+    loss = np.where(np.arange(4000) < unserved, 1, 0.25).astype(np.float32)
+    rows = Residual(Cosine(), Space(True, None).encode(np.ones((4000, 2))), np.ones_like(loss), loss)
+    evidence = Evidence(Cosine(), 100, 0.1)
+    assert evidence.among(rows).radius == pytest.approx(opening * evidence.radius)

@@ -76,7 +76,7 @@ def coreset(
             [spread(sent_seeds, quota.picks // 4), chosen, everything[: quota.picks]], quota.picks
         )
         if not evidence.is_safe:
-            hubs = greedy.possible_hubs(evidence, left)
+            hubs = greedy.possible_hubs(evidence.among(opening), left)
             picks = None if hubs is None else _distinct([picks, hubs, greedy.seeds], len(vectors))
     picks = everything if picks is None else picks
 
