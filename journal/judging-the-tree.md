@@ -105,6 +105,10 @@ Choices in the cures:
 - **Faint edges.** A second shortlist from the near pairs alone reached 0.80 to 0.99, as the phases after it were thinned too. So greedy first
   runs on the near pairs, keeps the picks that beat an average one in hand, and goes on from there.
 
+With all the cures, 217 drawn recipes of up to 240,000 rows had a median of 1.000 and a worst of 0.83. Sixteen with k = 13,000 reached 0.91
+or more. At commit 822b1cf, `python -m bench.worst_again 11` ran 86 instances, of which the worst reached 0.855, and no finalist beat
+an answer in 42 jobs.
+
 **Wrong guess:** two shares of 0.02 and 0.04 under `filter=candidates` were the floor's fault. It counted picks that the filter forbids.
 
 ### A search for hubs at full size
