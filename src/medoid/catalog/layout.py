@@ -91,4 +91,4 @@ def frame_name(uid: str, frame: str) -> str:
 
 
 def digest_of(*parts: object) -> str:
-    return xxh3_128_hexdigest(msgspec.json.encode(parts))
+    return xxh3_128_hexdigest(msgspec.json.encode(parts, order="deterministic"))

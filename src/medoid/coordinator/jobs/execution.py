@@ -11,7 +11,6 @@ from functools import partial
 from typing import Any, Self
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from medoid.coordinator.context import Context
@@ -47,10 +46,6 @@ _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
 _HELPED_THREADS, _HELPED_MEMORY = 4, 256 << 20  # a task with that much has neighbours pull for it
 _SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
-
-
-def digest_of(*parts: object) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(parts, order="deterministic"))
 
 
 @dataclass(frozen=True, kw_only=True)

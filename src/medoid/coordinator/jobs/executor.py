@@ -10,11 +10,12 @@ from functools import partial
 
 import msgspec
 
+from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.admission import Admission
-from medoid.coordinator.jobs.execution import Execution, Work, digest_of
+from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
 from medoid.coordinator.jobs.sites import Sites
 from medoid.jobs.request import Request, resolve

@@ -14,9 +14,10 @@ from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import reissued, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
+from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
-from medoid.coordinator.jobs.execution import Execution, Work, digest_of
+from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests
 from medoid.errors import Cancelled, Error, NotFound, Unavailable

@@ -17,12 +17,12 @@ from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import list_digest
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, driving, job_blob
+from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.jobs.execution import digest_of
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
