@@ -56,6 +56,8 @@ Three alternating runs. The idle cluster's CPU time is taken off, and Arrow is 1
 | before | 2.55 (1.99 to 2.83) | 98 (65 to 132) | 143 (105 to 183) |
 | after | 1.06 (1.06 to 1.07) | 202 (199 to 214) | 199 (178 to 211) |
 
+With 25 coordinators listed, 6 importers and 1.2 GB on 6 cores, they received 1.08 times the bytes, and nothing timed out (one run).
+
 ## What a byte still costs
 
 In a profile, encryption takes a fifth of the loop's time, and so do the sockets. Copies take a tenth, and the interpreter a third. The first touch

@@ -45,6 +45,23 @@ We refuse on those lower bounds. A *typical* size would refuse more jobs early, 
 *Aging*, where a task that has waited long enough stops all others, was the alternative. It would let one large job's queue
 hold up small ones for as long as that queue lasts.
 
+## Why the small jobs then waited
+
+With the core-set tree, on 6 cores, small jobs took a median 9 to 10 s beside the large one, and up to 21 s, against 2.2 s alone. We had compared them
+with the wrong thing. A small job costs 7 CPU s, so four streams fill the box by themselves and take 6 to 7 s. No order of tasks changes that.
+Reading the board every 1.5 s showed what was the scheduler's fault:
+
+- The large job's leaves ran in the *quick* lane, ahead of younger jobs, for 12 s. Their estimate stopped growing at k = 2,000. It now grows as the root of k.
+- A quarter of the memory held two quick leaves. Each lane now has half while both ask.
+- A small job's root has every thread but keeps two busy, and counted as a full lane. It now counts half. Counting it as one core used 96% of the
+  cores, not 88%, for the same median (5.8 s against 6.0). But six such roots would leave a long task a thirteenth of the box.
+
+The slowest small job fell to 12 s, and the median stayed. A lower priority for long tasks could give small jobs at most the 3 s between 9.8 and 6.9. We did not
+try it: past three to one, small jobs that use every core would slow a large one more than fourfold. What is left is the small job's own CPU time.
+
+The coordinator divides a box's cores among a stage's tasks, without knowing how many fit in memory. At 768 dimensions and 4G the leaves ran one at a time, on one
+thread. The node now gives each its part of the cores among those that fit: 1.5M rows took 20 s, against 32 (one run each, with cheaper leaves too).
+
 ## Busy is not dead
 
 - The lease was renewed on the event loop that drives the jobs, so a loop that was 3 s behind lost them all, and their adoption
