@@ -15,7 +15,6 @@ import json
 import math
 import sys
 from collections.abc import Iterator
-from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +23,7 @@ from joblib import Parallel, delayed, effective_n_jobs
 import medoid
 from bench import check
 from bench.harness import gaps, store, suite
-from bench.harness.suite import Case, DataSet
+from bench.harness.suite import Case
 
 ROUTINGS = ("region", "hash")  # the default first
 VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled")]
@@ -32,12 +31,8 @@ VARIANTS = [routing + scaled for routing in ROUTINGS for scaled in ("", "-scaled
 CAPACITY_SLACK = 1.25
 
 
-# Making a large data set can take longer than its jobs, which follow each other.
-load_large = lru_cache(maxsize=1)(DataSet.load)
-
-
 def measure(case: Case, variants: list[str], seed: int, cores: int) -> dict:
-    vectors = load_large(case.data) if case.data.large else case.data.load()
+    vectors = suite.load_large(case.data) if case.data.large else case.data.load()
     partitions = case.partitions(len(vectors))
     attributes = {"w": case.weights(len(vectors))} if case.twist else {}
     points = medoid.Points(vectors, attributes=attributes, partitions=partitions, threads=cores)

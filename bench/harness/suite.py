@@ -4,7 +4,7 @@ import argparse
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -53,6 +53,12 @@ class DataSet:
         jobs = [(name, k) for name in OBJECTIVES for k in self.ks] + [job.split() for job in self.more]
         cases = [Case(self, name, int(k), *twist) for name, k, *twist in jobs]
         return sorted(cases, key=lambda case: (case.twist, OBJECTIVES.index(case.objective_name), case.k))
+
+
+@lru_cache(maxsize=1)
+def load_large(data: DataSet) -> np.ndarray:
+    """Making a large data set can take longer than its jobs, which follow each other."""
+    return data.load()
 
 
 FULL = (
