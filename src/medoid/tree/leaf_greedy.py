@@ -74,7 +74,10 @@ class LeafGreedy:
         """`opening` has a row for each candidate."""
         self._problem, self._leaves, self._codes = problem, leaves, opening.codes
         least, most = TUNING.leaf_pairs
-        self._pairs = len(opening) * min(max(math.isqrt(problem.k * TUNING.leaf_pairs_squared), least), most)
+        few, many = TUNING.few_leaves
+        extra = least * least * (many - min(leaves, many)) // max(leaves, few)
+        pairs = math.isqrt(max(problem.k * TUNING.leaf_pairs_squared, least * least) + extra)
+        self._pairs = len(opening) * min(pairs, most)
         self.seeds = np.empty(0, np.int64)
         self._seed_distance = np.full(len(opening), np.inf, np.float32)
         self.seeded = opening

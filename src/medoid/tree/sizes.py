@@ -54,20 +54,15 @@ class Sizes:
     def rows(self) -> int:
         """The sampled demand, unless hubs call for more."""
         small = min(TUNING.small_rows_per_pick[self.k > TUNING.quick_picks] * self.k, TUNING.small_rows)
-        return max(
-            min(
-                TUNING.rows_per_pick * self.k,
-                TUNING.most_rows,
-                max(int(self.shares.sum()) // 2, TUNING.least_rows_per_pick * self.k),
-            ),
-            small,
-            TUNING.least_rows,
-        )
+        half = max(int(self.shares.sum()) // 2, TUNING.least_rows_per_pick * self.k)
+        if self.k <= TUNING.root_picks:
+            small = min(small, half)
+        return max(min(TUNING.rows_per_pick * self.k, TUNING.most_rows, half), small, TUNING.least_rows)
 
     @property
     def pool(self) -> int:
         """By region: the offers that the root takes."""
-        most = TUNING.small_pool if self.k > TUNING.quick_picks else TUNING.quick_pool
+        most = min(max(self.rows // TUNING.rows_per_offer, TUNING.quick_pool), TUNING.small_pool)
         small = max(min(TUNING.small_pool_per_pick * self.k, most), TUNING.least_pool)
         return min(self.capacity, max(int(TUNING.pool_per_pick * self.k), small))
 

@@ -58,6 +58,10 @@ class Tuning:
     leaf_pairs_squared: int = 500
     """The distances for each row of a share are the root of this times k, within those bounds. At the main
     job 2,000 lose 0.005 of the gap, and 9,000 gain 0.001."""
+    few_leaves: tuple[int, int] = (8, 64)
+    """The best of many rough searches is good, but the best of eight is not. So few leaves take up to three
+    times the least distances, which gains 0.03 of the gap at k = 100.
+    """
     pairs_per_edge: int = 80
     """Greedy takes about as long over an edge as the search takes over so many pairs."""
     leaf_rows_per_pick: int = 32
@@ -104,8 +108,8 @@ class Tuning:
     """If the root gets edges. Larger regions take longer to list them, and smaller ones lose at the
     borders.
     """
-    regions_per_leaf: int = 3
-    few_regions: int = 24
+    regions_per_leaf: int = 2
+    few_regions: int = 16
     """Few leaves mean few cores, for which more regions are only more visits."""
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
@@ -118,8 +122,9 @@ class Tuning:
     small_pool_per_pick: int = 24
     small_pool: int = 20_000
     quick_pool: int = 8000
+    rows_per_offer: int = 100
     least_pool: int = 4096
-    """A small job can afford more."""
+    """A small job can afford more. Past the quick pool, they pay only if the sample can tell them apart."""
     offers_per_place: float = 2
     """A region may deserve far more of the pool than its due."""
     least_offers: int = 256
