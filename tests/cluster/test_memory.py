@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
+import medoid
 from bench.corpus import Corpus
 from bench.sharing import repeated
 from medoid.errors import TooLarge
@@ -34,3 +35,13 @@ def test_the_nodes_of_a_box_stay_within_its_memory(start_cluster):
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(lambda first: collection.score(range(first, first + 2_000)), range(3)))
     assert max(held) <= 1.1 * (768 << 20)
+
+
+def test_a_leaf_that_searches_for_hubs_asks_for_the_memory(start_cluster):
+    options = {"objective": "coverage", "threshold": 0.9, "merge_capacity": 40_000}
+    # The plan's estimate fits the small box. Sending every row unrounded to most regions does not.
+    small, large = (load(start_cluster(nodes=3, memory=each), 200_000, 2) for each in ("288M", "4G"))
+    with pytest.raises(TooLarge, match=r"the stage 'leaf' needs --memory"):
+        small.select(200, **options)
+    alone = medoid.select(Corpus(200_000)[:], 200, partitions=2, threads=2, **options)
+    assert large.select(200, **options).ids == alone.ids

@@ -9,6 +9,7 @@ The last stage has one task, whose table and report are the job's result. ("assi
 last stage has a task for each partition, and their tables, in order, are the result.)
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -79,6 +80,20 @@ class Inputs:
     attachments: Mapping[str, pa.Table]
     threads: int = 1
     """Cores that the task may use. They never change its output."""
+    memory: float = math.inf
+    """The bytes that are set aside for it."""
+
+    def require(self, memory: int) -> None:
+        """For a task that only learns as it runs how much it needs."""
+        if memory > self.memory:
+            raise Outgrown(memory)
+
+
+class Outgrown(Exception):
+    """The task is to be run again with this much memory."""
+
+    def __init__(self, memory: int) -> None:
+        self.memory = memory
 
 
 @dataclass(frozen=True)

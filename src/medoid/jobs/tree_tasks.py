@@ -20,6 +20,7 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import by_hash, by_region, copies, edge_wire, edges, finalists, merge, root, wire
 from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.costs import Costs
 from medoid.tree.evidence import Evidence
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, coreset
@@ -71,6 +72,8 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     else:
         bucket, visits, needs = _by_region(problem, frame, router, share, core, order)
     counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, visits[0])], axis=1)
+    size = packer.size(len(core.picks), len(visits[0]) + len(core.sample))
+    inputs.require(Costs(job.schema.dim, 0).packing(len(share), len(visits[0]), size))
     routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], visits[1], visits[2], counts)
 
     is_whole = len(share) <= order.quota.whole

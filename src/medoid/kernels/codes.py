@@ -145,6 +145,11 @@ def group_sums(
     return sums, squares
 
 
+def total(values: np.ndarray) -> float:
+    """The sum in float64 and in order. NumPy's `sum` adds in an order that depends on the CPU."""
+    return float(values.cumsum(dtype=np.float64)[-1]) if len(values) else 0.0
+
+
 def spread(rows: np.ndarray, count: int) -> np.ndarray:
     """At most `count` of the rows, evenly spaced."""
     return rows if len(rows) <= count else rows[np.arange(count) * len(rows) // count]

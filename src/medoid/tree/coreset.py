@@ -8,12 +8,11 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.greedy.demand import Demand, Residual, Urn
-from medoid.kernels.codes import Codes, Space
+from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.resolution import fit_space
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree.problem import Problem
-
-_TRIAL_ROWS = 8192
+from medoid.tree.tuning import TUNING
 
 
 @dataclass(frozen=True)
@@ -89,7 +88,7 @@ class Sample:
         """In the cheapest space that suits the rows with something to gain. Int8 rows stay as they are."""
         if self.space.centre is not None:
             return self
-        trial = self.codes.values[Urn(self.rows["weight"] * self.rows["opening"]).draw(_TRIAL_ROWS)[0]]
+        trial = self.codes.values[Urn(self.rows["weight"] * self.rows["opening"]).draw(TUNING.space_rows)[0]]
         moved = self.moved_to(fit_space(trial, problem.objective, picks, problem.threads), problem.threads)
         if moved.space.centre is None:
             return moved
@@ -115,5 +114,5 @@ class Sample:
 def demand_urn(opening: Residual, seeded: Residual) -> Urn:
     """Rows that some random picks, the seeds, serve well, as in a huge cluster, get fewer draws."""
     before, after = (each.at_stake.astype(np.float64) for each in (opening, seeded))
-    unserved = after.cumsum()[-1] / before.cumsum()[-1] if opening.urn.count else 0
+    unserved = total(after) / total(before) if opening.urn.count else 0
     return Urn(after + before * (unserved or 1))

@@ -8,6 +8,7 @@ TASK_MEMORY = 16 * 2**30
 _BASE_MEMORY = 96 << 20
 _GRAPH_BYTES = 600  # for each candidate, in greedy's graph of pairs
 _ROW_BYTES = 400  # for each row of demand, besides its numbers: its fields, its visits and its edges
+_VISIT_BYTES = 24  # its region, row and role, beside the output
 _EDGE_BYTES = 24  # as pulled, joined and widened
 
 
@@ -28,6 +29,10 @@ class Costs:
         memory = _BASE_MEMORY + rows * (10 * self.dim + _GRAPH_BYTES) + self.given_rows * 10 * self.dim
         greedy = min(k, 50_000) ** 0.5 * 3e-8  # as the pairs that it compares for each row
         return memory, rows * (1e-6 + greedy + self.given_rows * 2e-10) * self._width + 0.004
+
+    def packing(self, rows: int, visits: int, output: int) -> int:
+        """A leaf's bytes while it writes an output of that size, and its node copies that."""
+        return _BASE_MEMORY + rows * 2 * self.dim + visits * _VISIT_BYTES + 2 * output
 
     def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
         memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from medoid.greedy.demand import Residual
 from medoid.greedy.greedy import greedy
 from medoid.kernels import search
-from medoid.kernels.codes import scramble
+from medoid.kernels.codes import scramble, total
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
@@ -33,9 +33,7 @@ def contenders(problem: Problem, sets: dict[str, Candidates], judges: Sample) ->
     residual, _ = Residual.of(judges.demand(), problem.objective)
     order = np.argsort(scramble(np.arange(len(judges))))
     # A few heavy rows can decide, and a part of the judges would not show that it lacks them.
-    is_even = (
-        len(judges) and residual.weight.max() * len(judges) <= 16 * residual.weight.cumsum(dtype=float)[-1]
-    )
+    is_even = len(judges) and residual.weight.max() * len(judges) <= 16 * total(residual.weight)
     losses, start, stop = dict.fromkeys(sites, np.empty(0)), 0, _FIRST_JUDGES if is_even else len(judges)
     while start < len(judges) and len(losses) > 1:
         some, codes = residual.take(order[start:stop]), rounded.codes[order[start:stop]]
@@ -43,7 +41,7 @@ def contenders(problem: Problem, sets: dict[str, Candidates], judges: Sample) ->
             nearest = distinct[name].vectors[search.nearest(codes, sites[name], problem.threads)[0]]
             loss = problem.objective.loss(search.row_distances(some.codes, judges.space.encode(nearest)))
             losses[name] = np.append(losses[name], np.minimum(loss, some.loss) * some.weight)
-        best = min(losses.values(), key=lambda loss: loss.cumsum()[-1])
+        best = min(losses.values(), key=total)
         losses = {name: loss for name, loss in losses.items() if not _surely_positive(loss - best)}
         start, stop = stop, stop * _GROWTH
     return {name: distinct[name] for name in losses}
@@ -91,5 +89,4 @@ def _filled(picks: Candidates, full: Candidates) -> Candidates:
 
 
 def _surely_positive(differences: np.ndarray) -> bool:
-    total, squares = differences.cumsum()[-1], (differences * differences).cumsum()[-1]
-    return bool(total > TUNING.standard_errors * np.sqrt(squares))
+    return bool(total(differences) > TUNING.standard_errors * np.sqrt(total(differences * differences)))

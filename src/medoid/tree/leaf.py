@@ -8,7 +8,7 @@ import numpy as np
 
 from medoid.greedy.demand import Residual
 from medoid.kernels import coarse, search
-from medoid.kernels.codes import Space, spread
+from medoid.kernels.codes import Space, spread, total
 from medoid.tree.coreset import ROW, Role, Sample, demand_urn
 from medoid.tree.evidence import Evidence
 from medoid.tree.leaf_greedy import LeafGreedy
@@ -55,7 +55,7 @@ def coreset(
     """`shared` is the frame's space."""
     k, threads, everything = problem.k, problem.threads, np.arange(len(vectors))
     opening, unit, space = problem.fitted_opening(vectors, weight, shared)
-    left = float(opening.at_stake.cumsum(dtype=np.float64)[-1]) if len(vectors) else 0.0
+    left = total(opening.at_stake)
 
     seeds = _seed_count(min(k, len(vectors)))
     greedy = LeafGreedy(problem, opening, quota.leaves, seeds)

@@ -12,7 +12,6 @@ from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import fit_space, resolves, too_coarse
 from medoid.tree.tuning import TUNING
 
-_TRIAL_ROWS = 8192
 _TRIAL_PICKS = 4096
 _BLOCK = 1 << 14
 
@@ -54,11 +53,11 @@ class Problem:
     ) -> tuple[Residual, float, Space]:
         """The same, in the shared space if that is fine enough for the rows that have something to gain."""
         objective, k, threads = self.objective, self.k, self.threads
-        space = shared or fit_space(spread(vectors, _TRIAL_ROWS), objective, k, threads)
+        space = shared or fit_space(spread(vectors, TUNING.space_rows), objective, k, threads)
         opening, unit = self.opening(vectors, weight, space)
         if space.centre is None:
             return opening, unit, space
-        trial = vectors[opening.urn.draw(_TRIAL_ROWS)[0]]
+        trial = vectors[opening.urn.draw(TUNING.space_rows)[0]]
         if not resolves(space, trial, objective, k, threads):
             space = fit_space(trial, objective, k, threads)
             opening, unit = self.opening(vectors, weight, space)

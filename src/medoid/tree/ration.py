@@ -11,7 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 from medoid.greedy.demand import Urn
-from medoid.kernels.codes import spread
+from medoid.kernels.codes import spread, total
 from medoid.tree.leaf import Coreset
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
@@ -36,10 +36,10 @@ def rationed(problem: Problem, core: Coreset, room: int, leaves: int, route: Rou
         if tried.recall <= met:
             break
         kept = _kept(replace(core, sample=trial, evidence=tried), room * len(trial) / len(sample), route)
-        if (meeting := tried.recall * (np.minimum(kept / needed, 1).cumsum()[-1] / len(trial))) > met:
+        if (meeting := tried.recall * (total(np.minimum(kept / needed, 1)) / len(trial))) > met:
             core, met = replace(core, evidence=tried), float(meeting)
     kept = _kept(core, room, route)
-    rows, times = Urn(kept).draw(max(int(kept.cumsum()[-1]), 1), problem.salt(10))
+    rows, times = Urn(kept).draw(max(int(total(kept)), 1), problem.salt(10))
     sample = sample[rows]
     sample.rows["weight"] *= times
     return replace(core, sample=sample), met

@@ -9,7 +9,7 @@ from medoid.greedy.demand import Demand, Residual
 from medoid.greedy.greedy import Picks, greedy
 from medoid.greedy.sparse import gain_graph, ranked, swapped
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, Space
+from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.objectives import Objective
 from medoid.tree.coreset import ROW, Candidates, Role, Sample
 from medoid.tree.evidence import Evidence
@@ -66,7 +66,7 @@ def choose(
         picks = _refined(sites, demand, opening, k, threads) if is_small else run_greedy()
 
         def left(loss: np.ndarray) -> float:
-            return float(np.append(0, opening.weight * loss).cumsum(dtype=np.float64)[-1])
+            return total(opening.weight * loss)
 
         # What the picks earn may leave room for hubs that the search missed.
         earned = 1 - left(picks.loss) / left(opening.loss) if left(opening.loss) else 1
@@ -96,7 +96,7 @@ def _refined(pool: Codes, demand: Demand, opening: Residual, k: int, threads: in
         order := ranked(graph, sample, index, np.arange(len(pool)), threads).index, np.setdiff1d(index, order)
     )
     after, owner = opening.served(pool[index], threads)
-    is_better = (opening.weight * (after.loss - picks.loss)).cumsum(dtype=np.float64)[-1] < 0
+    is_better = total(opening.weight * (after.loss - picks.loss)) < 0
     return Picks(index, np.zeros(len(index)), owner, after.loss) if is_better else picks
 
 

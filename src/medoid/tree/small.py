@@ -4,12 +4,13 @@ import numpy as np
 
 from medoid.greedy.demand import Demand
 from medoid.greedy.greedy import greedy
+from medoid.kernels.codes import total
 from medoid.tree.evidence import Evidence
 from medoid.tree.problem import Problem
+from medoid.tree.tuning import TUNING
 
 _FULL_EFFORT_ROWS = 40_000  # with effort in step with the rows, a search still samples two fifths of them
 _LEAST_EFFORT = 1 / 8
-_TRIAL_ROWS = 8192
 
 
 def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarray | None:
@@ -21,11 +22,8 @@ def picks(problem: Problem, vectors: np.ndarray, weight: np.ndarray) -> np.ndarr
     rows, _, _ = problem.fitted_opening(vectors[order], weight[order], None)
     effort = max(len(vectors) / _FULL_EFFORT_ROWS, _LEAST_EFFORT)
     demand = Demand(rows.codes, rows.weight, rows.loss)
-    others = rows.take(np.arange(k, len(rows))[:_TRIAL_ROWS])
-    before, after = (
-        np.append(0, each.at_stake).cumsum(dtype=np.float64)[-1]
-        for each in (others, others.served(rows.codes[:k], threads)[0])
-    )
+    others = rows.take(np.arange(k, len(rows))[: TUNING.space_rows])
+    before, after = (total(each.at_stake) for each in (others, others.served(rows.codes[:k], threads)[0]))
     # By what random picks earn. A hurried search would miss some hubs.
     if not Evidence(objective, k, 1 - after / before if before else 1).is_safe:
         return None

@@ -12,7 +12,7 @@ import pyarrow as pa
 from medoid.greedy.demand import Demand, Residual, Urn
 from medoid.greedy.greedy import Picks, greedy
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, Space, spread
+from medoid.kernels.codes import Codes, Space, spread, total
 from medoid.kernels.objectives import Objective
 from medoid.tree import finalists, root
 from medoid.tree.coreset import ROW, Candidates, Sample, demand_urn
@@ -22,7 +22,6 @@ from medoid.tree.solve import solve
 from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
-_TRIAL_ROWS = 8192
 _SEEDS = 256
 _NEIGHBOURS = 8
 
@@ -41,7 +40,7 @@ class Target:
         """For a search of so many sites. Centred on the target, since only candidates near it matter."""
         space = Space(problem.objective.unit, None)
         if self.vectors.size * sites > _FLOAT_WORK:
-            space = Space.around(spread(self.vectors, _TRIAL_ROWS), space.unit)
+            space = Space.around(spread(self.vectors, TUNING.space_rows), space.unit)
         return problem.fitted_opening(self.vectors, self.weight, space)
 
     def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
@@ -68,7 +67,7 @@ def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarra
     after = (
         opening.served(space.encode(picks, problem.threads), problem.threads)[0] if len(picks) else opening
     )
-    return _total(opening.at_stake) * unit, _total(opening.at_stake - after.at_stake) * unit
+    return total(opening.at_stake) * unit, total(opening.at_stake - after.at_stake) * unit
 
 
 def anchors(problem: Problem, target: Target) -> np.ndarray:
@@ -126,7 +125,7 @@ def choose(
     for name in sets.keys() - ({"root"} if picks.is_exact else set()):
         sets[name] = finalists.ranked(problem, sets[name], judges)
     opening, _ = Residual.of(sample.demand(), problem.objective)
-    left, before = _total(replace(opening, loss=picks.loss).at_stake), _total(opening.at_stake)
+    left, before = total(replace(opening, loss=picks.loss).at_stake), total(opening.at_stake)
     return sets, Evidence(problem.objective, problem.k, 1 - left / before if before else 1.0)
 
 
@@ -141,7 +140,3 @@ def _sample(problem: Problem, target: Target, sites: int) -> tuple[Sample, Space
     rows = np.zeros(len(target), ROW)
     rows["weight"], rows["opening"] = target.weight, opening.loss
     return root.unrounded(problem, target.vectors, Sample(opening.codes, space, rows)), space
-
-
-def _total(values: np.ndarray) -> float:
-    return float(values.cumsum(dtype=np.float64)[-1]) if len(values) else 0.0

@@ -41,6 +41,8 @@ class Tuning:
     """Compare the finalists, and rank the head of the list."""
     visits: tuple[float, float] = (1.2, 9)
     """Regions that a sampled row visits on average: to find the offers, and if the root only gets edges."""
+    space_rows: int = 8192
+    """Enough to tell whether int8 is fine enough, and what random picks earn."""
     coarse_error: float = 0.04
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 

@@ -8,7 +8,6 @@ import pyarrow.compute as pc
 
 from medoid.kernels import coarse
 from medoid.kernels.codes import Codes, Space
-from medoid.kernels.threads import map_in_threads
 from medoid.rows.schema import ARROW_TYPES, Schema
 from medoid.tree.coreset import ROW, Candidates, Sample
 
@@ -18,25 +17,13 @@ _SHORT = ("weight", "opening", "ceiling", "phantom")
 _ROLE_SHIFT = 14  # a loss is at most 1, so the top two bits of its short form are free
 
 
-def shorten(values: np.ndarray) -> np.ndarray:
+def _shorten(values: np.ndarray) -> np.ndarray:
     """The nearest bfloat16, as its bits."""
     return ((values.astype(np.float32).view(np.uint32) + np.uint32(0x8000)) >> 16).astype(np.uint16)
 
 
-def lengthen(bits: np.ndarray) -> np.ndarray:
+def _lengthen(bits: np.ndarray) -> np.ndarray:
     return np.left_shift(bits, 16, dtype=np.uint32).view(np.float32)
-
-
-def lengthened(pieces: Sequence[np.ndarray], threads: int) -> np.ndarray:
-    """All the pieces in one array, which is written only once."""
-    ends = np.cumsum([0, *map(len, pieces)])
-    joined = np.empty(ends[-1], np.uint32)
-    map_in_threads(
-        lambda i: np.left_shift(pieces[i], 16, out=joined[ends[i] : ends[i + 1]], dtype=np.uint32),
-        range(len(pieces)),
-        threads,
-    )
-    return joined.view(np.float32)
 
 
 def blobs(values: np.ndarray, counts: np.ndarray) -> pa.Array:
@@ -77,7 +64,10 @@ class Packer:
         records["values"], records["scale"], records["norm"] = values, scale, sample.codes.norm
         records["number"] = sample.rows["number"]
         for name in _SHORT:
-            records[name] = shorten(sample.rows[name] / (self._unit if name == "weight" else 1))
+            records[name] = _shorten(sample.rows[name] / (self._unit if name == "weight" else 1))
+
+    def size(self, picks: int, rows: int) -> int:
+        return self._candidates.vectors[:1].nbytes * picks + self._records.itemsize * rows
 
     def routed(self, picks: np.ndarray, rows: np.ndarray, roles: np.ndarray, counts: np.ndarray) -> pa.Table:
         """For each row of `counts`, a bucket of so many picks and then one of so many rows of the sample."""
@@ -151,8 +141,8 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int) -> Sample:
     records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
     rows = np.empty(len(records), ROW)
     rows["number"], rows["role"] = records["number"], records["opening"] >> _ROLE_SHIFT
-    rows["weight"] = lengthen(records["weight"]) * np.repeat(table["unit"].to_numpy(), counts)
-    rows["opening"] = lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
-    rows["ceiling"], rows["phantom"] = lengthen(records["ceiling"]), lengthen(records["phantom"])
+    rows["weight"] = _lengthen(records["weight"]) * np.repeat(table["unit"].to_numpy(), counts)
+    rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
+    rows["ceiling"], rows["phantom"] = _lengthen(records["ceiling"]), _lengthen(records["phantom"])
     values = coarse.unpack(records["values"], bits)
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)

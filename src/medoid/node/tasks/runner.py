@@ -17,7 +17,7 @@ from aiohttp import web
 
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
-from medoid.jobs.tasks import Inputs, Job
+from medoid.jobs.tasks import Inputs, Job, Outgrown
 from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
@@ -30,6 +30,7 @@ from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.gathered import Gathered
 from medoid.node.tasks.inbox import Inbox
+from medoid.node.tasks.meter import Account, Meter
 from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import site_of
@@ -66,6 +67,7 @@ class Runner:
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
         self._flights = SingleFlight[Done | Lost]()
+        self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
@@ -81,11 +83,10 @@ class Runner:
         await every(10, self._cache.expire)
 
     async def run(self, order: Order, start: Start, tell: Callable[[Interim], None]) -> Done | Lost:
-        name, memory = self._config.name, self._config.memory
+        name = self._config.name
         if order.algorithm != ALGORITHM_VERSION:
             raise Unavailable(f"{name} runs algorithm {ALGORITHM_VERSION}, not {order.algorithm}")
-        if not fits(start.task.memory, memory):
-            raise never_fits(order.stage, start.task.memory, memory)
+        self._check_fits(order, start.task.memory)
         key = output_key(order.digest, order.stage, start.task.index)
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
@@ -93,14 +94,35 @@ class Runner:
             return _done(output, cached=True)
         if start.spare and self._board.is_full():
             raise Busy(f"the box of {name} has no core to spare")
-        outcome = await self._flights.run(key, lambda: self._attempt(key, order, start, tell))
+        outcome = await self._flights.run(key, lambda: self._metered(key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
         return outcome
 
-    async def _attempt(
+    def _check_fits(self, order: Order, memory: int) -> None:
+        if not fits(memory, self._config.memory):
+            raise never_fits(order.stage, memory, self._config.memory)
+
+    async def _metered(
         self, key: str, order: Order, start: Start, tell: Callable[[Interim], None]
     ) -> Done | Lost:
-        task, began, cpu_start = start.task, time.monotonic(), time.process_time()
+        with self._meter.account() as account:
+            while True:
+                try:
+                    outcome = await self._attempt(key, order, start, tell, account)
+                    break
+                except Outgrown as needs:
+                    # Waiting for more while holding some could deadlock a box, so the task starts over.
+                    self._check_fits(order, needs.memory)
+                    task = msgspec.structs.replace(start.task, memory=needs.memory)
+                    start = msgspec.structs.replace(start, task=task)
+        if isinstance(outcome, Lost):
+            return outcome
+        return msgspec.structs.replace(outcome, cpu_seconds=account.seconds)
+
+    async def _attempt(
+        self, key: str, order: Order, start: Start, tell: Callable[[Interim], None], account: Account
+    ) -> Done | Lost:
+        task, began = start.task, time.monotonic()
         if order.stage == "root":  # all other machines wait for it
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
@@ -144,8 +166,11 @@ class Runner:
                 pulling += time.monotonic()
                 await turn.take_cores(cores)
             started = time.monotonic()
+            self._meter.computes(account, threads)
             pulled = [[shared[each] for each in of_pull] for of_pull in slices]
-            inputs = Inputs(None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads)
+            inputs = Inputs(
+                None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads, task.memory
+            )
             # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
             work = asyncio.create_task(self._compute(key, order, start, inputs, stack.pop_all()))
             self._computing[key] = work
@@ -155,7 +180,6 @@ class Runner:
             raise Unavailable("the task's job has ended")
         return _done(
             output,
-            cpu_seconds=time.process_time() - cpu_start,
             peak_memory=peak,
             bytes_moved=sum(table.nbytes for table in shared.values()),
             pull=pulling,
