@@ -70,6 +70,9 @@ Only the last was built. Three things made it harder than it looks.
 A machine erases its disk only on a quorum's word that it has no seat, never on another keeper's. Between the removal and the promotion there are two
 voters, as there were in effect since the death. A second loss in that time stops the catalog, and loses nothing.
 
+On `medoid up --nodes 6`, on a busy AMD EPYC, the three founders were killed and wiped one after another. Spares had their seats after 33, 34 and 40 s,
+and the slowest of 923 inserts meanwhile took 2.1 s.
+
 ## What else we met
 
 - **Founding has a race.** If two empty members start as soon as they see three empty disks, the third may find a running cluster

@@ -1,7 +1,7 @@
 # Routing by region
 
 Figures are gap closed, from one seed each. Those in the first three sections come from throwaway scripts;
-`python -m experiments.root_demand` repeats the main comparisons on the benchmark corpus. Times are CPU seconds on a shared,
+`experiments/root_demand.py`, in release 0.1.0, repeats the main comparisons on the benchmark corpus. Times are CPU seconds on a shared,
 overloaded Xeon, so compare them only within a table.
 
 ## Borders cost far more than we guessed

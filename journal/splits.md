@@ -39,6 +39,9 @@ The limit is 250,000 and not 200,000. An import sizes its collection to just und
 A machine-at-a-time upgrade from 05bc88b, run once by a script on three machines with writes between the steps, kept one partition until the
 last machine was done. The next seal made it 64, with every row.
 
+In `python -m tests.faults.campaign FOLDER --seeds 11-14 --faults 20` at commit e3f1b3e, a collection grew from 1,200 rows in one partition
+to 123,000 in 32 in three runs, and to 61,000 in the shortest. The 82 faults gave no violation.
+
 Collections from 05bc88b do not split. Their records do not say whether the user chose the count, and its manual promised that it was fixed.
 
 ## A wrong guess: that more partitions were enough
