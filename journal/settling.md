@@ -59,7 +59,7 @@ Tried and dropped:
 
 - A second, thinning survey before the graph saved 0.15 s, and lost 0.1 on uniform data. Half the rows saved as much, and lost 0.01 to 0.1.
 - Leaving the scaffold's members off the list lost 0.4 to 0.6 on heavy tails and on duplicates.
-- Under k = 200 settling lost 0.02 to 0.08 without the polish, and up to 0.03 with it. At k = 300 it lost 0.006. It starts at 400.
+- Under k = 200 settling lost up to 0.08 without the polish, and up to 0.03 with it. At k = 300 it lost 0.006. It starts at 400.
 - At k = 5,000 and 20,000 it lost 0.02 and 0.03, and saved a quarter. It stops at 3,000. Coverage and searches for hubs keep the phases.
 - Ranking the picks by settling halved that step, and took up to 0.1 from the first ten. Ranking without the polish took 0.04.
 - The search for pairs has no hot spot left: a third is dot products, and the rest is spread over comparing, collecting and sorting edges.

@@ -88,7 +88,7 @@ class Tuning:
 
     # Settling, which replaces the phases where only the whole set counts. journal/settling.md has the trials.
     settled_picks: tuple[int, int] = (400, 3000)
-    """With fewer, the phases close 0.01 more of the gap. With more, they are as quick."""
+    """With fewer picks the phases close 0.01 more of the gap, and with many more 0.02."""
     survey_per_pick: int = 8
     """The shortlist. 6 lose 0.002 of the gap."""
     survey_rows_per_pick: int = 64
