@@ -94,9 +94,9 @@ def _check_figures(rows, op, eligible, given, picks):
         return
     # Equal vectors tie exactly, and the first takes all. So each distinct vector is computed once.
     group = _groups(rows, request)
-    first = np.sort(
-        np.unique(np.column_stack([rows.vectors[chosen], group[chosen]]), axis=0, return_index=True)[1]
-    )
+    distinct = np.column_stack([rows.vectors[chosen], group[chosen]])
+    _, found, kind = np.unique(distinct, axis=0, return_index=True, return_inverse=True)
+    first = np.sort(found)
     nearness = _nearness(rows.vectors[eligible], rows.vectors[chosen[first]], request)
     related = group[eligible, None] == group[chosen[first]]
     nearness[~related] = -np.inf
@@ -113,6 +113,12 @@ def _check_figures(rows, op, eligible, given, picks):
 
     best = nearness >= nearness.max(axis=1, keepdims=True) - TOLERANCE
     best &= related
+    if "assigned" in op:
+        allowed = best[:, np.searchsorted(first, found[kind])]
+        allowed[:, np.setdiff1d(np.arange(len(given), len(chosen)), first)] = (
+            False  # given points have no order
+        )
+        yield from _check_assignments(op["assigned"], rows.numbers[eligible], rows.numbers[chosen], allowed)
     least, most = np.zeros(len(chosen)), np.zeros(len(chosen))
     least[first], most[first] = best[best.sum(axis=1) == 1].sum(axis=0), best.sum(axis=0)
     within = (least[len(given) :] <= op["represents"]) & (op["represents"] <= most[len(given) :])
@@ -121,6 +127,15 @@ def _check_figures(rows, op, eligible, given, picks):
             "4",
             f"its picks represent {sum(op['represents'])} of {eligible.sum()} points, or the wrong ones",
         )
+
+
+def _check_assignments(assigned, points, picks, best):
+    """`assigned` pairs each point that has a representative with it. `best` marks those that it may have."""
+    served = best.any(axis=1)
+    if [point for point, _ in assigned] != points[served].tolist():
+        yield "4", f"its assignments name {len(assigned)} points, not the {served.sum()} that have a pick"
+    elif not (best[served] & (picks == np.array(assigned)[:, 1:])).any(axis=1).all():
+        yield "3", "a point is assigned to a pick that is not its nearest"
 
 
 def _nearness(points, picks, request):

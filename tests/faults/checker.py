@@ -25,9 +25,13 @@ from tests.faults.history import FORMAT, read_history, succeeded
 
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
-    *("snapshot", "delete_snapshot", "export", "select", "score", "keep", "purged"),
+    *("snapshot", "delete_snapshot", "export", "select", "score", "keep", "purged", "expect"),
 )
-_NOTES = ("history", "collection", "fault", "deliveries", "finished")
+_NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished")
+_OPTIONS = (
+    *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
+    "merge_capacity",
+)
 
 
 @dataclass(frozen=True)
@@ -36,7 +40,7 @@ class Violation:
     """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
     "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with
-    another digest; or "history"."""
+    another digest; "expect", for a job or a token that is not as its user left it; or "history"."""
     op: int
     complaint: str
 
@@ -71,7 +75,7 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     _check_errors(ops, single_faults, report)
     work, by_collection = [], defaultdict(list)
     for op in ops:
-        by_collection[op.get("collection")].append(op)
+        by_collection[op.get("collection")].append(_as_of_backup(ops, op))
     for name, shape in shapes.items():
         work += _check_collection(shape, by_collection[name], report)
         _check_listings(by_collection[name], report)
@@ -84,6 +88,14 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     report.violations.sort(key=lambda violation: violation.op)
     report.figures = _figures(ops, shapes)
     return report
+
+
+def _as_of_backup(ops, op):
+    """The first snapshot after a restore must be one that could have been taken during the backup."""
+    if "as_of" not in op:
+        return op
+    backup = next(each for each in ops if each["op"] == op["as_of"])
+    return op | {"start": backup["start"], "end": backup["end"]}
 
 
 def _check_history(ops, shapes, report):
@@ -108,9 +120,11 @@ def _check_errors(ops, single_faults, report):
             report.add("errors", op, "a late request ended in an internal error")
         if op.get("remains"):
             report.add("purge", op, f"purged rows may remain in {op['remains'][:5]}")
+        if op["kind"] == "expect" and succeeded(op) and op["found"] != op["expected"]:
+            report.add("expect", op, f"{op['claim']}: expected {op['expected']}, and found {op['found']}")
         if "error" not in op:
             continue
-        if op["error"] not in ("Unavailable", "Busy"):
+        if op["error"] not in ("Unavailable", "Busy") or op["kind"] == "user":
             report.add("errors", op, f"{op['error']}: {op['message']}")
         elif single_faults and not op.get("impatient"):
             report.add("available", op, f"refused after {op['end'] - op['start']:.1f} s: {op['message']}")
@@ -234,6 +248,21 @@ def faults_during(ops, call):
     return [op for op in faults if op["start"] < end and call["start"] < op.get("end", math.inf)]
 
 
+def tally(ops):
+    """How often a run met each thing that it is meant to meet."""
+    counts, partitions = Counter(), {}
+    for op in filter(succeeded, ops):
+        counts.update(name for name in ("files", "purge", "assigned", "as_of") if name in op)
+        counts.update(kind for kind in ("backup", "seat_change") if op["kind"] == kind)
+        if "request" in op:
+            counts.update(name for name in _OPTIONS if name in op["request"])
+            counts.update(value for value in op["request"].values() if value == "auto")
+        if "partitions" in op:
+            partitions.setdefault(op["collection"], set()).add(op["partitions"])
+    counts["split"] = sum(len(seen) - 1 for seen in partitions.values())
+    return counts
+
+
 def _figures(ops, shapes):
     selects = [op for op in ops if op["kind"] == "select" and succeeded(op)]
     planted = [op["value"] for op in selects if shapes[op["collection"]].planted]
@@ -249,7 +278,7 @@ def _figures(ops, shapes):
         "selects by routing and rounds": dict(
             Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)
         ),
-        "exports to files": sum("files" in op and succeeded(op) for op in ops),
+        "met": dict(tally(ops)),
         "selects with a retried task": sum(any(stage[2] for stage in op["stages"]) for op in selects),
         "lowest share of the planted optimum": min(planted, default=math.nan)
         / (model.PLANTED_CLUSTERS * model.PLANTED_SIZE),

@@ -62,6 +62,8 @@ class Rig:
     def __init__(self, folder, isolated, postal=False, spare=False):
         self.folder, self._home, self._postal = folder, Home(folder), postal
         self._serials = itertools.count()
+        self.spares = []
+        """etcd's, when the cluster was last asked."""
         (folder / "logs").mkdir(parents=True)
         places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[: 3 + spare]]
         places += [("coordinator", machine, f"coordinator-{machine}") for machine in MACHINES[1:]]
@@ -108,9 +110,9 @@ class Rig:
         taken = [seat for seat in self.all_seats if seat.name]
         return [seat for seat in taken if role in (None, seat.role) and machine in (None, seat.machine)]
 
-    def run(self, *args):
+    def run(self, *args, **options):
         env = {"MEDOID_URL": ",".join(self.urls), "MEDOID_TOKEN": self.token, "MEDOID_CA": self.ca_file}
-        return run_medoid(*args, env=clean_env() | env, timeout=HEAL_LIMIT)
+        return run_medoid(*args, env=clean_env() | env, timeout=HEAL_LIMIT, **options)
 
     def start(self, seats):
         """Start those that are not running, as a service manager would."""
@@ -157,12 +159,12 @@ class Rig:
             if seat.process:
                 seat.process.wait()
 
-    def wait_healthy(self):
+    def wait_healthy(self, only_up=False):
         """Until the cluster says, twice in a row, that all is up and everything has all its copies."""
         deadline, streak = time.monotonic() + HEAL_LIMIT, 0
         while streak < 2:
             time.sleep(0.3)
-            problems = self._problems()
+            problems = self._problems(only_up)
             streak = 0 if problems else streak + 1
             if problems and time.monotonic() > deadline:
                 raise NotHealed(problems)
@@ -176,7 +178,7 @@ class Rig:
             )
         return True
 
-    def _problems(self):
+    def _problems(self, only_up):
         if ended := {seat.name: code for seat in self.seats() if (code := seat.process.poll()) is not None}:
             raise NotHealed(f"ended by themselves, with these codes: {ended}")
         try:
@@ -184,4 +186,6 @@ class Rig:
         except medoid.Unavailable as error:
             return [str(error)]
         up = sum(process["up"] for process in status["processes"])
-        return [] if status["healthy"] and up == len(self.seats()) else [f"{up} up", *status["problems"]]
+        self.spares = [each["url"] for each in status["processes"] if each["spare"]]
+        well = up == len(self.seats()) and (only_up or status["healthy"])
+        return [] if well else [f"{up} up", *status["problems"]]

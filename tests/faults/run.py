@@ -5,6 +5,8 @@ python -m tests.faults.run FOLDER --seed 1 --faults 20 [--kinds kill,pause] [--o
 
 import argparse
 import contextlib
+import itertools
+import math
 import os
 import random
 import signal
@@ -14,6 +16,7 @@ import time
 from pathlib import Path
 
 from tests.faults import network
+from tests.faults.backups import Backups
 from tests.faults.draws import tight_capacity
 from tests.faults.faults import FAULTS, NEED_ISOLATION, back_up
 from tests.faults.history import Recorder
@@ -94,7 +97,7 @@ def take_step(rig, workload, step, rng):
         if strike.kind == "old_disk" and rng.random() < 0.5:  # seconds old; else from some time before
             back_up(rig, strike.seats(rig))
             time.sleep(1)
-    probe = Probe(workload, step.moment, rng)
+    spares, probe = rig.spares, Probe(workload, step.moment, rng)
     probe.reach()
     with contextlib.ExitStack() as records:
         with contextlib.ExitStack() as faults:
@@ -105,10 +108,12 @@ def take_step(rig, workload, step, rng):
                 faults.enter_context(FAULTS[strike.kind](rig, seats, random.Random(rng.random())))
                 time.sleep(step.seconds / len(step.strikes))
         rig.wait_healthy()
+    if rig.spares != spares:
+        workload.recorder.note("seat_change", spares=rig.spares)
     probe.join()
 
 
-def run(folder, seed, steps, isolated, search_disks=True, **sizes):
+def run(folder, seed, steps, isolated, search_disks=True, seconds=math.inf, restore=False, **sizes):
     kinds = {strike.kind for step in steps for strike in step.strikes}
     with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds) as rig:
         rig.start(rig.seats())
@@ -119,16 +124,22 @@ def run(folder, seed, steps, isolated, search_disks=True, **sizes):
         back_up(rig, rig.seats())
         rig.wait_healthy()
         workload.start()
-        rng = random.Random(f"faults {seed}")
+        rng, backups = random.Random(f"faults {seed}"), Backups(rig, workload)
+        if restore:
+            backups.start()
         with users_post(rig.switch("users"), recorder):
-            for step in steps:
+            for step in itertools.takewhile(lambda _: recorder.now() < seconds, steps):
                 print(f"{recorder.now():7.1f} {step.moment}: {', '.join(map(str, step.strikes))}", flush=True)
                 take_step(rig, workload, step, rng)
+            if restore:
+                backups.stop()
             for seat in rig.seats():
                 rig.switch(seat.name).write_text(FLUSH)
         workload.finish()
         if search_disks:
             workload.eraser.search([seat.disk for seat in rig.seats()])
+        if restore:
+            backups.restore()
 
 
 def main():
@@ -136,8 +147,10 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", type=int, default=30)
+    parser.add_argument("--seconds", type=float, default=math.inf, help="start no fault after this time")
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
+    parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring the last")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
@@ -161,6 +174,8 @@ def main():
         steps,
         args.inside,
         not args.quick,
+        args.seconds,
+        args.restore,
         scale=args.scale,
         extremes=args.extremes,
     )

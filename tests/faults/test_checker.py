@@ -5,6 +5,7 @@ import random
 import msgspec
 import pytest
 
+import medoid
 from tests.faults import model
 from tests.faults.check_results import check_result, in_process
 from tests.faults.checker import check
@@ -74,7 +75,7 @@ def test_a_planted_bug_is_caught(bug, promise, tmp_path):
     assert promise in broken(ops)
 
 
-def changed(ops, kind, **fields):
+def changed(ops, kind, /, **fields):
     """With the last operation of that kind changed."""
     last = next(op for op in reversed(ops) if op["kind"] == kind)
     return [op | fields if op is last else op for op in ops]
@@ -102,6 +103,40 @@ def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):
 
 def test_what_a_purge_has_left_is_caught(good):
     assert broken(changed(good, "delete", remains=["snapshot"])) == {"purge"}
+
+
+def test_an_unmet_expectation_or_a_user_who_died_is_caught(good):
+    seen = {"kind": "expect", "claim": "it is gone", "expected": "NotFound"}
+    assert not broken(changed(good, "listing", **seen, found="NotFound"))
+    assert broken(changed(good, "listing", **seen, found=None)) == {"expect"}
+    assert broken(changed(good, "listing", kind="user", error="Unavailable", message="")) == {"errors"}
+
+
+def test_a_restore_must_give_the_rows_as_they_were_during_its_backup(good):
+    taken = [op for op in good if op["kind"] == "snapshot" and op["collection"].endswith("clips")]
+    later = next(op for op in taken if op["op"] > good[len(good) // 2]["op"])
+    assert not broken([op | {"as_of": op["op"]} if op is later else op for op in good])
+    for restored, backup in (taken[0], later), (later, taken[0]):
+        assert "1" in broken([op | {"as_of": backup["op"]} if op is restored else op for op in good])
+
+
+def test_wrong_or_missing_assignments_are_caught():
+    shape = model.shapes("any")[3]
+    rows, request = shape.make(range(shape.rows), 1), {"objective": "cosine", "k": 30}
+    result = msgspec.to_builtins(in_process(shape, rows, 3)(request))
+    table = medoid.Points(rows.vectors, shape.ids(rows.numbers)).assignments(result["ids"]).to_pydict()
+    right = sorted(
+        shape.numbers(ids).tolist() for ids in zip(table["id"], table["representative"], strict=True)
+    )
+    other = next(pick for _, pick in right if pick != right[0][1])
+
+    def promises(assigned):
+        op = result | {"kind": "select", "request": request, "stages": [], "assigned": assigned}
+        return [promise for promise, _ in check_result(shape, rows, op)]
+
+    assert promises(right) == []
+    assert promises(right[1:]) == ["4"]
+    assert promises([[right[0][0], other], *right[1:]]) == ["3"]
 
 
 def test_what_cannot_be_checked_does_not_pass(good):

@@ -41,8 +41,18 @@ class Access:
         self._tokens = {}
 
     def admit(self, team, role):
+        self._tokens[team] = self.issue(team, role)["token"]
+
+    def issue(self, team, role, **options):
         asked = {"team": team, "role": role, "request_id": secrets.token_hex(12)}
-        self._tokens[team] = self._admin.call("POST", "/v1/tokens", message=asked)["token"]
+        return self._admin.call("POST", "/v1/tokens", message=asked, **options)
+
+    def revoke(self, token_id):
+        return self._admin.call("DELETE", path_of("tokens", token_id))["revoked"]
+
+    def each_door(self, token):
+        """For each coordinator, an impatient client that knows no other."""
+        return [medoid.Client([url], token, self._ca_file, patience=0.3) for url in self._admin.urls]
 
     def client(self, team, **options):
         return medoid.Client(self._admin.urls, self._tokens[team], self._ca_file, **options)
@@ -64,7 +74,8 @@ class User:
         self.client = access.client(team, **({"patience": patience} if patience else {}))
         self._access = access
         self._collection, self._may_exist = None, False
-        self._labels = {"collection": shape.name} | ({"impatient": True} if patience else {})
+        impatient = patience is not None and patience < JOB_LIMIT
+        self._labels = {"collection": shape.name} | ({"impatient": True} if impatient else {})
 
     @property
     def collection(self):
@@ -127,8 +138,8 @@ class User:
             self.collection.delete(self.shape.ids(numbers), find_snapshots=find_snapshots)
         return reply
 
-    def snapshot(self, name=None):
-        with self._operation("snapshot", name=name) as reply:
+    def snapshot(self, name=None, **labels):
+        with self._operation("snapshot", name=name, **labels) as reply:
             info = self.collection.snapshot(name or f"s{reply['op']}")
             reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
             reply["partitions"] = info.partitions
@@ -178,20 +189,66 @@ class User:
 
     def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None):
         """Select or, if the request has `ids`, score. Its lists hold row numbers."""
-        kind = "score" if "ids" in request else "select"
-        fields = {"request": request, "asked": snapshot, "recompute": recompute}
-        with self._operation(kind, **fields) as reply:
-            options = as_options(self.shape, request)
-            options |= {"snapshot": snapshot, "recompute": recompute, "timeout": timeout}
-            job = (self.collection.submit_score if kind == "score" else self.collection.submit)(
-                options.pop("ids" if kind == "score" else "k"), **options
-            )
-            reply["job"] = job.id
-            result = _outcome(job, progress)
-            reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
-            reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
-            reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
+        with self._job_operation(request, snapshot, recompute) as reply:
+            job = self._submit(request, snapshot=snapshot, recompute=recompute, timeout=timeout)
+            _record_result(reply, job, progress)
         return reply
+
+    def read_again(self, job_id, request, snapshot):
+        """A stored result, with its assignments."""
+        with self._job_operation(request, snapshot, recompute=False) as reply:
+            job = self.client.job(job_id)
+            _record_result(reply, job)
+            table = pa.concat_tables(job.assignments()).to_pydict()
+            pairs = zip(table["id"], table["representative"], strict=True)
+            reply["assigned"] = sorted(
+                self.shape.numbers(ids).tolist() for ids in pairs if ids[1] is not None
+            )
+        return reply
+
+    def cancel(self, request, snapshot, after):
+        """However the race ends, the job must stay as the reply to `cancel` says."""
+
+        def stays():
+            job = self._submit(request, snapshot=snapshot, recompute=True)
+            time.sleep(after)
+            state = job.cancel().state
+            time.sleep(after)
+            return state in ("cancelled", "done", "refused") and job.poll().state == state
+
+        return self.expect("a cancelled job has ended for good", True, stays)
+
+    def expect(self, claim, expected, look):
+        with self._operation("expect", claim=claim, expected=expected) as reply:
+            reply["found"] = look()
+        return reply
+
+    def _job_operation(self, request, snapshot, recompute):
+        kind = "score" if "ids" in request else "select"
+        return self._operation(kind, request=request, asked=snapshot, recompute=recompute)
+
+    def _submit(self, request, **more):
+        options = as_options(self.shape, request) | more
+        if "ids" in options:
+            return self.collection.submit_score(options.pop("ids"), **options)
+        return self.collection.submit(options.pop("k"), **options)
+
+
+def _record_result(reply, job, progress=None):
+    reply["job"] = job.id
+    result = _outcome(job, progress)
+    reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
+    reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
+    reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
+
+
+def ending_of(call, *arguments):
+    """The name of the refusal, or None if there is none."""
+    try:
+        call(*arguments)
+    except medoid.BadRequest as error:
+        return type(error).__name__
+    return None
 
 
 def until_done(call, deadline=None):

@@ -8,17 +8,21 @@ up, or on SIGTERM, it reads everything back, for which the cluster must become w
 """
 
 import argparse
+import contextlib
 import dataclasses
 import random
 import secrets
 import signal
 import threading
 import time
+from pathlib import Path
 
 from tests.faults import model
 from tests.faults.draws import draw_numbers, draw_request
 from tests.faults.eraser import Eraser
 from tests.faults.history import Recorder
+from tests.faults.late import users_post
+from tests.faults.librarian import Librarian
 from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
 
@@ -33,7 +37,7 @@ class Workload:
         self.shapes = model.shapes(self._prefix, scale, extremes)
         self._access = access
         self._stop = threading.Event()
-        self._threads = []
+        self._threads, self._librarian = [], None
         self._seen = {shape.name: {} for shape in self.shapes}  # snapshot: whether its rows are recorded
         self._jobs = {shape.name: [] for shape in self.shapes}
 
@@ -60,17 +64,31 @@ class Workload:
         roles = [(self.write, None, None)] * writers + [(self.write, None, 0.3)] * 2
         roles += [(self.read, None, None)] * (readers - 1) + [(self.read, "guests", None)]
         roles += [(self.keep_snapshots, None, None), (self.archive, "guests", None)]
-        for number, role in enumerate(roles):
-            self._threads.append(threading.Thread(target=self._act, args=(number, *role), daemon=True))
-        for number, patience in enumerate([None, 0.3]):
-            self._threads.append(threading.Thread(target=self._reuse, args=(number, patience), daemon=True))
         self.eraser = Eraser(self, model.reused_shape(f"{self._prefix}-purged"))
         self.eraser.prepare()
-        self._threads.append(threading.Thread(target=self._erase, daemon=True))
+        shelf = dataclasses.replace(
+            model.reused_shape(f"{self._prefix}-kept"), team=f"{self._prefix}-library"
+        )
+        self._librarian = Librarian(self, self._access, shelf)
+        self._librarian.prepare()
+        for number, role in enumerate(roles):
+            self._spawn(self._act, number, *role)
+        for number, patience in enumerate([None, 0.3]):
+            self._spawn(self._reuse, number, patience)
+        self._spawn(self._repeat, self.eraser, "eraser")
+        self._spawn(self._repeat, self._librarian, "librarian")
         for shape in (shape for shape in self.shapes if shape.grows_to):
-            self._threads.append(threading.Thread(target=self._grow, args=(shape,), daemon=True))
-        for thread in self._threads:
-            thread.start()
+            self._spawn(self._grow, shape)
+
+    def _spawn(self, life, *arguments):
+        """A user who dies would leave its promises unchecked, so that goes into the history."""
+
+        def live():
+            with self.recorder.operation("user"):
+                life(*arguments)
+
+        self._threads.append(threading.Thread(target=live, daemon=True))
+        self._threads[-1].start()
 
     def stop(self):
         self._stop.set()
@@ -83,7 +101,18 @@ class Workload:
         deadline, rng = time.monotonic() + settle, random.Random(self.seed)
         for shape in self.shapes:
             self._read_back(self.user(shape), rng, deadline)
+        if self._librarian:
+            self._librarian.review()
         self.recorder.note("finished")
+
+    def named_snapshots(self):
+        """Those that have been read, and that nobody deletes."""
+        return [
+            (shape, name)
+            for shape in self.shapes
+            for name, read in list(self._seen[shape.name].items())
+            if read
+        ]
 
     def _read_back(self, user, rng, deadline):
         seen, jobs = self._seen[user.shape.name], self._jobs[user.shape.name]
@@ -125,11 +154,11 @@ class Workload:
         while not self._stop.wait(rng.expovariate(self.pace)):
             tenant.live(rng)
 
-    def _erase(self):
-        rng = random.Random(f"{self.seed}/eraser")
-        self.eraser.live(rng)
+    def _repeat(self, who, name):
+        rng = random.Random(f"{self.seed}/{name}")
+        who.live(rng)
         while not self._stop.wait(rng.uniform(3, 6) / self.pace):
-            self.eraser.live(rng)
+            who.live(rng)
 
     def write(self, rng, user):
         """One step of a user, like those below. Each returns the mean rest to take after it."""
@@ -184,6 +213,7 @@ def main():
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--pace", type=float, default=1.0, help="divides the users' rests")
     parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
+    parser.add_argument("--late", type=Path, help="a file; while it says 'hold', users' requests come late")
     args = parser.parse_args()
     recorder, ended = Recorder(args.history), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: ended.set())
@@ -192,8 +222,10 @@ def main():
     workload.prepare()
     workload.start()
     print("running", flush=True)
-    ended.wait(args.seconds)
+    with users_post(args.late, recorder) if args.late else contextlib.nullcontext():
+        ended.wait(args.seconds)
     workload.finish(args.settle)
+    workload.eraser.search([])  # the disks are out of reach, but every purge must end
     print("finished", flush=True)
 
 

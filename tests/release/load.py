@@ -82,8 +82,7 @@ class Load(Workload):
         roles += [(self.read, None, None), (self.read, "guests", None), (self.keep_snapshots, None, None)]
         roles += [None]  # one who creates, imports and drops
         for number, each in enumerate(itertools.product([self._old, medoid], roles)):
-            self._threads.append(threading.Thread(target=act, args=(number, *each), daemon=True))
-            self._threads[-1].start()
+            self._spawn(act, number, *each)
 
     def go_on(self, jobs=12):
         """Until so many more jobs have been answered."""
@@ -92,15 +91,6 @@ class Load(Workload):
 
     def _answered(self):
         return sum(map(len, self._jobs.values()))
-
-    def named_snapshots(self):
-        """Those that have been read, and that nobody deletes."""
-        return [
-            (shape, name)
-            for shape in self.shapes
-            for name, read in list(self._seen[shape.name].items())
-            if read
-        ]
 
     def read_again(self, snapshots):
         for shape, name in snapshots:

@@ -1,0 +1,58 @@
+"""The catalog is backed up while the faults strike. In the end it is lost, and the last backup restored."""
+
+import random
+import shutil
+import threading
+
+import medoid
+from tests.faults.draws import draw_request
+from tests.faults.user import until_done
+
+_EVERY = 10  # seconds
+
+
+class Backups(threading.Thread):
+    def __init__(self, rig, workload):
+        super().__init__(daemon=True)
+        self._rig, self._workload, self._ended = rig, workload, threading.Event()
+        self._last = None
+
+    def run(self):
+        while not self._ended.wait(_EVERY):
+            self._take()
+
+    def stop(self):
+        self._ended.set()
+        self.join()
+        if not self._last:
+            until_done(self._take)
+
+    def _take(self):
+        snapshots = self._workload.named_snapshots()
+        # A backup may rightly be refused while a machine is away.
+        with self._workload.recorder.operation("backup", impatient=True) as reply:
+            file = self._rig.folder / "disks" / f"backup-{reply['op']}.json"
+            done = self._rig.run("catalog", "backup", file, "--keep", 3, code=None)
+            if done.returncode:
+                raise (medoid.Unavailable if done.returncode == 3 else RuntimeError)(done.stderr)
+            self._last = reply["op"], file, snapshots
+        return reply
+
+    def restore(self):
+        """The restored rows go into the history as a snapshot that was taken during the backup."""
+        rig, workload, (backup, file, snapshots) = self._rig, self._workload, self._last
+        rig.kill(rig.seats())
+        for seat in rig.seats("etcd"):
+            shutil.rmtree(seat.data)
+        rig.start(rig.seats())
+        rig.wait_healthy(only_up=True)
+        rig.run("catalog", "restore", file, "--with-tokens", "--skip-lost")  # purges have broken a part
+        rng = random.Random(workload.seed)
+        for shape in workload.shapes:
+            user = workload.user(shape)
+            name = until_done(lambda user=user: user.snapshot(as_of=backup))["snapshot"]
+            earlier = [name for owner, name in snapshots if owner is shape]
+            for each in name, earlier[-1], rng.choice(earlier):
+                until_done(lambda user=user, each=each: user.export(each))
+                until_done(lambda user=user, each=each: user.job(draw_request(rng, user.shape), each))
+        rig.wait_healthy()
