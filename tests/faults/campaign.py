@@ -2,8 +2,8 @@
 
     python -m tests.faults.campaign FOLDER --seeds 1-8
 
-Every fourth seed overlaps its faults, and every third ends with a restore. FOLDER/seed-N keeps a run's
-history, logs and report. Other options go to tests.faults.run.
+Every fourth seed overlaps its faults, every third ends with a restore, and four in eight are --wide.
+FOLDER/seed-N keeps a run's history, logs and report. Other options go to tests.faults.run.
 """
 
 import argparse
@@ -78,7 +78,7 @@ def main():
 
     def one(seed):
         folder = args.folder.resolve() / f"seed-{seed}"
-        own = options + ["--restore"] * (seed % 3 == 0)
+        own = options + ["--restore"] * (seed % 3 == 0) + ["--wide"] * (seed // 4 % 2)
         report, ops = run_and_check(folder, seed, own, overlap=seed % 4 == 0, workers=3)
         print(f"\nseed {seed}\n{report}", flush=True)
         return report, ops

@@ -27,7 +27,7 @@ _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
     *("snapshot", "delete_snapshot", "export", "select", "score", "keep", "purged", "expect"),
 )
-_NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished")
+_NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished", "logs")
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
     "merge_capacity",
@@ -118,6 +118,8 @@ def _check_errors(ops, single_faults, report):
     for op in ops:
         if op["kind"] == "deliveries" and "500" in op["statuses"]:
             report.add("errors", op, "a late request ended in an internal error")
+        if op.get("tracebacks"):
+            report.add("errors", op, f"the logs hold {op['tracebacks']} tracebacks, such as {op['first']}")
         if op.get("remains"):
             report.add("purge", op, f"purged rows may remain in {op['remains'][:5]}")
         if op["kind"] == "expect" and succeeded(op) and op["found"] != op["expected"]:

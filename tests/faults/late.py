@@ -83,14 +83,17 @@ def _intercept_calls(switch):
         task.add_done_callback(tasks.discard)
 
     async def deliver_one(session, arguments, options):
+        if session.closed:
+            return
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with asyncio.timeout(_LATEST), await send(session, *arguments, **options) as reply:
                 await reply.read()
 
     async def deliver_all():
         while True:
-            for request in bag.take_due():
-                start(deliver_one(*request))
+            for loop, *request in bag.take_due():
+                # A coordinator has several loops, and a session works only on its own.
+                loop.call_soon_threadsafe(start, deliver_one(*request))
             await asyncio.sleep(_TICK)
 
     async def request(session, *arguments, **options):
@@ -98,15 +101,19 @@ def _intercept_calls(switch):
             start(deliver_all())
         if hasattr(options.get("data"), "__aiter__"):  # it could be sent only once
             options["data"] = b"".join([piece async for piece in options["data"]])
-        if bag.offer((session, arguments, options)):
+        if bag.offer((asyncio.get_running_loop(), session, arguments, options)):
             raise aiohttp.ClientConnectionError("held back")
         return await send(session, *arguments, **options)
 
     aiohttp.ClientSession._request = request
 
 
-if __name__ == "__main__":
-    from medoid.cli.main import main
+def main():
+    from medoid.cli.main import main as medoid
 
     _intercept_calls(Path(sys.argv.pop(1)))
+    medoid()
+
+
+if __name__ == "__main__":
     main()

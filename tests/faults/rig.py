@@ -56,11 +56,12 @@ class Rig:
     """With `isolated`, each process has its own network namespace and tmpfs; see `network`.
 
     With `postal`, the requests of nodes and coordinators can be held back; see `late`.
+    With `wide`, the coordinators act as they would in a large cluster; see `wide`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
     """
 
-    def __init__(self, folder, isolated, postal=False, spare=False):
-        self.folder, self._home, self._postal = folder, Home(folder), postal
+    def __init__(self, folder, isolated, postal=False, spare=False, wide=False):
+        self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._serials = itertools.count()
         self.spares = []
         """etcd's, when the cluster was last asked."""
@@ -134,8 +135,11 @@ class Rig:
             "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
         }[seat.role] + ["--cores", 1, "--memory", "2G"] * (seat.role == "node")
         place = ["--credentials", self.folder / "certs" / seat.host, "--host", seat.host, "--port", seat.port]
-        postal = self._postal and seat.role != "etcd"
-        program = [sys.executable, "-m", "tests.faults.late", self.switch(seat.name)] if postal else MEDOID
+        program = MEDOID
+        if self._wide and seat.role == "coordinator":
+            program = [sys.executable, "-m", "tests.faults.wide", self.switch(seat.name)]
+        elif self._postal and seat.role != "etcd":
+            program = [sys.executable, "-m", "tests.faults.late", self.switch(seat.name)]
         return list(map(str, [*seat.enter, *program, seat.role, *own, *place]))
 
     def signal(self, seats, number):
@@ -168,6 +172,11 @@ class Rig:
             streak = 0 if problems else streak + 1
             if problems and time.monotonic() > deadline:
                 raise NotHealed(problems)
+
+    def tracebacks(self):
+        """The log lines that have one. The manual calls each a fault in medoid."""
+        logs = sorted((self.folder / "logs").iterdir())
+        return [line for log in logs for line in log.read_text().splitlines() if "Traceback" in line]
 
     def has_etcd_seat(self, seat):
         """True also if the cluster cannot say."""

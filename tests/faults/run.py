@@ -113,9 +113,11 @@ def take_step(rig, workload, step, rng):
     probe.join()
 
 
-def run(folder, seed, steps, isolated, search_disks=True, seconds=math.inf, restore=False, **sizes):
+def run(
+    folder, seed, steps, isolated, search_disks=True, seconds=math.inf, restore=False, wide=False, **sizes
+):
     kinds = {strike.kind for step in steps for strike in step.strikes}
-    with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds) as rig:
+    with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds, wide=wide) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
@@ -140,6 +142,8 @@ def run(folder, seed, steps, isolated, search_disks=True, seconds=math.inf, rest
             workload.eraser.search([seat.disk for seat in rig.seats()])
         if restore:
             backups.restore()
+        found = rig.tracebacks()
+        recorder.note("logs", tracebacks=len(found), first=found[:3])
 
 
 def main():
@@ -151,6 +155,7 @@ def main():
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
     parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring the last")
+    parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
@@ -176,6 +181,7 @@ def main():
         not args.quick,
         args.seconds,
         args.restore,
+        args.wide,
         scale=args.scale,
         extremes=args.extremes,
     )

@@ -101,6 +101,10 @@ def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):
     assert broken(refused, single_faults=True) == {"available"}
 
 
+def test_a_traceback_in_a_log_is_caught(good):
+    assert broken(changed(good, "listing", kind="logs", tracebacks=1, first=["KeyError"])) == {"errors"}
+
+
 def test_what_a_purge_has_left_is_caught(good):
     assert broken(changed(good, "delete", remains=["snapshot"])) == {"purge"}
 
