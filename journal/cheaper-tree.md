@@ -82,3 +82,41 @@ cells lost 0.004 and saved little, as its time is in the edges.
 At 768 dimensions a leaf took 6.1 CPU s and the mergers 7.4 for each partition, before these changes. Not tried: a shared space of the first
 256 principal axes. By arithmetic it would save two thirds on `bench.corpus`, but near copies differ in the other axes, so it needs a
 trial and a third kind of row on the wire.
+
+## Few leaves
+
+On one 8-core box, 1.6M rows in 8 partitions, end to end, before the changes of this section (one run each):
+
+| k | 100 | 1,000 | 2,500 | 10,000 | 50,000 | 10,000, at 768 dimensions |
+|---|---|---|---|---|---|---|
+| seconds: 0.1.0, then | 2.0, 1.8 | 3.2, 4.0 | 4.0, 6.5 | 5.7, 7.2 | 13.1, 10.5 | 31, 43 |
+| gap against 0.1.0 | -0.015 | -0.006 | +0.025 | -0.005 | +0.012 | about -0.01 |
+
+All our tuning had had 32 leaves or more. The best of many rough searches is good, but the best of eight is not, so few leaves now search
+harder: +0.03 at k = 100. A root that has the sample gets at most half of the rows, which halves its time at k = 2,500 for -0.005.
+
+- *No mergers for few leaves,* since the root then has as many cores as they: -0.02 to -0.04, and no faster.
+- *A pool of 8,000 for every root that has the sample:* 10M rows at k = 2,500 fell to 0.976. The pool now follows the sample.
+
+## A hundred nodes
+
+16 machines of 8 cores, on a day when they ran a task 1.4 times slower than at full size; ab5b1f0 beside 0.1.0, in turns, k = 50,000.
+
+| seconds | leaf | merge | root | score | whole | value |
+|---|---|---|---|---|---|---|
+| 25.6M x 64, 0.1.0 | 0.9 | 6.2 to 8.4 | 3.8 to 5.0 | 5.2 to 7.3 | 23.3, 21.4, 16.9 | 17,901,793 |
+| the tree | 2.9 to 5.3 | 4.9 to 7.4 | 2.2 to 3.4 | 3.4 to 4.7 | 20.3, 21.6, 18.5, 14.2 | 17,923,044 |
+| 20M x 768, 0.1.0 | 3.6 | 20 to 22 | 17 | 25 | 72, 67 | 13,148,958 |
+| the tree | 16 to 18 | 25 to 30 | 3.6 to 5.4 | 20 to 24 | 69, 77, 71 | 13,139,076 |
+
+**At this size the tree is no faster than shuffling every row.** We had assumed that what halved the main job would halve these. But the
+mergers' work follows k: 68M visits cost 240 CPU s at any size, which is nothing on 1,000 cores and as much as the scoring on 128.
+133 mergers on the 112 cores that were not set aside for the root also took two waves. There are now three for each leaf, up to 256, and they
+sort their rows before unpacking them; on one box the slowest then took 1.1 s. That has not been timed on these machines.
+
+At 768 dimensions three quarters of a merger's time is distances, at the kernel's full rate, and the frame has only 1,024 cells. So the
+shared space of fewer axes, above, is the next thing to build. Visiting 7 regions instead of 9 saves an eighth, for -0.003.
+
+Small jobs on those machines took 3.4 s at k = 10, 2.0 at 100, 3.7 at 1,000, and 0.8 with a narrow filter. At k = 10 a few leaves in a hundred
+still fall under the safe level, and their search for hubs takes 2 s. Counting only what a hub gains over the leaf's own set would cut its
+edges about k-fold. It changes the argument for half of greedy, and was not built.

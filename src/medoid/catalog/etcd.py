@@ -336,6 +336,8 @@ class Etcd:
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         if len(data := msgspec.json.encode(body)) > _MAX_REQUEST:
             raise TooLarge("a name or a record is too long for the catalog")
+        if self._session.closed:  # work that no caller can cancel may outlast it
+            raise Unavailable("this process is stopping")
         try:
             async with (
                 asyncio.timeout(timeout),

@@ -50,7 +50,8 @@ class Residual:
     def take(self, rows: np.ndarray, times: np.ndarray | float = 1.0) -> "Residual":
         """Some of the rows, each counted `times` over."""
         weight = (self.weight[rows] * times).astype(np.float32)
-        return Residual(self.objective, self.codes[rows], weight, self.loss[rows])
+        is_all = len(rows) == len(self) and np.array_equal(rows, np.arange(len(rows)))
+        return Residual(self.objective, self.codes if is_all else self.codes[rows], weight, self.loss[rows])
 
     @cached_property
     def limit(self) -> np.ndarray:

@@ -8,6 +8,7 @@ import msgspec
 import psutil
 import pyarrow as pa
 
+from medoid.errors import TooLarge
 from medoid.jobs import plan
 from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.request import Request, resolve
@@ -15,6 +16,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
 from medoid.kernels.threads import map_in_threads
 
 _LOCKED_SECONDS = 0.008
+_LEAST_FREE = 1 << 30
 
 Shares = Callable[[int], pa.Table]
 
@@ -43,6 +45,12 @@ def run(
     outputs: dict[str, list[Output]] = {}
 
     def run_task(stage: Stage, sharing: tuple[int, int], task: Task) -> Output:
+        # Outputs pile up here, where a cluster would put them on disk.
+        if psutil.virtual_memory().available < min(task.memory, _LEAST_FREE):
+            raise TooLarge(
+                f"this machine's memory ran out in the stage {stage.name!r}; run the job on a cluster "
+                "(`medoid up`), which can use the disk"
+            )
         inputs = Inputs(
             share=None if task.partition is None else shares(task.partition),
             pulled=[

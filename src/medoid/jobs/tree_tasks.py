@@ -103,7 +103,7 @@ def run_leaf(job: Job, task: Task, inputs: Inputs) -> Output:
 def run_merge(job: Job, task: Task, inputs: Inputs) -> Output:
     order, problem = msgspec.msgpack.decode(task.params, type=MergeOrder), problem_of(job, inputs)
     received = _joined(inputs.pulled[: order.intake.pulls])
-    candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received)
+    candidates, sample = wire.candidates_in(received, job.schema), _sample(job, inputs, received, True)
     _check(order.intake, len(candidates), len(sample))
     demand, judges = merge.apart(sample, order.is_home)
     care = Evidence(problem.objective, problem.k, order.earned).care(order.part)
@@ -218,10 +218,10 @@ def _joined(pulled: Sequence[Sequence[pa.Table]]) -> pa.Table:
     return pa.concat_tables([table for pull in pulled for table in pull])
 
 
-def _sample(job: Job, inputs: Inputs, table: pa.Table) -> Sample:
+def _sample(job: Job, inputs: Inputs, table: pa.Table, in_order: bool = False) -> Sample:
     unit, frame = objective_of(job.request).unit, inputs.attachments.get("frame")
     return wire.sample_in(
-        table, Space(unit, None) if frame is None else Frame.of(frame, unit).space, job.schema.dim
+        table, Space(unit, None) if frame is None else Frame.of(frame, unit).space, job.schema.dim, in_order
     )
 
 

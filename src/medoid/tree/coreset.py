@@ -76,6 +76,13 @@ class Sample:
         space = Space(False, None)
         return Sample(space.encode(np.empty((0, dim), np.float32)), space, np.empty(0, ROW))
 
+    def where(self, is_kept: np.ndarray) -> "Sample":
+        """With no copy, if they are the first rows. Fresh memory costs more than most passes over it."""
+        first = slice(np.count_nonzero(is_kept))
+        if is_kept[first].all():
+            return Sample(self.codes[first], self.space, self.rows[first])
+        return self[np.flatnonzero(is_kept)]
+
     def having(self, *roles: Role) -> "Sample":
         return self[np.flatnonzero(np.isin(self.rows["role"], roles))]
 

@@ -80,10 +80,11 @@ def coreset(
             picks = None if hubs is None else _distinct([picks, hubs, greedy.seeds], len(vectors))
     picks = everything if picks is None else picks
 
+    sharp = min(TUNING.sharp_rows, TUNING.sharp_numbers // vectors.shape[1])
     count = max(
         quota.rows,
         -(-evidence.rows // quota.leaves),
-        TUNING.sharp_rows // quota.leaves * (not problem.objective.smooth),
+        sharp // quota.leaves * (not problem.objective.smooth),
     )
     sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
     rows["weight"] *= unit

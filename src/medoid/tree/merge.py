@@ -19,15 +19,13 @@ _GROWTH = 4
 
 
 def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
-    """A merger's demand, with each row once and in order of number, and the judges that it passes on."""
-    number, role = sample.rows["number"].astype(np.uint64), sample.rows["role"]
-    keys = np.sort(number << 32 | role.astype(np.uint64) << 30 | np.arange(len(sample), dtype=np.uint64))
-    order = (keys & (1 << 30) - 1).astype(np.int64)[np.diff(keys >> 32, prepend=np.uint64(1 << 32)) != 0]
-    is_judge = role[order] == Role.JUDGE
-    demand = sample[order[~is_judge]]
+    """A merger's demand, with each row once, and the judges that it passes on. The sample is in order."""
+    is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
+    is_judge = sample.rows["role"] == Role.JUDGE
+    demand = sample.where(is_first & ~is_judge)
     if not is_home:
         demand.rows["role"] = Role.VISITOR
-    return demand, sample[order[is_judge & is_home]]
+    return demand, sample.where(is_first & is_judge & is_home)
 
 
 @dataclass(frozen=True)

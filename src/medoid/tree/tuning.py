@@ -35,6 +35,8 @@ class Tuning:
     """With few picks, candidates differ by less than a smaller sample's noise."""
     sharp_rows: int = 1_000_000
     """The same under a threshold, where a row counts for all or nothing. It gains 0.02 of the gap."""
+    sharp_numbers: int = 1 << 27
+    """Such rows may travel unrounded to most regions. A million of 768 numbers would be 26 GB."""
     most_rows: int = 16_000_000
     """What the root's graph has room for."""
     judge_rows: int = 65_536
@@ -105,12 +107,12 @@ class Tuning:
     """About half a second of greedy. Smaller mergers cost more in requests and borders than they save."""
     region_rows: int = 800_000
     """Regions are fixed before the leaves run, and must do even if these send every row."""
-    picks_per_region: int = 500
+    picks_per_region: int = 200
     cells_per_region: int = 16
     """If the root gets edges. Larger regions take longer to list them, and smaller ones lose at the
     borders.
     """
-    regions_per_leaf: int = 2
+    regions_per_leaf: int = 3
     few_regions: int = 16
     """Few leaves mean few cores, for which more regions are only more visits."""
     regions: tuple[int, int] = (8, 256)
@@ -127,7 +129,7 @@ class Tuning:
     rows_per_offer: int = 100
     least_pool: int = 4096
     """A small job can afford more. Past the quick pool, they pay only if the sample can tell them apart."""
-    offers_per_place: float = 2
+    offers_per_place: float = 2.5
     """A region may deserve far more of the pool than its due."""
     least_offers: int = 256
     """For each merger, unless k is less."""

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from medoid.kernels import coarse
 from medoid.kernels.codes import Codes, Space
 from medoid.rows.schema import ARROW_TYPES, Schema
-from medoid.tree.coreset import ROW, Candidates, Sample
+from medoid.tree.coreset import ROW, Candidates, Role, Sample
 
 FLOAT_BITS = 32
 _LARGE_CHUNK = 1 << 20
@@ -122,13 +122,18 @@ def own_weights_in(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
     return np.flatnonzero(np.repeat(counts > 0, sizes)), weights
 
 
-def sample_in(table: pa.Table, space: Space, dim: int) -> Sample:
-    """`space` is the frame's. Each leaf has chosen its own number of bits."""
+def sample_in(table: pa.Table, space: Space, dim: int, in_order: bool = False) -> Sample:
+    """`space` is the frame's. Each leaf has chosen its own number of bits.
+
+    If `in_order`, the rows of each such number come by their own number and role, with the judges last.
+    """
     bits = table["bits"].to_numpy()
     kinds = np.unique(bits[pc.binary_length(table["rows"]).to_numpy() > 0]).tolist() or [FLOAT_BITS]
     table = table.select(["rows", "unit"])
     parts = [table if len(kinds) == 1 else table.filter(bits == kind) for kind in kinds]
-    return Sample.join([_sample(part, kind, space, dim) for part, kind in zip(parts, kinds, strict=True)])
+    return Sample.join(
+        [_sample(part, kind, space, dim, in_order) for part, kind in zip(parts, kinds, strict=True)]
+    )
 
 
 def _record_type(value_bytes: int) -> np.dtype:
@@ -136,13 +141,25 @@ def _record_type(value_bytes: int) -> np.dtype:
     return np.dtype([("values", "u1", (value_bytes,)), *fields])
 
 
-def _sample(table: pa.Table, bits: int, space: Space, dim: int) -> Sample:
+def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) -> Sample:
     space = Space(space.unit, None) if bits == FLOAT_BITS else space
     records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
+    unit = np.repeat(table["unit"].to_numpy(), counts)
+    if in_order:
+        # Now, while the rows are still packed.
+        order = _order(records["number"], records["opening"] >> _ROLE_SHIFT)
+        records, unit = records.take(order), unit[order]
     rows = np.empty(len(records), ROW)
     rows["number"], rows["role"] = records["number"], records["opening"] >> _ROLE_SHIFT
-    rows["weight"] = _lengthen(records["weight"]) * np.repeat(table["unit"].to_numpy(), counts)
+    rows["weight"] = _lengthen(records["weight"]) * unit
     rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
     rows["ceiling"], rows["phantom"] = _lengthen(records["ceiling"]), _lengthen(records["phantom"])
     values = coarse.unpack(records["values"], bits)
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
+
+
+def _order(number: np.ndarray, role: np.ndarray) -> np.ndarray:
+    """One plain sort of 64-bit keys, which is several times faster than a stable one."""
+    keys = (role == Role.JUDGE).astype(np.uint64) << 63 | number.astype(np.uint64) << 31
+    keys |= (role == Role.VISITOR).astype(np.uint64) << 30 | np.arange(len(number), dtype=np.uint64)
+    return (np.sort(keys) & (1 << 30) - 1).astype(np.int64)
