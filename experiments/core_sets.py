@@ -2,17 +2,16 @@
 
     python -m experiments.core_sets ROWS K PARTITIONS [NAME=VALUE ...] [/ NAME=VALUE ...] ...
 
-The real tasks run in a pool of processes, on shares of `bench.corpus` that are generated as they are
-needed. Settings
-after a slash are tried on the same leaves. The value is estimated on a million points. `data=FILE.npy` and
-the
-request's options may be given too.
+The real tasks run in a pool of processes, on shares of `bench.corpus` that are generated as they are needed.
+Settings after a slash are tried on the same leaves. The value is estimated on a million points or, with
+`exact=1`, summed over all. `data=FILE.npy`, `dim=` and the request's options may be given too.
 """
 
 import ast
 import os
 import sys
 import time
+from functools import partial
 from multiprocessing import Pool
 
 import numpy as np
@@ -32,6 +31,7 @@ CORES = len(os.sched_getaffinity(0))
 ROWS, K, PARTITIONS = (int(float(word)) for word in sys.argv[1:4])
 TRIALS = [dict(word.split("=") for word in trial.split()) for trial in " ".join(sys.argv[4:]).split(" / ")]
 FILE, DIM = TRIALS[0].pop("data", None), int(TRIALS[0].pop("dim", 64))
+IS_EXACT = TRIALS[0].pop("exact", None)
 DATA = (
     np.load(FILE, mmap_mode="r") if FILE else Corpus(ROWS, DIM, dtype="float32" if DIM == 64 else "float16")
 )
@@ -81,6 +81,15 @@ def value(picks: np.ndarray) -> float:
     return cover(objective_of(job.request), probes, picks, None, CORES).gains.sum() * ROWS / len(probes)
 
 
+def share_value(picks: np.ndarray, partition: int) -> float:
+    return cover(objective_of(job.request), to_matrix(share(partition)[VECTOR]), picks, None, 1).gains.sum()
+
+
+def exact_value(picks: np.ndarray) -> float:
+    with Pool(CORES) as pool:
+        return sum(pool.map(partial(share_value, picks), range(PARTITIONS)))
+
+
 def tune(settings: dict[str, str]) -> dict[str, object]:
     """Returns the settings that belong to the request."""
     values = {name: text if text.isalpha() else ast.literal_eval(text) for name, text in settings.items()}
@@ -107,6 +116,9 @@ if __name__ == "__main__":
     for trial in TRIALS:
         tune(trial)
         for name, picks in unpack(run(picking).table).items():
-            print(f"{trial} {name}: {value(to_matrix(picks[VECTOR])):,.0f}", flush=True)
+            print(
+                f"{trial} {name}: {(exact_value if IS_EXACT else value)(to_matrix(picks[VECTOR])):,.0f}",
+                flush=True,
+            )
         del outputs["root"]
         outputs.pop("merge", None)
