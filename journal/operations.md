@@ -110,3 +110,11 @@ Keeping connections open instead would cost about 100 KB for each of a million p
 
 The first calls to a host still pay in full, and so does a host whose coordinator, etcd and nodes keep displacing each other's
 session. That is every call's host in a one-box cluster, where a first job's extra CPU fell only from 6.5 s to 3.9 s (one run each).
+
+After that change, under algorithm version 1, with 6.4M x 64 points on 32 nodes of one 32-core AMD EPYC without VNNI and k = 50,000 (`python -m bench.encryption`, at
+5eb50af; median and range of three alternating runs):
+
+| | Plain text | TLS |
+|---|---|---|
+| main job | 29.4 s (28.9 to 30.5) | 30.2 s (28.9 to 31.4) |
+| import and snapshot | 7.7 s (7.5 to 8.0) | 8.3 s (7.7 to 8.3) |

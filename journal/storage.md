@@ -128,3 +128,30 @@ nothing to full nodes. The full-disk test took 18 s to become healthy, and only 
 **Found by reading the code again.** A seal that could not finish, for one unreachable partition, was retried twice a second
 and wrote all the other partitions each time, which would have filled the disks. The failed partition now goes first. And a
 copy whose folder could not be synced was refused but still listed in the node's inventory.
+
+## The figures of 0.1.0
+
+[storage.md](../docs/storage.md#measured) has today's. Loading has become faster since, while an unchanged snapshot takes longer and a node holds more at most.
+
+`python -m bench.storage speed --nodes 100 --partitions 1000 --points 8000000 --writers 12`, three runs on one otherwise
+idle 32-core AMD EPYC machine whose one disk takes every copy, at commit b1d8d26:
+
+| | Range over the runs |
+|---|---|
+| Insert of 20 rows | median 14 ms, p99 39 to 48 ms |
+| The same while snapshots are taken | median 15 to 16 ms, p99 45 to 56 ms |
+| Fresh snapshot, inserts running | median 0.67 to 0.77 s, worst 1.24 s |
+| Fresh snapshot, nothing changed | median 13 to 16 ms |
+| 2 GB from Python to a sealed snapshot | 84 to 95 MB/s |
+| Memory of a node afterwards | median 24 to 27 MB, most 52 MB |
+
+`python -m bench.storage growth --writers 3` runs 5,000 cycles of insert, snapshot and job on 4 nodes, keeping snapshots and
+jobs for 60 s. On the same kind of machine, shared with other work, at commit 321cf3e:
+
+| Cycles | Files on all nodes | etcd | Live snapshots | Median job |
+|---|---|---|---|---|
+| 500 | 4,803 | 2.1 MB | 231 | 0.68 s |
+| 1,500 | 6,579 | 3.3 MB | 295 | 0.46 s |
+| 3,000 | 5,901 | 3.3 MB | 289 | 0.47 s |
+| 4,500 | 3,435 | 3.3 MB | 161 | 0.86 s |
+| 5,000 | 6,261 | 3.3 MB | 295 | 0.54 s |
