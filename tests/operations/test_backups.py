@@ -6,7 +6,8 @@ import shutil
 import numpy as np
 import pytest
 
-from medoid.catalog.backups import decode
+from medoid.catalog.backups import RESTORE, begin_restore, decode, write_collection
+from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS
 from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import copies
@@ -255,3 +256,50 @@ def test_restoring_the_wrong_backup_spares_the_right_one_and_abandoning_does_not
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "newer.json")
     assert answer(cluster.client().collection("second")) == expected
+
+
+def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(start_cluster, tmp_path):
+    cluster, file = start_cluster(nodes=3), tmp_path / "catalog.json"
+    fill(cluster.client(), "kept")
+    back_up(cluster, file)
+    lose_catalog(cluster)
+    stand_in = cluster.transport().call("GET", BACKUPS)["catalog"]
+
+    async def restore_all_but_the_name():
+        backup = decode(file.read_bytes())
+        async with cluster.etcd() as store:
+            progress = await begin_restore(store, backup, stand_in)
+            await write_collection(store, *backup.collections, RESTORE.unchanged(progress))
+
+    async def may_commit(stamp):
+        async with cluster.etcd() as store:
+            return (await store.txn([floor_allows(stamp)], [])).succeeded
+
+    def own():
+        return {
+            name for name in files(cluster) if name.startswith((f"{stand_in}-segment", f"{stand_in}-batch"))
+        }
+
+    asyncio.run(restore_all_but_the_name())
+    kept = cluster.client().collection("kept")
+    kept.insert([-1], [[1.0] * DIM])
+    kept.snapshot("meanwhile")
+    expected = answer(kept, "meanwhile")
+    assert own()
+    cluster.run("catalog", "restore", file)
+    assert cluster.client().status(wait=True, timeout=60).healthy
+    assert not asyncio.run(may_commit(1000)), (
+        "the stand-in's unlisted files are deleted whatever their stamps"
+    )
+
+    back_up(cluster, tmp_path / "next.json")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "next.json")
+    assert cluster.client().status(wait=True, timeout=60).healthy
+    kept = cluster.client().collection("kept")
+    assert answer(kept, "meanwhile") == expected
+
+    cluster.run("catalog", "release")
+    kept.delete([-1], purge=True)
+    kept.drop()
+    eventually(lambda: not own(), timeout=180, what="garbage collection")

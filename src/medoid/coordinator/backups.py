@@ -86,7 +86,6 @@ class Backups:
         if backup.time.catalog in await foreign.abandoned(self._etcd):
             raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
         holders = await self._holders()
-        found = {name for name in holders if name.startswith(f"{backup.time.catalog}-")}
         whole, lost = await self._locate(backup, holders)
         if lost and not options.skip_lost:
             raise Conflict(
@@ -104,11 +103,17 @@ class Backups:
             # This may be the wrong backup, so the others stay usable for a while.
             hold = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
             files = await self._names(whole)
+            writers = {backup.time.catalog, *(foreign.writer(name) for own in files.values() for name in own)}
+            found = {name for name in holders if foreign.writer(name) in writers}
             await self._hold(hold, files | {UNKNOWN: found.difference(*files.values())})
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
             now = int(backup.time.now) + LEAP
+            # Seals begin before it, in this restore as in earlier ones, and name their files after the empty
+            # catalog. Those files stay while they are listed, and the floor keeps more from being listed.
+            stand_ins = {clock.time.catalog, *writers} - {backup.time.catalog}
             finish = [
-                *setting(Time(backup.time.catalog, now, 0, now)),
+                *setting(Time(backup.time.catalog, now, now, now)),
+                *(ABANDONED.put(name, True) for name in stand_ins),
                 RESTORE.put("", Progress(backup.id, request)),
             ]
             await self._etcd.txn([guard], finish)

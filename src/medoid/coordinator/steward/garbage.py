@@ -48,7 +48,7 @@ class Garbage:
         # Another catalog's files are not ours to judge, and nor are segments while a layout is unread.
         ours = self._clock.time.catalog + "-"
         abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
-        unknown = (ours + "segment",) if listing.unreadable else ()
+        unknown = tuple(prefix + "segment" for prefix in (ours, *abandoned)) if listing.unreadable else ()
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
         for node, held in survey.holdings.items():
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)

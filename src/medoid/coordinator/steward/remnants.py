@@ -51,7 +51,8 @@ class Remnants:
             return
         watch = self._watches.setdefault(stored.key, _Watch())
         listed = {item.file.name for item in listing.files}
-        kinds = tuple(f"{listing.catalog}-{kind}-" for kind in _WITH_ROWS)
+        writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
+        kinds = tuple(f"{writer}-{kind}-" for writer in writers for kind in _WITH_ROWS)
         answering = {node: held for node, held in self._survey.holdings.items() if held.answers}
         for node, held in answering.items():
             there = held.names.union(held.damaged)
