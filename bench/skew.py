@@ -3,8 +3,7 @@
     python -m bench.skew
 
 medoid has no way to place by source. This gives each row an ID that hashes to its source's partition.
-By default a leaf sends more than k picks, which can hide a bad placement. "k a leaf" is the hash tree with a
-merge capacity that leaves no room for that.
+"k a leaf" is the hash tree with a merge capacity of k picks for each leaf.
 """
 
 import numpy as np

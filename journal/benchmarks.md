@@ -99,3 +99,52 @@ benchmark instead searches for IDs that hash to the partition it wants, and call
 We expected the collapse to show with the default settings. It did not: every instance reached 1.000, because leaves
 with room to spare send far more than k picks. With the capacity cut until they send exactly k, placement by source gives
 the 2/m of the theory (0.062 with 32 sources, 0.002 with 1,000), and hashing gives 1.000.
+
+That was algorithm version 1 (commit 7e236bb). Under version 2 the benchmark gives 1.000 in every cell, so it no longer shows the collapse.
+We did not trace why. Probably the leaves' picks earn too little on these instances to be trusted, so that they send more than k whatever the capacity.
+
+## The whole suite under algorithm version 1
+
+At commit 420c9a8, when the only large sets were `corpus4m` and `sheets2m`. [quality.md](../docs/quality.md) has version 2's figures.
+
+| tuning data | jobs | median | under 0.90 | worst | worst job |
+|---|---|---|---|---|---|
+| medoid, region | 138 | 1.003 | 3 | 0.857 | `uniform` rbf, k = 1,500 |
+| of those, in three rounds | 6 | 0.993 | 0 | 0.937 | `corpus4m` coverage, k = 1,000 |
+| medoid, region-scaled | 138 | 0.974 | 26 | 0.193 | `uniform` coverage, k = 100 |
+| medoid, hash | 138 | 0.985 | 18 | 0.473 | `uniform` coverage, k = 1,500 |
+| medoid, hash-scaled | 138 | 0.918 | 55 | 0.157 | `uniform` coverage, k = 100 |
+| greedy on a sample | 138 | 0.492 | 138 | 0.007 | `uniform` coverage, k = 100 |
+| FAISS k-means | 135 | 0.735 | 118 | -0.019 | `uniform/5` coverage, k = 20 |
+| the papers' merge | 132 | 0.430 | 131 | -0.019 | `uniform` cosine, k = 100 |
+
+| held-out data | jobs | median | under 0.90 | worst | worst job |
+|---|---|---|---|---|---|
+| medoid, region | 72 | 1.012 | 0 | 0.912 | `sheets2m` coverage, k = 500 |
+| of those, in three rounds | 6 | 0.931 | 0 | 0.912 | `sheets2m` coverage, k = 500 |
+| medoid, region-scaled | 72 | 0.954 | 8 | 0.683 | `text384` coverage, k = 5,000 |
+| medoid, hash | 72 | 0.965 | 9 | 0.694 | `text384` coverage, k = 5,000 |
+| medoid, hash-scaled | 72 | 0.894 | 37 | 0.669 | `text384` coverage, k = 5,000 |
+| greedy on a sample | 72 | 0.422 | 72 | -0.008 | `images512` rbf, k = 2,000 |
+| FAISS k-means | 69 | 0.741 | 57 | -0.067 | `sheets2m/25` coverage, k = 20 |
+| the papers' merge | 69 | 0.394 | 67 | 0.028 | `sheets2m/25` rbf, k = 20 |
+
+The aim is a median of 0.97 and no job under 0.90. With the default settings the median is met, and three jobs fall
+short, at 0.86 to 0.90. All three are on `uniform`, which has no clusters, so that greedy is only 1 to 4% above a random subset.
+
+Only the 2M and 4M sets take three rounds by default, and their yardsticks stop at k = 1,000. The six held-out jobs among
+them have a median under the aim. For a larger k through the tree the scaled rows are the only evidence, and they too are
+under it on held-out data. So at the full size expect about 0.95 rather than 1.0, and less for `coverage` or for data with
+no clusters.
+
+`sheets2m` is not strictly held out for `coverage`: a fault was diagnosed on another seed of its generator.
+
+## What version 2 changed in it
+
+At f321d83, 239 of the 240 jobs were run with the default routing. `uniform` is still the weak spot, now with four jobs under 0.90 where there were three.
+`hash` was run on held-out data only, and not for five of its large `coverage` jobs. Under a million rows it gives the default's figures, as every row goes to the root.
+`region-scaled` was run on the thinned held-out sets only, and `hash-scaled` not at all.
+
+Running the suite found a cost that no timing benchmark had: `tokens768` under `coverage`, 3 GB of vectors, took 56 GB in process. Its picks earn
+too little to rule out hubs, so a million sampled rows went as float32 to 7.6 of the 8 regions. With the sample capped by its numbers, the job
+takes 17 GB and closes 0.98 of the gap.

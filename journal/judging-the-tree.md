@@ -158,6 +158,7 @@ By hash, stars of 5 gave 0.74 at 0.35 and 0.59 at 0.26. **Below a third the job 
 | efee578 | 22 | 0.996 | 2 | 0.889 |
 | efee578, those in three rounds | 16 | 0.988 | 2 | 0.889 |
 | 969b7c9, after tuning on another seed of the sheets | 22 | 0.996 | 0 | 0.917 |
+| f321d83, after making the tree cheaper | 22 | 0.994 | 0 | 0.913 |
 
 So on these jobs the first tree was already better than its six held-out jobs had shown. Tuning between 3e9d062 and efee578
 gained up to 0.08 under `cosine`, and lost 0.03 to 0.06 on `sheets2m` under `rbf` and `coverage`. No tuning set has sheets.
@@ -166,3 +167,10 @@ The held-out figures were seen between the commits, so the set is no longer stri
 The heads of `bench.ranking` went from 0.23, 0.63, 0.87 and 1.00 at 05bc88b to the figures in docs/quality.md. That run also found
 a crash at 3e9d062: the root wrote into a read-only buffer. At the same commit, no set that the root dropped beat the answer when scored
 exactly, in 42 jobs on both routes (`experiments/finalists.py`).
+
+At efee578 the heads were 1.00, 0.98, 0.89 and 1.01, so the first two have since lost 0.06 and 0.04. At 43c146e, with k = 200 and three rounds,
+`hub-3` reached 0.98 of the optimum by region and 0.89 by hash, and `hub-5` 1.00 and 0.97. At f321d83 those 800,000 rows take two rounds, and give 0.91
+and 0.87. With k = 300, in three rounds by region, they give 0.86 and 0.94. We have not looked for the cause.
+
+`bench.worst` judges by a floor, the value of the best planted picks. On instances small enough for exact greedy, that was 0.76 to 1.03 of greedy's
+value, with a median of 0.97 to 1.00 for each objective.

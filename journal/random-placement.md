@@ -4,7 +4,7 @@
 
 Data arrives sorted by source or date. A leaf that holds one source prefers that source's own topics, and the topics that
 all sources share, which are the best overall, win nowhere. On planted topics with 1,000 sources, leaves that send k picks
-reach 0.002 of the optimum when placed by source, and 1.000 when placed by hash (`python -m bench.skew`).
+reach 0.002 of the optimum when placed by source, and 1.000 when placed by hash (`python -m bench.skew`, under algorithm version 1).
 
 ## Why a hash is enough
 
