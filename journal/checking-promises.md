@@ -29,18 +29,24 @@ faults or none, so they miss the races that nobody thought of.
 | Splits keep old snapshots, and keep partitions under `split_at` | Yes: one collection grows a hundredfold | The size is checked on the last snapshot only |
 | `--balance`, `--stratify`, `--candidates`, `--represent`, `--min-gain`, `auto` | Yes: each group's share and every value are recomputed | Where a least gain stops, and what `auto` chooses, rest on the replay |
 | A purge retires snapshots and results, spares other snapshots, and clears the disks | Yes; the nodes' files are searched for the vectors | IDs, attributes and backups: `tests/data/test_purge.py` |
-| A kept job outlives expiry and a restore | No: jobs are kept only to be purged | `tests/cluster/test_kept_jobs.py` |
+| A kept job outlives expiry and a restore | Partly: it stays listed, holds its snapshot and reads the same, and a deleted one stays gone | Expiry and restores: `tests/cluster/test_kept_jobs.py` |
+| Assignments name each point's nearest pick | Yes, for kept jobs | The similarities are not compared |
+| A cancelled job has ended for good | Yes | |
 | Snapshots and jobs expire | No: runs are shorter than the lifetimes | `tests/data/test_lifetimes.py` |
-| A spare takes a lost etcd seat | Partly: `unseat` checks that nothing is lost, not that the seat moves | `tests/operations/test_etcd_spares.py` |
+| A spare takes a lost etcd seat | Partly: nothing may be lost, and the moves are counted, but none is demanded | `tests/operations/test_etcd_spares.py` |
 | Nodes are added and drained with no change to subsets | Yes: `replace_node` | |
-| A backup holds every earlier write, and restores | No | `tests/operations/test_backups.py` |
+| A backup holds every earlier write, and restores | Yes: `--restore` | No fault strikes the restore itself |
 | Teams' storage quotas | Only that none refuses wrongly | `tests/operations/test_quotas.py` |
-| Roles, and revoked tokens | Only that none refuses wrongly | `tests/operations/test_access.py` |
+| Roles, and revoked tokens | Tokens: yes, at each coordinator. Roles: only that none refuses wrongly | `tests/operations/test_access.py` |
 | Input past a limit is refused, and nothing of it stored | No: the workload sends only valid requests | The tests of each limit |
 | Nodes stay within `--memory` | No | `tests/cluster/test_memory.py` |
-| Stored data opens in later releases | No: every process runs one commit | `tests/golden/` |
+| Stored data opens in later releases | No: every process runs one commit | `tests/golden/`; `tests/release` upgrades under this workload |
+| An export holds its snapshot's rows and digest | Yes, also when interrupted | |
+| A traceback in a log is a fault | Yes | |
+| Twins and helped pulls change no result | Twins: `--wide` lowers their thresholds | Helped pulls need several nodes to a box, which only real machines have |
+| A job that cannot fit is refused, not answered badly | No | `tests/cluster/test_memory.py`, `tests/tree/test_ration.py` |
 
-The largest gaps are backups and an upgrade a machine at a time: neither meets random faults.
+The largest gaps are expiry, an upgrade a machine at a time, and promise 5 at size: none meets random faults.
 
 ## Knowing what a snapshot holds
 
@@ -89,3 +95,26 @@ use the real disk.
   order, so wrong pulls would have passed. It counts the pulls again.
 - The workload's planted collection is small enough for every point to reach a merger, so it says little about promise 5.
   The instances that broke it have over a million rows.
+- The fault `late` looked as strong as ever, and was not. A coordinator runs two event loops, and the harness sent every late request
+  from the one that had called first. In one log 353 of them had failed inside the harness, and the run passed. Nothing read the
+  logs. Now a traceback is a violation, and so is a user's thread that dies.
+- The first check of assignments failed on right answers. Two given points may be exact copies, and no document says which of them wins the tie.
+- Twins start only among 16 boxes, and the rig has 8, so no fault run had met one. More boxes would not have been enough, since a twin also
+  needs a task of half a second. Lowering the thresholds costs nothing.
+
+## Tests that were replaced after 2782ab9
+
+Each was read against the one before by someone who had written neither.
+
+| Test | Verdict |
+|---|---|
+| Planted families, in four files | Stricter: more than half of each quarter must reach 0.95, which implies the old median |
+| `test_ration.py`: room for 15,000 rows became 16,500 | Right: 15,000 is now refused, and 16,000 gives 0.65 or more. The old case is back, as a refusal |
+| `test_window.py`: 192 open parts became 245 | Looser. Right for 25 importers (224), since a part now waits unread, which `test_bodies.py` tests. Restored for 5 |
+| A slow box is helped one task to each idle box | Right: that is the new rule, and all 8 tasks must still be helped |
+| Each task runs once, and the root twice | Right: the twin |
+| The refusal for memory; a row of totals; the least gain | Stricter. The refusal while a job runs is still tested |
+| Quotas together with a least gain: only the upper bound | Right: a least gain may leave a group short, the replay fixes the count, and other requests keep both bounds |
+| Repeated answers are compared within one algorithm version | Right: two versions may differ, and each is replayed by its own release |
+| The traps' crowd, and their floor | The same instances, under new parameters |
+| Six tests with short lifetimes or a sleep | The same assertions; only the set-up no longer races |

@@ -227,3 +227,22 @@ Two things cost more time than they should, and are still open:
 
 Promise 5 keeps its known miss. At k = 200, 1,000 partitions and a capacity of 8,000, `hub-13` reached 0.68 of the optimum, `hub-8` 0.57 and
 `hub-5` **0.47**. With the default capacity they reached 1.00, 0.95 and 0.89.
+
+## Files written during a restore belonged to no catalog
+
+Seeds 3012, 1020, 1032 and 1041, at f321d83: 4 of the first 11 campaign runs that ended with a restore. No answer was wrong, but the cluster never became healthy.
+
+A file's name starts with its catalog's. A restore writes the collections first and takes on the old name last, since that name lets garbage
+collection at the old files. In between, the sealer found restored batches, and wrote their segments under the name of the empty catalog that stood in.
+So `status` reported a lost catalog for good, which also refuses backups. The files were never collected, and a purge would not have searched them. The tests of restores
+missed it: it needs unsealed writes in the backup, and a sealer's turn within a fraction of a second.
+
+| Option | Verdict |
+|---|---|
+| Take on the old name first | Garbage collection would delete the files of collections that are not yet written back |
+| Hold back all writers until the restore ends | A file is written before it is committed, so strays with the wrong name would remain |
+| Abandon the stand-in in the restore's last transaction | Chosen (23e78b4). Its listed files stay, and the others are collected |
+
+That needed four more steps. An abandoned catalog's strays go whatever their stamps, so the same transaction raises the floor, and a seal in flight cannot
+commit a file that is about to go. Its segments are spared while a layout cannot be read. Purges search them. And a later restore abandons
+every stand-in whose files it brings back. The first guess, a coordinator's cached clock, was only the smaller part: the files' times lay inside the restore.

@@ -33,7 +33,7 @@ def run(importers, rate, delay, seconds=200):
 def test_importers_keep_the_cluster_busy_with_a_short_queue(importers):
     rate, most = run(importers, rate=35, delay=lambda _: 0.8)
     assert rate > 0.95 * 35
-    assert most <= max(MOST, 7 * 35)  # seconds of work
+    assert most <= {1: MOST, 5: 192, 25: 7 * 35}[importers]  # 192 parts are 3 GiB; 7 seconds of work
 
 
 @pytest.mark.parametrize("delay", [lambda _: 5, lambda now: 0.1 if now < 10 else 2], ids=["far", "slowed"])

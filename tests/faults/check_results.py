@@ -134,7 +134,7 @@ def _check_assignments(assigned, points, picks, best):
     served = best.any(axis=1)
     if [point for point, _ in assigned] != points[served].tolist():
         yield "4", f"its assignments name {len(assigned)} points, not the {served.sum()} that have a pick"
-    elif not (best[served] & (picks == np.array(assigned)[:, 1:])).any(axis=1).all():
+    elif not (best[served] & (picks == np.reshape(assigned, (-1, 2))[:, 1:])).any(axis=1).all():
         yield "3", "a point is assigned to a pick that is not its nearest"
 
 

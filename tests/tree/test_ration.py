@@ -43,7 +43,8 @@ def test_the_narrowest_search_still_gives_half_and_is_in_the_trace(monkeypatch, 
 
 
 @pytest.mark.parametrize(
-    ("routing", "rows", "advice"), [("region", 10_000, "threshold"), ("hash", 40_000, "region")]
+    ("routing", "rows", "advice"),
+    [("region", 10_000, "threshold"), ("region", 15_000, "threshold"), ("hash", 40_000, "region")],
 )
 def test_a_narrower_one_is_refused(monkeypatch, routing, rows, advice):
     with pytest.raises(TooLarge, match=f"would not fit in memory; try .*{advice}"):
