@@ -246,3 +246,13 @@ missed it: it needs unsealed writes in the backup, and a sealer's turn within a 
 That needed four more steps. An abandoned catalog's strays go whatever their stamps, so the same transaction raises the floor, and a seal in flight cannot
 commit a file that is about to go. Its segments are spared while a layout cannot be read. Purges search them. And a later restore abandons
 every stand-in whose files it brings back. The first guess, a coordinator's cached clock, was only the smaller part: the files' times lay inside the restore.
+
+Earlier campaigns, with no restores, found no violation: 210 faults at 7b63220, 204 at f5e3725, and 48 with `--extremes` at 9b082ec.
+
+Two long waits of inserts under what counted as one fault, both without a wrong answer:
+
+- 13.0 s, seed 913 at 602f44b. As at 420c9a8, a keeper found earlier flipped bits just as the next fault took a second member.
+- 9.6 s, seed 3027. A machine was cut off for 7 s, and a spare took its seat meanwhile. Only that machine's coordinator logged time-outs, so the
+  inserts had probably been sent to it. That was not confirmed.
+
+Against release 0.1.0, killing the machine that drives a job now adds 1.0 to 2.1 s, where it added 3.8 to 5.9 s. Pausing it still adds over 4 s.
