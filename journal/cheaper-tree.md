@@ -120,3 +120,17 @@ shared space of fewer axes, above, is the next thing to build. Visiting 7 region
 Small jobs on those machines took 3.4 s at k = 10, 2.0 at 100, 3.7 at 1,000, and 0.8 with a narrow filter. At k = 10 a few leaves in a hundred
 still fall under the safe level, and their search for hubs takes 2 s. Counting only what a hub gains over the leaf's own set would cut its
 edges about k-fold. It changes the argument for half of greedy, and was not built.
+
+## Where it ended
+
+At f321d83, scored exactly: the main job is worth 141,016,356 and 141,018,123 with two seeds, for 6.86 GB; 10M rows at k = 2,500 close 0.983.
+Three searches for a worst case, of 346 instances in all, found none under 0.82.
+
+Two things got worse, and we have not traced either to a commit. The first 10 and 100 of 50,000 picks close 0.94, where they closed 1.00 and 0.98.
+`hub-3` reaches 0.86 to 0.91 of the optimum, where a three-round run had reached 0.98.
+
+At k = 5,000 shares of 2M rows send 1.5 times what shares of 0.2M do (1,081 MB against 710). The leaves sort into more buckets, in case they must
+send every row, and a row visits nine of those even when several go to one merger.
+
+On 32 cores with AVX2 only, a leaf takes 5.5 s and scoring 7.9, against about 1.5 and 1.6 with VNNI. The int8 loop widens to 16 bits there. Codes of
+7 bits would allow the byte instruction, but must then be used on every CPU.

@@ -118,3 +118,8 @@ Each was read against the one before by someone who had written neither.
 | Repeated answers are compared within one algorithm version | Right: two versions may differ, and each is replayed by its own release |
 | The traps' crowd, and their floor | The same instances, under new parameters |
 | Six tests with short lifetimes or a sleep | The same assertions; only the set-up no longer races |
+
+## Real machines
+
+The run at 23e78b4 had no slow disks, packet loss or wrong clocks. Those were last met at 420c9a8, among 51 faults on 12 machines, with no violation.
+The one-box campaign's private network carried no connection between its processes on the 8-core machines, and we did not find out why. So it ran there without cuts.

@@ -69,6 +69,10 @@ of each body's pages took 12 to 26%.
 
 To go well past 600 MB/s, add coordinators. Tickets for writing straight to the nodes would open every node's port to users, to save what one more coordinator gives.
 
+On real machines (25 importers, 3 coordinators, 32 machines of nodes, 26.8 GB, one run) the rate was 410 MB/s, **short of the 500 aimed at**. One
+coordinator's count was 1.1 times its third of the data, so the copies are gone. We had expected nearly 600. Those machines tunnel their traffic through the
+same cores and run Python more slowly, but we did not record the coordinators' CPU time, so that they were the limit is a guess.
+
 ## What had to be kept
 
 - The quota is charged before the node writes, by the body's size. A body that unfolds to more than twice that comes back to the coordinator, which
