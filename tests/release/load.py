@@ -39,6 +39,10 @@ class _User(User):
             super().job(request, snapshot, recompute)
         return super().job(request, snapshot, recompute)
 
+    def export_files(self, snapshot):
+        """Only the new client can."""
+        return User.export_files(self._load.user(self.shape, release=medoid), snapshot)
+
 
 class _Door:
     """An `Access` whose clients are those of one release."""
@@ -64,8 +68,8 @@ class Load(Workload):
         self._own = threading.local()
         self.upgraded = False
 
-    def user(self, shape, team=None, patience=None):
-        release = getattr(self._own, "release", self._old)
+    def user(self, shape, team=None, patience=None, release=None):
+        release = release or getattr(self._own, "release", self._old)
         access = _Door(self._access, release)
         return _User(self, release, self.recorder, shape, access, team or shape.team, patience)
 
