@@ -48,7 +48,8 @@ class _Door:
     """An `Access` whose clients are those of one release."""
 
     def __init__(self, access, release):
-        self._access, self._release, self.rows = access, release, access.rows
+        self._access, self._release = access, release
+        self.rows, self.digest = access.rows, access.digest
 
     def client(self, team, **options):
         access = self._access
