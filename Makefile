@@ -3,7 +3,7 @@ EXTRAS ?= test
 PYTHONS ?= 3.11 3.12 3.13 3.14
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest lock wheels release-checks
+.PHONY: setup demo test lint pytest lock wheels release-checks sanitize
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -42,6 +42,12 @@ lint: setup
 # Most tests start real processes, so each worker gets four cores.
 pytest: setup
 	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+
+# The native loops under ThreadSanitizer, and under AddressSanitizer with UBSan.
+SANITIZED ?= tests/kernels tests/golden/test_subsets.py $(wildcard tests/tree/test_threads.py)
+sanitize: sanitize-thread sanitize-address
+sanitize-%: .venv/bin/uv
+	sh scripts/sanitized.sh $* -m pytest -q --capture=sys $(SANITIZED)
 
 # Upgrades from the last release, its docs' examples, and installs from a fresh clone of HEAD.
 release-checks: setup
