@@ -1,4 +1,4 @@
-"""A cluster with the records that release 0.1.0 leaves during an upgrade. tests/release runs the real one."""
+"""A cluster with the records that the last release leaves in an upgrade. tests/release runs the real one."""
 
 import asyncio
 import socket
@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.catalog import coordinators, etcd, records
-from medoid.catalog.data import SNAPSHOTS
 from medoid.catalog.jobs import JobCatalog
 from medoid.errors import Conflict
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -50,32 +49,22 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("of algorithm 1"))
 
 
-def test_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
-    def formats():
-        found = in_catalog(cluster, lambda store: SNAPSHOTS.scan(store, points.info.uid))
-        return {stored.record.name: stored.record.least_format for stored in found}
-
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url)
+def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, ALGORITHM_VERSION - 1)
     in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
     points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
-    points.insert(range(300), VECTORS, **{f"a_long_name_{number}": number for number in range(40)})
-    assert points.snapshot("during").partitions == 1
+    points.insert(range(300), VECTORS)
+    assert points.snapshot("during").partitions > 1
     job = points.submit(5, snapshot="during")
-    calls = [job.keep, lambda: points.select(5, min_gain=0.1), lambda: points.delete([7], purge=True)]
-    for call in calls:
-        with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
-            call()
-    points.snapshot("deleted")
-    points.delete_snapshot("deleted")
-    assert formats() == {"during": 1} | {name: 1 for name in formats() if name.startswith("auto-")}
     assert job.wait().algorithm == ALGORITHM_VERSION
+    assert job.keep().kept
+    with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
+        points.delete([7], purge=True)
     assert points.describe().rows == 300
 
     cluster.run("nodes", "remove", "laggard")
-    points.insert([300], VECTORS[:1])
-    assert points.snapshot("after").partitions > 1
-    assert job.keep().kept
-    assert formats()["after"] == 2
+    points.delete([7], purge=True)
+    assert points.describe().rows == 299
 
 
 def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):

@@ -6,15 +6,13 @@ from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd
 
 _COORDINATORS = "known-coordinators/"
-FIRST_ALGORITHM = 1
-"""That of release 0.1.0."""
 
 
 class CoordinatorInfo(msgspec.Struct, frozen=True):
     name: str
     machine: str
     url: str
-    algorithm: int = FIRST_ALGORITHM
+    algorithm: int = 1
     """Release 0.1.0 records none."""
 
 
@@ -27,10 +25,6 @@ async def announce(store: Etcd, info: CoordinatorInfo) -> None:
 
 async def list_all(store: Etcd) -> list[CoordinatorInfo]:
     return [records.decode(entry.value, CoordinatorInfo) for entry in await store.scan(_COORDINATORS)]
-
-
-async def of_first_release(store: Etcd) -> list[str]:
-    return [each.name for each in await list_all(store) if each.algorithm == FIRST_ALGORITHM]
 
 
 async def forget(store: Etcd, name: str) -> None:

@@ -20,7 +20,6 @@ import msgspec
 
 from medoid.api.jobs import Failure, JobInfo, State
 from medoid.catalog import etcd, records
-from medoid.catalog.coordinators import FIRST_ALGORITHM, of_first_release
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import Stored, Table
@@ -165,17 +164,9 @@ def _job_of(history: Entry) -> str:
 class JobCatalog:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
-        self._is_mixed = True
-        """Until this process has seen that no coordinator of release 0.1.0 is left."""
 
     async def create(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
         info = record.info
-        self._is_mixed = self._is_mixed and bool(await of_first_release(self._etcd))
-        if self._is_mixed and record.algorithm != FIRST_ALGORITHM:
-            # Such a one may adopt the job, and would refuse any other version. Later releases run any.
-            record = msgspec.structs.replace(
-                record, algorithm=FIRST_ALGORITHM, digest=f"as-1-{record.digest}"
-            )
         writes = [*storing(record), etcd.put(f"running/{info.job}", records.encode(info.team))]
         is_new = [JOBS.absent(info.job), DELETED_JOBS.absent(info.job)]
         return (await self._etcd.txn([*is_new, *when], [*writes, *also])).succeeded

@@ -58,23 +58,18 @@ class Members:
         A join that is older than the node's record, or than a removal, may be from a process that is gone.
         """
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
-        while True:
-            known, revision = await self._read(node.name)
-            if known and known.machine != node.machine:
-                raise Conflict(
-                    f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
-                )
-            node = msgspec.structs.replace(node, draining=bool(known and known.draining))
-            as_of, key = self._etcd.revision if join.as_of is None else join.as_of, _NODES + node.name
-            if revision > as_of:
-                return self._etcd.revision
-            # Written even if it is the same, so that the join of an earlier process cannot follow it.
-            writes = [etcd.put(key, records.encode(node)), *[etcd.put(_CHANGED, b"")] * (node != known)]
-            when = [etcd.at_revision(key, revision), etcd.none_written_after(_REMOVED, as_of)]
-            if (await self._etcd.txn(when, writes)).succeeded:
-                return None
-            if join.as_of is not None:
-                return self._etcd.revision
+        known, revision = await self._read(node.name)
+        if known and known.machine != node.machine:
+            raise Conflict(
+                f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
+            )
+        if revision > join.as_of:
+            return self._etcd.revision
+        node, key = msgspec.structs.replace(node, draining=bool(known and known.draining)), _NODES + node.name
+        # Written even if it is the same, so that the join of an earlier process cannot follow it.
+        writes = [etcd.put(key, records.encode(node)), *[etcd.put(_CHANGED, b"")] * (node != known)]
+        when = [etcd.at_revision(key, revision), etcd.none_written_after(_REMOVED, join.as_of)]
+        return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
     async def set_draining(self, name: str, draining: bool) -> None:
         while True:

@@ -33,8 +33,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
 
 class Join(NodeInfo, frozen=True, kw_only=True):
-    as_of: int | None = None
-    """A revision of the catalog that this process has been told. Nodes of release 0.1 send none."""
+    as_of: int
+    """A revision of the catalog that this process has been told."""
 
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]

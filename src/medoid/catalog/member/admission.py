@@ -32,7 +32,7 @@ class Stance(msgspec.Struct, frozen=True):
     phase: Literal["blank", "founding", "waiting", "voting"]
     position: Position = NOWHERE
     roster: Roster | None = None
-    """The one on its disk. Release 0.1.0 has none."""
+    """The one on its disk."""
     replaces: Address | None = None
     """An operator's word that it stands for a member whose disk is gone."""
 
@@ -61,7 +61,7 @@ def may_found(roster: Roster, rest: Sequence[Stance | None]) -> bool:
         each
         and each.phase != "voting"
         and each.position == NOWHERE
-        and (roster.epoch or not each.roster or set(each.roster.members) == set(roster.members))
+        and (roster.epoch or (each.roster and set(each.roster.members) == set(roster.members)))
         for each in rest
     )
 

@@ -239,7 +239,7 @@ class _Keeper:
 
     async def _earn_vote(self, learner: str) -> None:
         def knows(stance: Stance | None) -> bool:
-            return bool(stance and (not stance.roster or stance.roster.epoch >= self._seat.roster.epoch))
+            return bool(stance and stance.roster and stance.roster.epoch >= self._seat.roster.epoch)
 
         while not all(map(knows, await asyncio.gather(*map(self._stance_of, self._seat.others)))):
             with contextlib.suppress(Unavailable, Refused):

@@ -14,7 +14,6 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
-from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import COPIES, send_copy, write_copies
 from medoid.protocol.fetching import deadline, fetch, patience
@@ -91,10 +90,8 @@ class Replicas:
 
     async def hand_over(self, uid: str, rows: ArrowRows, shape: Shape, stamp: int) -> Taken | None:
         """Have a node check the rows and write their batch. None if that is left to the caller after all."""
-        size, nodes = len(rows.body), self._members.nodes
+        size = len(rows.body)
         targets = self._intake(uid, size)
-        if any(nodes[target.name].algorithm != ALGORITHM_VERSION for target in targets[:COPIES]):
-            return None  # an earlier release may not know the call
 
         def ask(target: Target) -> Awaitable[Taken | None]:
             order = TakeIn(

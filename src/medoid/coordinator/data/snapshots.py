@@ -38,7 +38,6 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
-from medoid.coordinator.upgrade import not_upgraded
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef, Piece
@@ -74,7 +73,6 @@ class Snapshots:
         collections: Collections,
         quota: Quota,
     ) -> None:
-        self._context = context
         self._etcd = context.etcd
         self._members = context.members
         self._renew_after = min(context.config.snapshot_ttl / 10, 60)
@@ -218,12 +216,10 @@ class Snapshots:
         """Take the name away. The steward removes the snapshot once no result names it."""
         key = f"{collection.uid}/{name}"
         while (stored := await SNAPSHOTS.get(self._etcd, key)) and not stored.record.deleted:
-            removal = [SNAPSHOTS.put(key, msgspec.structs.replace(stored.record, deleted=True))]
-            if await not_upgraded(self._context):  # they do not know that mark, and would go on using it
-                removal = [SNAPSHOTS.delete(key), LAST_JOBS.delete(key)]
+            marked = msgspec.structs.replace(stored.record, deleted=True)
             outcome = await self._etcd.txn(
                 [SNAPSHOTS.unchanged(stored), PINS.none_under(key + "/")],
-                [*removal, RETIRED.put(key, name)],
+                [SNAPSHOTS.put(key, marked), RETIRED.put(key, name)],
                 [PINS.read_under(key + "/", limit=1)],
             )
             if outcome.succeeded:
@@ -262,7 +258,7 @@ class Snapshots:
     async def _with_wide_schema_aside(
         self, uid: str, record: SnapshotRecord, schema: Schema
     ) -> SnapshotRecord:
-        if len(msgspec.json.encode(schema)) <= _WIDE or await not_upgraded(self._context):
+        if len(msgspec.json.encode(schema)) <= _WIDE:
             return record
         digest = digest_of(schema)
         key = f"{uid}/{digest}"

@@ -15,7 +15,6 @@ from medoid.catalog.layout import Layout, Partition
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.homes import Homes, deal, fingerprint
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.upgrade import not_upgraded
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
@@ -46,7 +45,6 @@ class Split(NamedTuple):
 
 class Splits:
     def __init__(self, context: Context, replicas: Replicas) -> None:
-        self._context = context
         self._peers = context.peers
         self._replicas = replicas
 
@@ -54,7 +52,7 @@ class Splits:
         """The split that the epoch's rows call for. If it cannot be made now, the next seal tries again."""
         parents = layout.partitions
         times = splits_for(sum(parent.rows for parent in parents), len(parents), collection.split_at)
-        if not times or await not_upgraded(self._context, nodes=True):
+        if not times:
             return None
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 

@@ -132,7 +132,6 @@ class Jobs:
                 raise Conflict(
                     f"the job {stored.key!r} has no result to keep: it was {stored.record.info.state}"
                 )
-            await require_upgraded(self._context, "keeping a job")
             await self._data.snapshots.of_job(stored.record)
             await self.catalog.keep(stored)
         return await self.requests.shown(stored.record)
@@ -276,8 +275,7 @@ class Jobs:
         )
         exists, pin = self._data.snapshots.pin(snapshot, job)
         async with self._data.blobs.staged(files) as (in_time, named):
-            # Claimed at once, since a coordinator of release 0.1.0 would adopt it only to refuse it.
-            lease = self._context.lease.id
+            lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
             created = await self.catalog.create(record, exists + in_time, pin + named + claim)
         return record if created else None
