@@ -29,7 +29,7 @@ from medoid.jobs.request import has_target, quota_column
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
-ALGORITHM_VERSION = 2
+ALGORITHM_VERSION = 3
 """Raised by any change that alters some task's output."""
 
 CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})

@@ -49,8 +49,6 @@ def offers(
 
     def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
         search = partial(greedy, objective=objective, effort=effort, care=care, threads=problem.threads)
-        if wanted.has_edges and is_plain:
-            demand = replace(demand, loss=_served_elsewhere(sample.rows))
         if objective.smooth:
             return enough(lambda count: search(codes, demand, k=count))
         # Under a threshold the first picks are the ones that count, and a long search hurries over them.
@@ -80,9 +78,3 @@ def _effort(problem: Problem, choice: float, has_edges: bool, is_plain: bool) ->
     if not has_edges and problem.k <= TUNING.small_pool:
         return usual if is_plain and problem.k <= TUNING.quick_picks else 2 * usual
     return min(max(choice / TUNING.wide_choice, usual / 2), usual) if is_plain and has_edges else usual
-
-
-def _served_elsewhere(rows: np.ndarray) -> np.ndarray:
-    """Other regions serve these rows too. The edges still tell the root what a cluster is worth."""
-    stretch = np.where(rows["role"] == Role.HOME, TUNING.home_phantom, 1).astype(np.float32)
-    return np.minimum(rows["opening"], rows["phantom"] * stretch)

@@ -151,8 +151,6 @@ class Tuning:
     """Offers that a row meets when the edges are listed. Half as many lose 0.003 of the gap."""
     phantom_picks: float = 1.0
     """A visitor counts as served so well elsewhere that it has this many picks to gain from."""
-    home_phantom: float = 1.1
-    """Times that loss, where a region's own rows start if the root gets edges. It gains 0.005 of the gap."""
     swap_passes: int = 3
     most_swapped_edges: int = 26_000_000
     most_swapped_picks: int = 20_000

@@ -125,15 +125,16 @@ def own_weights_in(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
 def sample_in(table: pa.Table, space: Space, dim: int, in_order: bool = False) -> Sample:
     """`space` is the frame's. Each leaf has chosen its own number of bits.
 
-    If `in_order`, the rows of each such number come by their own number and role, with the judges last.
+    If `in_order`, the rows come by their number and role, with the judges last.
     """
     bits = table["bits"].to_numpy()
     kinds = np.unique(bits[pc.binary_length(table["rows"]).to_numpy() > 0]).tolist() or [FLOAT_BITS]
     table = table.select(["rows", "unit"])
     parts = [table if len(kinds) == 1 else table.filter(bits == kind) for kind in kinds]
-    return Sample.join(
+    sample = Sample.join(
         [_sample(part, kind, space, dim, in_order) for part, kind in zip(parts, kinds, strict=True)]
     )
+    return sample[_order(sample.rows["number"], sample.rows["role"])] if in_order and kinds[1:] else sample
 
 
 def _record_type(value_bytes: int) -> np.dtype:

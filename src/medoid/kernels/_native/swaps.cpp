@@ -75,10 +75,9 @@ struct Search {
         for (int32_t i = low; i < high; i++) rows[i] = {{base[i], base[i], base[i]}, {slots, slots, slots}, weight[i], base[i]};
         for (int32_t slot = 0; slot < slots; slot++) {
           const int64_t stop = end[picks[slot]];
-          int64_t edge = begin[picks[slot]];
-          while (edge < stop && edge_row[edge] < low) edge++;
-          for (; edge < stop && edge_row[edge] < high; edge++) {
-            __builtin_prefetch(&rows[std::min(edge_row[std::min(edge + kAhead, stop - 1)], high - 1)]);
+          for (int64_t edge = begin[picks[slot]]; edge < stop; edge++) {
+            if (edge_row[edge] < low || edge_row[edge] >= high) continue;
+            __builtin_prefetch(&rows[std::clamp(edge_row[std::min(edge + kAhead, stop - 1)], low, high - 1)]);
             Row& row = rows[edge_row[edge]];
             if (edge_loss[edge] < row.loss[kKnown - 1]) row.learn(edge_loss[edge], slot);
           }
