@@ -18,6 +18,7 @@ and Linux's (GPL), from Debian's dict-foldoc, python3.11-doc and linux-doc-6.1.
 Building needs apt-get, dpkg and the `bench` extra. The cache is $MEDOID_BENCH_CACHE, or ./.cache.
 """
 
+import fcntl
 import gzip
 import os
 import re
@@ -43,14 +44,18 @@ def cache_dir() -> Path:
     return path
 
 
-def path_of(name: str) -> Path:
-    """The data set's file, built first if need be."""
-    path = cache_dir() / f"{name}.npy"
-    if not path.exists():
-        partial = path.with_name(f"{name}.{os.getpid()}.partial.npy")
-        np.save(partial, BUILDERS[name]())
-        partial.rename(path)
+def built(path: Path, write: Callable[[Path], None]) -> Path:
+    """The file, written first if need be. Of processes that want it at once, one writes and the rest wait."""
+    with path.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not path.exists():
+            write(partial := path.with_suffix(".partial.npy"))
+            partial.rename(path)
     return path
+
+
+def path_of(name: str) -> Path:
+    return built(cache_dir() / f"{name}.npy", lambda path: np.save(path, BUILDERS[name]()))
 
 
 def load(name: str) -> np.ndarray:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from bench.generators.corpus import Corpus
-from bench.generators.stream import Stream, skewed, unit
+from bench.generators.stream import Stream, exact_product, falling, skewed, unit
 
 
 class Blobs(Stream):
@@ -77,3 +77,31 @@ class Cloud(Stream):
     def make(self, ids: np.ndarray) -> np.ndarray:
         spectrum = unit(1 / np.sqrt(1 + np.arange(self.dim, dtype=np.float32)))
         return self.normal("row", ids) * spectrum + 0.4 * self.direction("offset", np.arange(1))
+
+
+class HeavyCloud(Stream):
+    """No clusters, but a dense core and far outliers around a mean off the origin."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        radius = 0.5 / np.sqrt(np.sqrt(self.uniform("radius", ids, 1).T))
+        offset = 0.5 * self.direction("offset", np.arange(1))
+        return radius * self.normal("row", ids) * unit(falling(self.dim, 0.7, first=3)) + offset
+
+
+class Folded(Stream):
+    """One manifold of ten dimensions, folded by a random network of two layers."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        inner, outer = self.normal("inner", np.arange(10)), self.direction("outer", np.arange(self.dim))
+        hidden = np.abs(exact_product(self.normal("place", ids)[:, :10], inner)) - 2
+        return unit(exact_product(hidden, outer) + 0.2 * self.normal("noise", ids))
+
+
+class Boilerplate(Stream):
+    """Six rows in ten are light edits of 50,000 Zipf templates. The rest are all unlike."""
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        copied, edit = self.uniform("row", ids, 2)
+        source = np.where(copied < 0.6, self.zipf("template", ids, 50_000), 50_000 + ids)
+        vectors = self.normal("text", source) + 0.3 * (edit * edit)[:, None] * self.normal("edit", ids)
+        return unit(vectors * falling(self.dim, 0.5, first=2))

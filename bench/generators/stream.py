@@ -38,6 +38,23 @@ def skewed(uniform: np.ndarray, count: int) -> np.ndarray:
     return (np.square(np.square(uniform)) * np.float64(count)).astype(np.int64)
 
 
+def falling(count: int, power: float, first: int = 1) -> np.ndarray:
+    """i ** -power from i = first on. Rounding to float32 hides the last bits, in which libraries differ."""
+    return np.array([i**-power for i in range(first, first + count)], np.float32)
+
+
+def exact_product(rows: np.ndarray, matrix: np.ndarray) -> np.ndarray:
+    """Both are rounded to 16 binary places, so that no sum is rounded and every BLAS gives the same bits."""
+    left, right = (np.rint(factor * 65536).astype(np.float64) for factor in (rows, matrix))
+    return (left @ right / 65536**2).astype(np.float32)
+
+
+@cache
+def _zipf_shares(count: int, power: float, first: int) -> np.ndarray:
+    shares = np.cumsum(falling(count, power, first), dtype=np.float64)
+    return shares / shares[-1]
+
+
 class Stream:
     """Acts like a read-only matrix: `len(data)`, `data[start:stop]` and `data[ids]`. IDs are row numbers."""
 
@@ -50,6 +67,10 @@ class Stream:
 
     def attributes(self, ids: np.ndarray) -> dict[str, np.ndarray]:
         return {}
+
+    def topic(self, ids: np.ndarray) -> np.ndarray | None:
+        """The number of each row's topic, if the data has any."""
+        return None
 
     def __len__(self) -> int:
         return self.points
@@ -88,3 +109,18 @@ class Stream:
 
     def direction(self, purpose: str, keys: np.ndarray) -> np.ndarray:
         return unit(self.normal(purpose, keys))
+
+    def zipf(
+        self, purpose: str, keys: np.ndarray, count: int, power: float = 1, first: int = 1
+    ) -> np.ndarray:
+        """A rank below `count` for each key, with chances that fall as (first + rank) ** -power."""
+        high, low = self._bits(purpose, keys, 2).T.astype(np.float64)
+        return np.searchsorted(_zipf_shares(count, power, first), (high * 65536 + low) / 65536**2)
+
+    def rotation(self) -> np.ndarray:
+        """A random orthonormal basis, by Gram-Schmidt, since LAPACK's bits vary."""
+        basis = self.normal("rotation", np.arange(self.dim)).astype(np.float64)
+        for i in range(self.dim):
+            basis[i] = unit(basis[i])
+            basis[i + 1 :] -= (basis[i + 1 :] * basis[i]).sum(1, keepdims=True) * basis[i]
+        return basis

@@ -4,7 +4,7 @@ Every gain is summed over every point, in float32. Laziness only skips candidate
 only have fallen since, is already beaten.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice, pairwise
 
@@ -54,14 +54,18 @@ class Cover:
     def _map(self, function, parts: list[slice]) -> list:
         return list((self.pool.map if len(parts) > 1 else map)(function, parts))
 
-    def _rises(self, candidates: np.ndarray, points: slice) -> np.ndarray:
-        """How much each candidate would raise each point's cover."""
-        products = candidates @ self.points[points].T
+    def _scores(self, products: np.ndarray) -> np.ndarray:
+        """In place."""
         if self.objective == "rbf":
             products *= 2 * self.gamma
             np.exp(products, out=products)
         elif self.objective == "coverage":
             np.greater_equal(products, self.threshold, out=products, casting="unsafe")
+        return products
+
+    def _rises(self, candidates: np.ndarray, points: slice) -> np.ndarray:
+        """How much each candidate would raise each point's cover."""
+        products = self._scores(candidates @ self.points[points].T)
         np.maximum(products, self.cover[points], out=products)
         products -= self.cover[points]
         return products
@@ -97,19 +101,20 @@ class Cover:
         return rises * self.weights
 
 
-def _highest(values: np.ndarray, count: int) -> np.ndarray:
+def highest(values: np.ndarray, count: int) -> np.ndarray:
     return np.argpartition(-values, min(count, len(values) - 1))[:count]
 
 
-def picks(cover: Cover) -> Iterator[int]:
+def picks(cover: Cover, taken: Sequence[int] = ()) -> Iterator[int]:
     """The candidates' rows, in the order in which greedy picks them."""
-    left = len(cover.candidates)
-    bounds = np.full(left, np.inf)  # of each candidate's gain; -inf once it is picked
+    left = len(cover.candidates) - len(taken)
+    bounds = np.full(len(cover.candidates), np.inf)  # of each candidate's gain; -inf once it is picked
+    bounds[list(taken)] = -np.inf
     pool_size = max(2048, left // 64)
     best, best_gain, batch = -1, -1.0, cover.least_batch
     while left:
         # Searching all the bounds at each step would be slow, so work in a pool of the highest.
-        pool = _highest(bounds, pool_size)
+        pool = highest(bounds, pool_size)
         outside = np.delete(bounds, pool).max(initial=-np.inf)
         while left:
             in_pool = bounds[pool]
@@ -118,7 +123,7 @@ def picks(cover: Cover) -> Iterator[int]:
                 cover.add(best)
                 bounds[best], best_gain, batch, left = -np.inf, -1.0, cover.least_batch, left - 1
                 continue
-            rows = pool[_highest(in_pool, batch)]
+            rows = pool[highest(in_pool, batch)]
             rows = rows[bounds[rows] > best_gain]
             if len(rows) == 0 or in_pool.max() < outside:
                 break
