@@ -1,6 +1,6 @@
 #!/bin/sh
 # sanitized.sh thread|address ARGUMENTS...: run Python with the native module built under that sanitizer.
-# Each has an environment of its own in build/, so .venv keeps its module. The first report ends the run.
+# Each has an environment of its own in build/, so .venv keeps its module. Any report fails the run.
 set -eu
 root=$(cd "$(dirname "$0")/.." && pwd)
 folder=$root/build/sanitize-$1
@@ -23,7 +23,7 @@ uv=$root/.venv/bin/uv
 
 # Python's and Arrow's own allocators would hide where a buffer ends, and BLAS's threads are not instrumented.
 export PYTHONMALLOC=malloc ARROW_DEFAULT_MEMORY_POOL=system OPENBLAS_NUM_THREADS=1
-export TSAN_OPTIONS="halt_on_error=1 ignore_noninstrumented_modules=1 ${TSAN_OPTIONS:-}"
+export TSAN_OPTIONS="ignore_noninstrumented_modules=1 ${TSAN_OPTIONS:-}"
 export ASAN_OPTIONS="detect_leaks=0 ${ASAN_OPTIONS:-}" UBSAN_OPTIONS="print_stacktrace=1 ${UBSAN_OPTIONS:-}"
 # Python links neither the runtime nor libstdc++, whose `throw` the runtime must find when it starts.
 LD_PRELOAD="$(library $runtime) $(library libstdc++.so)" exec "$folder/bin/python" "$@"
