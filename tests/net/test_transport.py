@@ -72,6 +72,17 @@ async def test_a_call_without_the_secret_is_refused(server, peers):
             await stranger.call(server.url, ECHO, 0.0)
 
 
+async def test_work_that_outlasts_the_session_finds_its_peer_unreachable(server):
+    async with Peers(SECURITY) as peers:
+        pass
+    with pytest.raises(Unreachable, match="stopping"):
+        await peers.call(server.url, ECHO, 0.0)
+    with pytest.raises(Unreachable, match="stopping"):
+        async with peers.watching(server.url, None):
+            await peers.open_line(server.url, "/line")
+    assert not await peers.is_gone(server.url)
+
+
 async def test_only_a_peer_whose_process_has_ended_is_gone(server, peers):
     assert not await peers.is_gone(server.url)
     server.send_signal(signal.SIGSTOP)

@@ -19,6 +19,13 @@ def is_hangup(error: BaseException | None) -> bool:
     return closed or isinstance(error, _HARMLESS)
 
 
+def if_open(session: aiohttp.ClientSession) -> aiohttp.ClientSession:
+    """Work that no caller can cancel may outlast its session, of which aiohttp would make a RuntimeError."""
+    if session.closed:
+        raise aiohttp.ClientConnectionError("this process is stopping")
+    return session
+
+
 def worth_logging(record: logging.LogRecord) -> bool:
     """A filter. The libraries log a hang-up as an error with a traceback, which only debugging needs."""
     if record.name.startswith(_LIBRARIES) and record.exc_info and is_hangup(record.exc_info[1]):

@@ -19,6 +19,7 @@ import aiohttp
 import msgspec
 
 from medoid.errors import Error, Unavailable, from_status
+from medoid.net.hangups import if_open
 from medoid.net.security import Security
 from medoid.net.server import PING
 from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
@@ -109,7 +110,7 @@ class Peers:
 
     async def open_line(self, url: str, path: str) -> aiohttp.ClientWebSocketResponse:
         """Call it while `watching`."""
-        line = await self._session.ws_connect(
+        line = await if_open(self._session).ws_connect(
             url + path,
             headers={"Authorization": self._security.header},
             max_msg_size=0,
@@ -185,7 +186,7 @@ class Peers:
 
         async def post() -> aiohttp.ClientResponse:
             data = body.joined() if body.size <= SLICE else body.slices()
-            return await self._session.post(url + rpc.path, data=data, headers=headers)
+            return await if_open(self._session).post(url + rpc.path, data=data, headers=headers)
 
         try:
             response = await post()

@@ -11,14 +11,15 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from medoid.errors import Error, Unauthorized, Unavailable
+from medoid.errors import BadRequest, Error, TooLarge, Unauthorized, Unavailable
 from medoid.net.hangups import is_hangup
 from medoid.net.security import Security
-from medoid.net.wire import SLICE, Body, M, R, Rpc, WithBulk, read_body
+from medoid.net.wire import SLICE, UNREADABLE, Body, M, R, Rpc, WithBulk, read_body
 
 log = logging.getLogger(__name__)
 
 PING = Rpc("ping", type(None), type(None))
+_LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
 _SECURITY = web.AppKey("security", Security)
 
 
@@ -46,7 +47,13 @@ def serve(
 
     async def handle(request: web.Request) -> web.StreamResponse:
         _check_secret(request)
-        answer = await handler(*await read_body(request.content, request.content_length, rpc.message))
+        if (request.content_length or 0) > _LONGEST_CALL:
+            raise TooLarge(f"a call may have {_LONGEST_CALL:,} bytes")
+        try:
+            call = await read_body(request.content, request.content_length, rpc.message)
+        except UNREADABLE as error:
+            raise BadRequest(f"the body is not a call of {rpc.name}: {error}") from None
+        answer = await handler(*call)
         body = Body(answer.reply, answer.bulk) if isinstance(answer, WithBulk) else Body(answer, ())
         if body.size <= SLICE:
             return web.Response(body=body.joined())
@@ -67,8 +74,15 @@ def serve_line(
     async def handle(request: web.Request) -> web.StreamResponse:
         _check_secret(request)
         line = web.WebSocketResponse(max_msg_size=0, compress=False, timeout=0.1)
+        if not request.headers.get("Sec-WebSocket-Key", "").isascii():  # aiohttp expects only bad base64
+            raise BadRequest("Sec-WebSocket-Key must be base64")
         await line.prepare(request)
-        await handler(line)
+        try:
+            await handler(line)
+        except UNREADABLE as error:
+            log.warning(
+                "%s sent a frame that is no message, so its line is closed: %s", request.remote, error
+            )
         return line
 
     app.router.add_get(path, handle)
@@ -77,6 +91,15 @@ def serve_line(
 def _check_secret(request: web.Request) -> None:
     if not request.app[_SECURITY].admits(request.headers.get("Authorization", "")):
         raise Unauthorized("this call needs the cluster's secret")
+
+
+def _with_headers_as_text(request: web.BaseRequest) -> web.BaseRequest:
+    """aiohttp keeps bytes that are not UTF-8 as lone surrogates, which no reply, key or log can hold."""
+    if all(value.isascii() for _, value in request.raw_headers):
+        return request
+    return request.clone(
+        headers=[(name.decode(), raw.decode(errors="replace")) for name, raw in request.raw_headers]
+    )
 
 
 @web.middleware
@@ -113,9 +136,18 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     runner = web.AppRunner(
-        app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=4 * SLICE
+        app,
+        access_log=None,
+        auto_decompress=False,
+        handler_cancellation=True,
+        shutdown_timeout=0.1,
+        read_bufsize=4 * SLICE,
     )
     await runner.setup()
+    assert runner.server
+    # No middleware would do, as aiohttp answers an Expect header before any runs.
+    make_request = runner.server.request_factory
+    runner.server.request_factory = lambda *parts: _with_headers_as_text(make_request(*parts))
     try:
         await web.SockSite(runner, listener, ssl_context=app[_SECURITY].server_tls, backlog=4096).start()
         await stop.wait()

@@ -14,6 +14,8 @@ R = TypeVar("R")
 Bytes: TypeAlias = bytes | bytearray | memoryview | pa.Buffer
 
 SLICE = 1 << 20  # larger writes are copied whole into the transport's buffer
+UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
+"""What msgspec raises for bytes that are not the message."""
 _ALIGN = 8  # Arrow reads bulk bytes in place only if they are aligned
 
 

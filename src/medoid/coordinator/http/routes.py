@@ -18,6 +18,7 @@ from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
 from medoid.coordinator.http.once import Once
 from medoid.errors import BadRequest, Error, Unauthorized
+from medoid.net.wire import UNREADABLE
 
 _HUNG_UP = 499
 _LONGEST_CAUSE = 500
@@ -112,6 +113,8 @@ class Router:
         caller = await self._authorize(request, route.role)
         if not request.raw_path.isascii():
             raise BadRequest("the URL must be ASCII: percent-encode the rest")
+        if not request.headers.get(headers.COLLECTION, "").isascii():
+            raise BadRequest(f"{headers.COLLECTION} must be a collection's uid")
         if not route.body:
             await refuse_body(request)
         receiving = self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext()
@@ -119,7 +122,7 @@ class Router:
             try:
                 query = read_query(request, route.query)
                 body = raw if raw is None or route.bulk else read_json(raw, route.body)
-            except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            except UNREADABLE as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 
             async def handle(fence: Fence | None) -> web.StreamResponse:
