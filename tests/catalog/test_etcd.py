@@ -65,6 +65,49 @@ async def test_batches_of_large_records_stay_within_the_limit(cluster):
         assert {entry.key: entry.value for entry in await store.scan("large/")} == records
 
 
+async def test_no_reply_is_longer_than_the_oldest_etcd_passes(cluster):
+    """The first records are small, so that the page has grown when it meets the wide ones."""
+    sizes = [10] * 1000 + [1_000_000] + [60_000] * 150 + [10] * 1000
+    records = {f"mixed/{number:04}": bytes([number % 256]) * size for number, size in enumerate(sizes)}
+    async with cluster.etcd() as store:
+        await store.in_batches(map(put, records, records.values()))
+        revision, call, longest = store.revision, store.call, 0
+
+        async def measured(path, body):
+            nonlocal longest
+            reply = await call(path, body)
+            parts = [reply, *(part.get("response_range", {}) for part in reply.get("responses", ()))]
+            longest = max(longest, sum(len(entry.value) for part in parts for entry in part.get("kvs", ())))
+            return reply
+
+        store.call = measured
+        assert {entry.key: entry.value for entry in await store.scan("mixed/")} == records
+        assert longest < 5 << 20
+        await store.txn((), [put("mixed/1001", b"later")])
+        for found in await store.scan("mixed/", revision), await store.get_many([*records, "none"], revision):
+            assert [(entry.key, entry.value) for entry in found] == list(records.items())
+        assert longest < 5 << 20
+
+
+async def test_a_page_that_the_gateway_refuses_is_asked_for_again_shorter(members):
+    refusal = {"code": 8, "message": "grpc: received message larger than max (4200000 vs. 4194304)"}
+    replies = iter([refusal, SOUND])
+    store, seen = await members(lambda _: next(replies))
+    limits, call = [], store.call
+    store.call = lambda path, body: (
+        limits.append(body["success"][0]["request_range"]["limit"]) or call(path, body)
+    )
+    assert await store.scan("wide/") == []
+    assert len(seen) == 2 and limits[1] < limits[0]
+
+
+async def test_a_call_after_the_session_has_closed_is_unavailable():
+    async with aiohttp.ClientSession() as session:
+        store = Etcd(["http://unused.invalid"], session)
+    with pytest.raises(Unavailable, match="stopping"):
+        await store.call("kv/txn", {}, patience=0)
+
+
 async def test_a_fenced_write_is_refused_while_the_catalog_is_full(cluster):
     async with cluster.etcd() as store:
         store.call = partial(store.call_member, store.urls[0], timeout=60)  # no retries

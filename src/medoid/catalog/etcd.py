@@ -22,6 +22,7 @@ import msgspec
 import xxhash
 
 from medoid.errors import Error, TooLarge, Unavailable
+from medoid.net.hangups import if_open
 
 Compare = dict[str, Any]
 Op = dict[str, Any]
@@ -29,7 +30,9 @@ Op = dict[str, Any]
 MAX_OPS = 120  # etcd allows 128 in a transaction and those nested in it, and a few are ours
 _BATCH = 64  # operations, which leaves room for as many in each that is nested
 _ROOT = "/medoid/"
-_PAGE = 5000
+_FIRST_PAGE, _LONGEST_PAGE = 250, 5000  # records
+_PAGE_BYTES = 2 << 20
+_MAX_REPLY = 6 << 20  # as JSON. Up to 3.4.16 the gateway passes 4 MiB, before base64; all are held to that
 _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
 _BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
@@ -41,6 +44,10 @@ _FINAL_CODES = {3, 5, 6, 7, 9, 11}
 
 class Refused(Error):
     """etcd understood the request and said no."""
+
+
+class Overflow(Error):
+    """A reply was too long. Its request may have taken effect."""
 
 
 class LeaseEnded(Unavailable):
@@ -159,9 +166,9 @@ def only_if(when: Sequence[Compare], then: Sequence[Op]) -> Op:
     return {"request_txn": {"compare": when, "success": then}}
 
 
-def read(key: str, prefix: bool = False, limit: int = 0, start: str = "") -> Op:
-    """One key or, with `prefix`, the keys under it, from `key + start` on."""
-    return {"request_range": {**_span(key, prefix), "key": _key(key + start), "limit": limit}}
+def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> Op:
+    """One key or, with `prefix`, the keys under it, which must be few and small. `Etcd.scan` takes any."""
+    return {"request_range": {**_span(key, prefix), "limit": limit, "revision": revision}}
 
 
 def _entry(pair: dict[str, Any], url: str) -> Entry:
@@ -185,6 +192,19 @@ def _ranges(reply: dict[str, Any]) -> Iterator[dict[str, Any]]:
         yield from _ranges(part.get("response_txn", {}))
 
 
+def _fewer(records: int) -> int:
+    assert records > 1, "one record always fits a reply, as it did a request"
+    return -(-records // 8)
+
+
+@contextlib.contextmanager
+def _starting_again() -> Iterator[None]:
+    try:
+        yield
+    except Refused as error:  # the revision was compacted during a pause, or a stale member lacks it
+        raise Unavailable(f"a read of the catalog must start again: {error}") from None
+
+
 class Etcd:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
         self.urls = list(urls)
@@ -194,6 +214,8 @@ class Etcd:
         """The highest revision seen."""
         self._session = session
         self._current = self.urls[0]
+        self._pages: dict[str, int] = {}
+        """How many of each table's records fill a page. etcd can limit only their number."""
 
     def prefer(self, members: Sequence[str]) -> None:
         """From now on, try the other configured URLs only when all of these have failed."""
@@ -247,18 +269,41 @@ class Etcd:
         """The key as it is now."""
         return next(iter((await self.txn((), [read(key)])).reads[0]), None)
 
+    async def get_many(self, keys: Sequence[str], revision: int = 0) -> list[Entry]:
+        """Those of the keys that exist, each as it was at `revision`, or else during the call."""
+        entries, done, count = list[Entry](), 0, MAX_OPS
+        while done < len(keys):
+            try:
+                with _starting_again():
+                    some = await self.txn(
+                        (), [read(key, revision=revision) for key in keys[done : done + count]]
+                    )
+            except Overflow:
+                count = _fewer(count)
+            else:
+                entries += itertools.chain(*some.reads)
+                done += count
+        return entries
+
     async def scan(self, prefix: str, revision: int = 0) -> list[Entry]:
         """Every key under `prefix`, in order, as they all were at `revision`, or else during the call."""
-        if revision:
-            page = _entries(await self._range({**_span(prefix, True), "limit": _PAGE}, revision))
-        else:
-            _, revision, (page,) = await self.txn((), [read(prefix, prefix=True, limit=_PAGE)])
-        entries = page
-        while len(page) == _PAGE:
-            rest = {**_span(prefix, True), "key": _key(page[-1].key + "\0")}
-            page = _entries(await self._range({**rest, "limit": _PAGE}, revision))
+        entries, rest, table = list[Entry](), _span(prefix, True), prefix.partition("/")[0]
+        limit = self._pages.get(table, _FIRST_PAGE)
+        while True:
+            try:
+                if revision:
+                    page = _entries(await self._range({**rest, "limit": limit}, revision))
+                else:
+                    _, revision, (page,) = await self.txn((), [read(prefix, True, limit)])
+            except Overflow:
+                limit = _fewer(limit)
+                continue
             entries += page
-        return entries
+            if len(page) < limit:
+                return entries
+            size = sum(len(entry.key) + len(entry.value) for entry in page)
+            limit = self._pages[table] = min(max(1, limit * _PAGE_BYTES // size), 8 * limit, _LONGEST_PAGE)
+            rest["key"] = _key(page[-1].key + "\0")
 
     async def changes(
         self, prefix: str, after: int, cuts: Sequence[str] = ()
@@ -277,7 +322,7 @@ class Etcd:
         ):
             part = await self._range({"key": start, "range_end": stop, "count_only": True}, revision)
             count += int(part.get("count", 0))
-        watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1}
+        watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1, "fragment": True}
         async with contextlib.aclosing(self._events(watch)) as events:
             async for key, written, entry in events:
                 if written >= revision:
@@ -291,7 +336,7 @@ class Etcd:
         url, rest = self._current, b""
         timeout = aiohttp.ClientTimeout(sock_connect=_PATIENCE / 3, sock_read=_PATIENCE / 3)
         try:
-            async with self._session.post(
+            async with if_open(self._session).post(
                 f"{url}/v3/watch", json={"create_request": watch}, timeout=timeout
             ) as stream:
                 async for chunk in stream.content.iter_any():
@@ -307,10 +352,8 @@ class Etcd:
             raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
 
     async def _range(self, query: dict[str, Any], revision: int) -> dict[str, Any]:
-        try:
+        with _starting_again():
             return await self.call("kv/range", {**query, "revision": revision})
-        except Refused as error:  # the revision was compacted during a pause, or a stale member lacks it
-            raise Unavailable(f"a read of the catalog must start again: {error}") from None
 
     async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
         """Send a request to one member after another, until one answers or `patience` seconds pass."""
@@ -336,18 +379,23 @@ class Etcd:
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         if len(data := msgspec.json.encode(body)) > _MAX_REQUEST:
             raise TooLarge("a name or a record is too long for the catalog")
-        if self._session.closed:  # work that no caller can cancel may outlast it
-            raise Unavailable("this process is stopping")
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(f"{url}/v3/{path}", data=data) as response,
+                if_open(self._session).post(f"{url}/v3/{path}", data=data) as response,
             ):
-                reply = msgspec.json.decode(await response.read())
+                received = bytearray()
+                async for chunk in response.content.iter_any():
+                    received += chunk
+                    if len(received) > _MAX_REPLY:
+                        raise Overflow(f"{url}: a reply is longer than {_MAX_REPLY:,} bytes")
+                reply = msgspec.json.decode(received)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
         if "code" in reply or "error" in reply:
             message = f"{url}: {reply.get('message') or reply['error']}"
+            if "message larger than max" in message:
+                raise Overflow(message)
             if "lease not found" in message:
                 raise LeaseEnded(message)
             # From 3.5 on a learner says "failed precondition", though any other member would answer.

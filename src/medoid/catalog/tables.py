@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Sequence
 from typing import Generic, TypeVar
 
 import msgspec
@@ -33,6 +34,9 @@ class Table(Generic[T]):
 
     async def get(self, store: Etcd, key: str) -> Stored[T] | None:
         return self.one((await store.txn((), [self.read(key)])).reads[0])
+
+    async def get_many(self, store: Etcd, keys: Sequence[str], revision: int = 0) -> list[Stored[T]]:
+        return list(map(self.decode, await store.get_many([self.prefix + key for key in keys], revision)))
 
     async def scan(self, store: Etcd, under: str = "") -> list[Stored[T]]:
         return [self.decode(entry) async for entry in breathing(await store.scan(self.prefix + under))]
