@@ -25,8 +25,7 @@ def test_nodes_drain_and_fill_while_rows_are_written(start_cluster):
 
     async def drain(names, draining):
         async with coordinator(cluster) as data:
-            for name in names:
-                await data.context.members.set_draining(name, draining)
+            await data.context.members.set_draining(names, draining)
 
     def settled(on):
         points.insert(points.random.integers(0, 40_000, 20).tolist())

@@ -13,7 +13,7 @@ import pytest
 import urllib3
 
 from medoid.api.jobs import ARROW
-from medoid.coordinator.jobs.service import MAX_JOBS_OF_TEAM
+from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
 from tests.operations.load import DIM, fill, under_load
 from tests.support.cluster import MEDOID, eventually
 

@@ -12,6 +12,7 @@ results/DIGEST          the ID of the last job that answered this very request
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
 """
 
+import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -23,7 +24,10 @@ from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import Stored, Table
+from medoid.errors import Busy
 
+MAX_JOBS_OF_TEAM = 100
+MAX_JOBS = 2_000
 _END_OF_TIME = 10**13  # milliseconds
 
 
@@ -150,11 +154,8 @@ def erasing(job: JobRecord | Outline) -> list[Op]:
 
 async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:
     """The jobs that were kept at a revision."""
-    kept = []
-    for job in map(_job_of, await store.scan(_KEPT + "history/", revision)):
-        # The scan also finds the jobs whose IDs start with this one's.
-        kept.append(JOBS.decode((await store.scan(JOBS.prefix + job, revision))[0]).record)
-    return kept
+    jobs = list(map(_job_of, await store.scan(_KEPT + "history/", revision)))
+    return [stored.record for stored in await JOBS.get_many(store, jobs, revision)]
 
 
 def _job_of(history: Entry) -> str:
@@ -164,12 +165,32 @@ def _job_of(history: Entry) -> str:
 class JobCatalog:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
+        self._creating = asyncio.Lock()  # or a burst's submissions would all fail each other's compares
+
+    async def check_room(self, job: str, team: str) -> int:
+        """Refuse a job that would pass a limit. Returns the revision at which it would not."""
+        _, revision, (running,) = await self._etcd.txn((), [etcd.read("running/", True)])
+        teams = [records.decode(entry.value, str) for entry in running if entry.key != f"running/{job}"]
+        if teams.count(team) >= MAX_JOBS_OF_TEAM:
+            raise Busy(
+                f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
+            )
+        if len(teams) >= MAX_JOBS:
+            raise Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
+        return revision
 
     async def create(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
-        info = record.info
-        writes = [*storing(record), etcd.put(f"running/{info.job}", records.encode(info.team))]
-        is_new = [JOBS.absent(info.job), DELETED_JOBS.absent(info.job)]
-        return (await self._etcd.txn([*is_new, *when], [*writes, *also])).succeeded
+        """False if its ID is taken, or `when` fails."""
+        job, team = record.info.job, record.info.team
+        writes = [*storing(record), etcd.put(f"running/{job}", records.encode(team)), *also]
+        allowed = [JOBS.absent(job), DELETED_JOBS.absent(job), *when]
+        async with self._creating:
+            while True:
+                still_room = etcd.none_written_after("running/", await self.check_room(job, team))
+                if (await self._etcd.txn([*allowed, still_room], writes)).succeeded:
+                    return True
+                if not (await self._etcd.txn(allowed, ())).succeeded:
+                    return False
 
     async def get(self, job: str) -> JobRecord | None:
         return stored.record if (stored := await JOBS.get(self._etcd, job)) else None
@@ -210,7 +231,7 @@ class JobCatalog:
             ]
             return etcd.only_if([JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key)], ops)
 
-        await self._etcd.in_batches(map(refusing, await self._get_many(jobs)))
+        await self._etcd.in_batches(map(refusing, await JOBS.get_many(self._etcd, jobs)))
 
     async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
         """Store a job's last state, unless it has already ended."""
@@ -261,13 +282,4 @@ class JobCatalog:
     async def newest(self, limit: int, team: str | None, kept: bool = False) -> list[JobRecord]:
         prefix = _KEPT * kept + ("history/" if team is None else f"teams/{team}/")
         (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit)])).reads
-        return [stored.record for stored in await self._get_many(list(map(_job_of, entries)))]
-
-    async def _get_many(self, jobs: Sequence[str]) -> list[Stored[JobRecord]]:
-        found = []
-        for start in range(0, len(jobs), etcd.MAX_OPS):
-            outcome = await self._etcd.txn(
-                (), [etcd.read(f"jobs/{job}") for job in jobs[start : start + etcd.MAX_OPS]]
-            )
-            found += [JOBS.decode(entry) for read in outcome.reads for entry in read]
-        return found
+        return [stored.record for stored in await JOBS.get_many(self._etcd, list(map(_job_of, entries)))]

@@ -8,6 +8,8 @@ from medoid.catalog.tables import Table
 
 Kind = Literal["catalog", "rows", "jobs"]
 """Records in etcd; on the nodes, a team's collections; and there, the files of its jobs and snapshots."""
+Held = dict[Kind, dict[str, int]]
+"""Each team's bytes."""
 
 
 class Ledger(msgspec.Struct, frozen=True, kw_only=True):
@@ -15,10 +17,11 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
 
     revision: int = 0
     """It covers what was committed by then."""
-    held: dict[Kind, dict[str, int]] = {}
+    held: Held = {}
     free_disk: int | None = None
     """None while no node has said."""
 
 
 LEDGER = Table("ledger", Ledger)
+ADMITTED = Table("admitted/", Held)  # process, under its lease: what it has let in since that count
 TALLIES = Table("tallies/", dict[str, int])  # ticket/process: each team's bytes of receipts up to that ticket

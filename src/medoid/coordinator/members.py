@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
+from collections.abc import Collection
 
 import msgspec
 
@@ -12,6 +13,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.errors import Conflict, NotFound
 from medoid.net.peers import Peers
 from medoid.net.server import PING
+from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import Join, NodeInfo
 
 KEEP_CONNECTIONS = 600.0
@@ -71,27 +73,37 @@ class Members:
         when = [etcd.at_revision(key, revision), etcd.none_written_after(_REMOVED, join.as_of)]
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
-    async def set_draining(self, name: str, draining: bool) -> None:
-        while True:
-            known, revision = await self._read(name)
-            if known is None:
-                raise NotFound(f"there is no node {name!r}")
-            if await self._write(name, msgspec.structs.replace(known, draining=draining), revision):
-                return await self.refresh()
+    async def set_draining(self, names: Collection[str], draining: bool) -> None:
+        """A drain is refused if too few machines would stay, counting any drain that comes first."""
+        left = list(names)
+        while left:
+            await self.refresh()
+            if unknown := set(left) - self.nodes.keys():
+                raise NotFound(f"there is no node {min(unknown)!r}")
+            staying = {
+                node.machine for node in self.nodes.values() if not (node.draining or node.name in names)
+            }
+            if draining and len(staying) < COPIES:
+                raise Conflict(
+                    f"that would leave fewer than {COPIES} machines to hold copies: add nodes first"
+                )
+            some = [
+                msgspec.structs.replace(self.nodes[name], draining=draining) for name in left[: etcd.MAX_OPS]
+            ]
+            writes = [etcd.put(_NODES + node.name, records.encode(node)) for node in some]
+            as_read = etcd.at_revision(_CHANGED, self._revision)
+            if (await self._etcd.txn([as_read], [*writes, etcd.put(_CHANGED, b"")])).succeeded:
+                del left[: len(some)]
+        await self.refresh()
 
     async def remove(self, name: str) -> None:
-        while (revision := (await self._read(name))[1]) and not await self._write(name, None, revision):
-            pass
+        key = _NODES + name
+        writes = [etcd.delete(key), etcd.put(_REMOVED, b""), etcd.put(_CHANGED, b"")]
+        while revision := (await self._read(name))[1]:
+            if (await self._etcd.txn([etcd.at_revision(key, revision)], writes)).succeeded:
+                break
         await self.refresh()
 
     async def _read(self, name: str) -> tuple[NodeInfo | None, int]:
         entry = await self._etcd.get(_NODES + name)
         return (records.decode(entry.value, NodeInfo), entry.revision) if entry else (None, 0)
-
-    async def _write(self, name: str, node: NodeInfo | None, revision: int) -> bool:
-        key = _NODES + name
-        change = (
-            [etcd.put(key, records.encode(node))] if node else [etcd.delete(key), etcd.put(_REMOVED, b"")]
-        )
-        outcome = await self._etcd.txn([etcd.at_revision(key, revision)], [*change, etcd.put(_CHANGED, b"")])
-        return outcome.succeeded

@@ -47,8 +47,11 @@ class Collections:
             )
         return stored
 
-    async def all(self) -> list[Collection]:
-        return [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
+    async def all(self) -> list[tuple[Collection, Head]]:
+        """Less any that is dropped meanwhile."""
+        found = [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
+        heads = {stored.key: stored.record for stored in await HEADS.scan(self._etcd)}
+        return [(each, heads[each.uid]) for each in found if each.uid in heads]
 
     async def create(self, request: CreateCollection, owner: str) -> Collection:
         if request.placement_key >= 1 << 64:
@@ -74,7 +77,7 @@ class Collections:
             request_id=request.request_id or secrets.token_hex(8),
         )
         if not await COLLECTIONS.get(self._etcd, new.name):
-            self._quota.admit(owner, catalog=COLLECTION_BYTES)
+            await self._quota.reserve(owner, catalog=COLLECTION_BYTES)
         head = Head(schema=schema)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}")],

@@ -152,7 +152,7 @@ class Intake:
         if added:  # a team with too many rows must still be able to delete some
             sizes["rows"] = added
         try:
-            self._quota.admit(collection.owner, **sizes)
+            await self._quota.reserve(collection.owner, **sizes)
         except TooLarge:
             if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
                 return once

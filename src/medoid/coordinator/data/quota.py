@@ -3,19 +3,19 @@
 A team may hold only so many times the room that is still free. So each greedy team leaves room for the
 next, however many teams there are, and a team that is alone can use most of the cluster.
 
-The steward counts what is stored, and each coordinator adds what it has let in since.
+The steward counts what is stored, and the coordinators tell each other what they have let in since.
 """
 
+import asyncio
 import math
 import secrets
-import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from medoid.api.operations import Gauge, some_of
 from medoid.catalog.clock import Clock, sortable
-from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
+from medoid.catalog.usage import ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
 from medoid.errors import TooLarge
 from medoid.protocol.copies import COPIES
@@ -26,7 +26,7 @@ COLLECTION_BYTES = 256 << 10
 """What a collection counts as: it may have a wide schema, and every round of upkeep visits it."""
 
 _TALLIES_A_WINDOW = 12
-_UNCOUNTED_FOR = 600.0  # seconds; a steward of the last release counts nothing
+_UNTOLD = 1 / 64  # of a quota: what a coordinator may let in before the others know
 _NEARLY = 0.9
 
 
@@ -62,30 +62,35 @@ class Quota:
         self._clock = clock
         self._etcd = context.etcd
         self._config = context.config
+        self._lease = context.lease
+        self._telling = asyncio.Lock()
         self._process = secrets.token_hex(6)
-        self._uncounted: dict[int, tuple[float, _Sizes]] = {}
+        self._uncounted: dict[int, _Sizes] = {}
         """By the catalog's revision when they were let in, to the nearest refresh."""
         self._fresh = _Sizes()
         self._tallies = defaultdict[int, Counter[str]](Counter)
         self._changed_tallies: set[int] = set()
-        self._add_up(Ledger())
+        self._add_up(Ledger(), [])
 
     def admit(self, team: str, **sizes: int) -> None:
-        """Count that many more bytes of each Kind against the team, or refuse them all. Files count once."""
-        asked = {
-            kind: sizes[kind] * (1 if kind == "catalog" else COPIES) for kind in _BOUNDS if kind in sizes
-        }
-        for kind, size in asked.items():
-            held, bound = self._held[kind, team], self._bound(kind, team)
-            if held + size > bound:
-                raise TooLarge(
-                    f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
-                    f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
-                )
-        for kind, size in asked.items():
+        """Count that many more bytes of each Kind against the team, or refuse them all. Files count once.
+
+        The other coordinators learn of it within a second, so this is for small records.
+        """
+        for (kind, _), size in self._checked(team, sizes).items():
             self._fresh[kind, team] += size
             self._held[kind, team] += size
             self._free[_BOUNDS[kind].space] -= size
+
+    async def reserve(self, team: str, **sizes: int) -> None:
+        """As `admit`, for any size. Of two coordinators that want one room, the later sees the earlier."""
+        asked = self._checked(team, sizes)
+        if any(self._fresh[key] + size > _UNTOLD * self._bound(*key) for key, size in asked.items()):
+            async with self._telling:
+                # In a task of its own, since it is no write of the request that may be fenced.
+                await asyncio.create_task(self._exchange(self._checked(team, sizes)))
+                return self.admit(team, **sizes)
+        self.admit(team, **sizes)
 
     def tally(self, team: str, size: int, ticket: int | None = None) -> None:
         """Note a record that lasts a request window from `ticket`, or now. The steward reads none."""
@@ -96,28 +101,8 @@ class Quota:
         self._changed_tallies.add(last)
 
     async def refresh(self) -> None:
-        changed = sorted(self._changed_tallies)
-        puts = [TALLIES.put(f"{sortable(last)}/{self._process}", self._tallies[last]) for last in changed]
-        self._changed_tallies = set()
-        fresh, self._fresh = self._fresh, _Sizes()
-        try:
-            outcome = await self._etcd.txn((), [LEDGER.read(""), *puts])
-        except BaseException:
-            self._changed_tallies.update(changed)
-            self._fresh += fresh
-            raise
-        ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
-        _, known = self._uncounted.setdefault(outcome.revision, (time.monotonic(), _Sizes()))
-        known += fresh
-        self._uncounted = {
-            revision: (when, sizes)
-            for revision, (when, sizes) in self._uncounted.items()
-            if revision >= ledger.revision and when > time.monotonic() - _UNCOUNTED_FOR
-        }
-        for last in [last for last in self._tallies if last < self._clock.time.horizon]:
-            del self._tallies[last]
-            self._changed_tallies.discard(last)
-        self._add_up(ledger)
+        async with self._telling:
+            await self._exchange(_Sizes())
 
     def gauges(self) -> Iterator[Gauge]:
         for (kind, team), size in self._held.items():
@@ -128,6 +113,44 @@ class Quota:
             teams = [team for of, team in self._held if of == kind]
             if full := [team for team in teams if self._held[kind, team] > _NEARLY * self._bound(kind, team)]:
                 yield f"at or near their quota of {_BOUNDS[kind].what}: {some_of(full)}"
+
+    def _checked(self, team: str, sizes: dict[str, int]) -> _Sizes:
+        asked = _Sizes()
+        for kind in filter(sizes.__contains__, _BOUNDS):
+            size = asked[kind, team] = sizes[kind] * (1 if kind == "catalog" else COPIES)
+            held, bound = self._held[kind, team], self._bound(kind, team)
+            if held + size > bound:
+                raise TooLarge(
+                    f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
+                    f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
+                )
+        return asked
+
+    async def _exchange(self, wanted: _Sizes) -> None:
+        """In one step, tell what this coordinator has let in or wants to, and hear what the others have."""
+        changed = sorted(self._changed_tallies)
+        puts = [TALLIES.put(f"{sortable(last)}/{self._process}", self._tallies[last]) for last in changed]
+        self._changed_tallies = set()
+        fresh, own, lease = self._fresh.copy(), defaultdict[Kind, dict[str, int]](dict), self._lease.id
+        for (kind, team), size in sum(self._uncounted.values(), fresh + wanted).items():
+            own[kind][team] = size
+        tell = ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process)
+        try:
+            outcome = await self._etcd.txn((), [LEDGER.read(""), ADMITTED.read_under(""), tell, *puts])
+        except BaseException:
+            self._changed_tallies.update(changed)
+            raise
+        ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
+        self._fresh -= fresh
+        self._uncounted[outcome.revision] = fresh + self._uncounted.get(outcome.revision, _Sizes())
+        self._uncounted = {
+            at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
+        }
+        for last in [last for last in self._tallies if last < self._clock.time.horizon]:
+            del self._tallies[last]
+            self._changed_tallies.discard(last)
+        others = map(ADMITTED.decode, outcome.reads[1])
+        self._add_up(ledger, [each.record for each in others if each.key != self._process])
 
     def _bound(self, kind: Kind, team: str) -> float:
         """What the team holds when that is just `times_free` times what is left."""
@@ -140,11 +163,9 @@ class Quota:
         share = _BOUNDS[kind].times_free
         return self._config.catalog_room * share / (1 + share) if kind == "catalog" else math.inf
 
-    def _add_up(self, ledger: Ledger) -> None:
-        uncounted = sum((sizes for _, sizes in self._uncounted.values()), self._fresh.copy())
-        self._held = uncounted + _Sizes(
-            {(kind, team): size for kind, teams in ledger.held.items() for team, size in teams.items()}
-        )
+    def _add_up(self, ledger: Ledger, of_others: Sequence[Held]) -> None:
+        uncounted = sum([*self._uncounted.values(), *map(_sizes, of_others)], self._fresh.copy())
+        self._held = uncounted + _sizes(ledger.held)
 
         def total(sizes: _Sizes, space: str) -> float:
             return sum(
@@ -158,6 +179,10 @@ class Quota:
             "etcd": self._config.catalog_room - total(self._held, "etcd"),
             "disks": min(disks, self._config.disk_room - total(self._held, "disks")),
         }
+
+
+def _sizes(held: Held) -> _Sizes:
+    return _Sizes({(kind, team): size for kind, teams in held.items() for team, size in teams.items()})
 
 
 def _in_mib(size: float) -> str:

@@ -13,7 +13,7 @@ from medoid.api import collections as api
 from medoid.api.export import Stamp
 from medoid.api.jobs import ARROW
 from medoid.api.purges import PurgeInfo
-from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, SnapshotRecord
+from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.plane import Data
@@ -25,6 +25,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_parquet, stream_tables
 from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
+from medoid.net.wire import UNREADABLE
 from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
@@ -102,11 +103,7 @@ class _Handlers:
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
         """List every team's collections."""
-        found = []
-        for collection in await self._data.collections.all():
-            with contextlib.suppress(NotFound):
-                found.append(await self._info(collection))
-        return found
+        return [await self._info(*each) async for each in breathing(await self._data.collections.all())]
 
     async def get_collection(self, call: Call) -> api.CollectionInfo:
         """Describe a collection."""
@@ -137,7 +134,7 @@ class _Handlers:
         def check_json(schema: Schema) -> pa.Table:
             try:
                 rows = read_json(body, api.Rows).rows
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            except UNREADABLE as error:
                 raise BadRequest(
                     f"the body is not valid JSON rows (nor marked as {ARROW}): {error}"
                 ) from None
@@ -274,8 +271,8 @@ class _Handlers:
     async def _find_own(self, call: Call) -> Stored[Collection]:
         return _owned(await self._stored(call), call)
 
-    async def _info(self, collection: Collection) -> api.CollectionInfo:
-        head = (await self._data.layouts.head(collection)).record
+    async def _info(self, collection: Collection, head: Head | None = None) -> api.CollectionInfo:
+        head = head or (await self._data.layouts.head(collection)).record
         return api.CollectionInfo(
             name=collection.name,
             uid=collection.uid,

@@ -9,7 +9,6 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.errors import Conflict, NotFound
-from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import NodeInfo
 
 
@@ -54,21 +53,14 @@ class NodeRoutes:
         """Start moving all copies off these nodes or machines. Returns the nodes' names."""
         call.means(members.RECORDS)
         leaving = await self._named(call.body.names)
-        staying = [
-            node for node in self._members.nodes.values() if node.name not in leaving and not node.draining
-        ]
-        if len({node.machine for node in staying}) < COPIES:
-            raise Conflict(f"that would leave fewer than {COPIES} machines to hold copies: add nodes first")
-        for name in leaving:
-            await self._members.set_draining(name, True)
+        await self._members.set_draining(leaving, True)
         return list(leaving)
 
     async def _undrain(self, call: Call) -> list[str]:
         """Let draining nodes or machines take copies again. Returns the nodes' names."""
         call.means(members.RECORDS)
         returning = await self._named(call.body.names)
-        for name in returning:
-            await self._members.set_draining(name, False)
+        await self._members.set_draining(returning, False)
         return list(returning)
 
     async def _remove(self, call: Call) -> list[str]:

@@ -103,7 +103,7 @@ class Run:
         try:
             async with asyncio.timeout(limit):
                 result = encode_table(await self._patiently(self._compute))
-                self._data.quota.admit(record.info.team, jobs=len(result))
+                await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: end_job(self._catalog, self._data, record, result))
         except TimeoutError:
             stage = self.info.trace[-1]

@@ -27,7 +27,7 @@ from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.upgrade import require_upgraded
-from medoid.errors import BadRequest, Busy, Cancelled, Conflict, NotFound, TooLarge, Unavailable
+from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
 from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.parameter import is_auto, without_auto
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -41,8 +41,6 @@ from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 
-MAX_JOBS_OF_TEAM = 100
-MAX_JOBS = 2_000
 _HAND_OVER_SECONDS = 3.0
 
 
@@ -77,7 +75,7 @@ class Jobs:
                 while not (record := await self.catalog.get(job)):
                     if await DELETED_JOBS.get(self._context.etcd, job):
                         raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
-                    await self._check_room(team)
+                    await self.catalog.check_room(job, team)  # before the work of taking a snapshot
                     if record := await self._accept(asked, uid, job, team, submitted, submission):
                         break
         except TimeoutError:
@@ -212,15 +210,6 @@ class Jobs:
         await asyncio.sleep(0.01 if self._context.peers.is_up(url) else 0.1)
         return None
 
-    async def _check_room(self, team: str) -> None:
-        teams = Counter(job.team for job in (await self.catalog.running()).values())
-        if teams[team] >= MAX_JOBS_OF_TEAM:
-            raise Busy(
-                f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
-            )
-        if teams.total() >= MAX_JOBS:
-            raise Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
-
     async def _accept(
         self, asked: Submit, uid: str | None, job: str, team: str, submitted: float, submission: str
     ) -> JobRecord | None:
@@ -252,7 +241,7 @@ class Jobs:
         files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
         if long_request:
             files[job_blob(info, REQUEST)] = long_request
-        self._data.quota.admit(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
+        await self._data.quota.reserve(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
         contents = {name: getattr(asked, name) for name in lists}
         record = JobRecord(
             info=info,

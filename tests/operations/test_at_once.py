@@ -1,0 +1,69 @@
+"""A limit holds when all the requests that would pass it come at once, at several coordinators."""
+
+import asyncio
+from collections import Counter
+
+import aiohttp
+import pytest
+
+from medoid import Client
+from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
+from medoid.coordinator.data.imports import MAX_UNFINISHED
+from medoid.coordinator.data.quota import COLLECTION_BYTES
+from tests.operations.load import fill
+
+FITTING = 20  # collections in a team's quota, which is a quarter of the room
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=4, coordinators=3, catalog_room=4 * FITTING * COLLECTION_BYTES)
+
+
+def at_once(cluster, path, messages):
+    """How often each status came."""
+
+    async def post(session, url, message):
+        async with session.post(f"{url}/v1/{path}", json=message) as reply:
+            return reply.status
+
+    async def send():
+        urls, headers = cluster.urls, {"Authorization": f"Bearer {cluster.token}"}
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), headers=headers) as session:
+            return await asyncio.gather(
+                *(post(session, urls[i % 3], each) for i, each in enumerate(messages))
+            )
+
+    return Counter(asyncio.run(send()))
+
+
+def test_a_quota(cluster):
+    statuses = at_once(cluster, "collections", [{"name": f"c{i}", "dim": 2} for i in range(3 * FITTING)])
+    assert statuses.keys() == {200, 413}
+    assert FITTING // 2 <= statuses[200] <= FITTING
+    for info in cluster.client().collections():
+        cluster.client().drop_collection(info.name)
+
+
+def test_the_machines_that_a_drain_must_leave(cluster):
+    nodes = [slot.name for slot in cluster.slots("node")]
+    for _ in range(5):
+        assert at_once(cluster, "nodes/drain", [{"names": [node]} for node in nodes]) == {200: 1, 409: 3}
+        assert at_once(cluster, "nodes/undrain", [{"names": nodes}]) == {200: 1}
+
+
+def test_unfinished_imports_and_jobs(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=3)
+    fill(cluster.client(), "c", rows=100, partitions=1)
+    for url in cluster.urls:  # each reads the snapshot's manifest while the nodes still answer
+        Client(url, cluster.token).collection("c").select(k=1, snapshot="v1")
+    imports = [{"fingerprint": str(number)} for number in range(MAX_UNFINISHED + 20)]
+    assert at_once(cluster, "collections/c/imports", imports) == {200: MAX_UNFINISHED, 413: 20}
+
+    cluster.pause("node")  # so that no job ends
+    jobs = [
+        {"job": f"burst-{seed:03}", "collection": "c", "snapshot": "v1", "k": 2, "seed": seed}
+        for seed in range(400)
+    ]
+    assert at_once(cluster, "jobs", jobs) == {200: MAX_JOBS_OF_TEAM, 429: 400 - MAX_JOBS_OF_TEAM}
+    assert len(cluster.transport().call("GET", "/v1/jobs?limit=1000")) == MAX_JOBS_OF_TEAM + 3
