@@ -3,7 +3,7 @@ EXTRAS ?= test
 PYTHONS ?= 3.11 3.12 3.13 3.14
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest lock wheels release-checks sanitize
+.PHONY: setup demo test lint pytest lock wheels release-checks sanitize oldest-etcd
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -17,7 +17,8 @@ setup: .venv/installed-$(EXTRAS)
 		--compile-bytecode --reinstall-package medoid --editable ".[$(EXTRAS)]"
 	@touch $@
 
-# Pins every package, for every Python and platform. `make lock UPGRADE=--upgrade` moves the pins on.
+# Pins every package, for every Python and platform. `make lock UPGRADE=--upgrade` moves the pins on;
+# raise the floors in pyproject.toml with them.
 lock: .venv/bin/uv
 	.venv/bin/uv pip compile --quiet pyproject.toml --all-extras --group build --universal --python-version 3.11 \
 		--no-annotate --custom-compile-command "make lock" --output-file constraints.txt $(UPGRADE)
@@ -42,6 +43,12 @@ lint: setup
 # Most tests start real processes, so each worker gets four cores.
 pytest: setup
 	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+
+# The catalog's client on the oldest etcd that is accepted. It needs micromamba, mamba or conda.
+oldest-etcd: setup
+	version=$$(.venv/bin/python -c 'from medoid.catalog.member.program import OLDEST; print(*OLDEST, sep=".")') && \
+	{ test -x .tools/etcd-$$version/etcd || sh scripts/fetch-etcd.sh .tools/etcd-$$version $$version; } && \
+	MEDOID_ETCD=$(CURDIR)/.tools/etcd-$$version/etcd .venv/bin/pytest -q tests/catalog/test_etcd.py tests/catalog/test_mirror.py
 
 # The native loops under ThreadSanitizer, and under AddressSanitizer with UBSan.
 SANITIZED ?= tests/kernels tests/golden/test_subsets.py $(wildcard tests/tree/test_threads.py)

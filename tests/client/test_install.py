@@ -1,15 +1,18 @@
 """A wheel and a git URL, each installed outside the checkout, run the main job."""
 
+import itertools
 import json
 import os
 import subprocess
 import sys
 import tomllib
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
+from packaging.version import Version
 
 import medoid
 from bench.corpus import Corpus
@@ -76,11 +79,19 @@ def test_an_installed_copy_runs_the_main_job(source, tmp_path):
     assert "<svg" in (tmp_path / "report.html").read_text()
 
 
-def test_every_requirement_is_pinned():
+def test_every_requirement_is_pinned_and_no_older_version_is_accepted():
     lines = (ROOT / "constraints.txt").read_text().splitlines()
-    pinned = {Requirement(line).name for line in lines if not line.startswith("#")}
+    pins = defaultdict(list)
+    for pin in (Requirement(line) for line in lines if not line.startswith("#")):
+        pins[pin.name] += [Version(each.version) for each in pin.specifier]
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())
-    lists = [project["project"]["dependencies"], project["build-system"]["requires"]]
-    lists += project["project"]["optional-dependencies"].values()
-    wanted = {canonicalize_name(Requirement(each).name) for some in lists for each in some}
-    assert wanted <= pinned, "run `make lock`"
+    needed = project["project"]["dependencies"] + project["build-system"]["requires"]
+    extras = project["project"]["optional-dependencies"].values()
+    for text in itertools.chain(needed, *extras, project["dependency-groups"]["build"]):
+        name, specifier = canonicalize_name(Requirement(text).name), Requirement(text).specifier
+        assert pins[name], f"{name} has no pin: run `make lock`"
+        floors = [Version(each.version) for each in specifier if each.operator == ">="]
+        if floors or text in needed:
+            assert floors == [min(pins[name])], (
+                f"the floor of {name} must be the version that the tests run on"
+            )
