@@ -14,7 +14,7 @@ import psutil
 
 import medoid
 from bench.cluster import load, local_cluster
-from bench.generators.corpus import Corpus
+from bench.corpus import Corpus
 from bench.sharing import repeated
 from medoid.cli.status import look
 

@@ -1,1 +1,1 @@
-"""Data: seeded streams of any size, planted instances and real embeddings."""
+"""Data: seeded streams of any size, traps and real embeddings."""

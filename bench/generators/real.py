@@ -3,18 +3,18 @@
     python -m bench.generators.real [NAME ...]
 
 text384     670,000 dictionary phrases embedded by all-MiniLM-L6-v2 (float16, unit length, not centred)
-text64      the same on their 64 principal axes (float32, unit length)
 tokens384   2M tokens of those phrases in context: the same model's last states (float16, not normalised)
-tokens768   2M tokens of computing manuals: DistilBERT's states after four layers (float16, not normalised)
+text768     100,000 of the shorter phrases, embedded by all-mpnet-base-v2 (float16, unit length)
+tokens768   300,000 tokens of computing manuals: DistilBERT's fourth layer (float16, not normalised)
 pixels784   the 70,000 Fashion-MNIST images as raw pixels in [0, 1] (float32)
 images512   the same images embedded by ResNet-18 (float16, non-negative, not normalised)
 
 Credits: WordNet 3.0 (Princeton University, WordNet licence) and the GNU Collaborative International
 Dictionary of English (GPL), from Debian's wordnet-base and dict-gcide; Fashion-MNIST (Xiao, Rasul and
-Vollgraf, Zalando Research, MIT), from Debian's dataset-fashion-mnist; all-MiniLM-L6-v2 (Sentence
-Transformers, Apache 2.0; ONNX export by Xenova); ResNet-18 a1_in1k (timm, Apache 2.0); DistilBERT (Hugging
-Face, Apache 2.0); the Free On-line Dictionary of Computing (Denis Howe, GFDL), Python's manual (PSF licence)
-and Linux's (GPL), from Debian's dict-foldoc, python3.11-doc and linux-doc-6.1.
+Vollgraf, Zalando Research, MIT), from Debian's dataset-fashion-mnist; all-MiniLM-L6-v2 (ONNX export
+by Xenova) and all-mpnet-base-v2 (Sentence Transformers, Apache 2.0); ResNet-18 a1_in1k (timm, Apache 2.0);
+DistilBERT (Hugging Face, Apache 2.0); the Free On-line Dictionary of Computing (Denis Howe, GFDL), Python's
+manual (PSF licence) and Linux's (GPL), from Debian's dict-foldoc, python3.11-doc and linux-doc-6.1.
 Building needs apt-get, dpkg and the `bench` extra. The cache is $MEDOID_BENCH_CACHE, or ./.cache.
 """
 
@@ -35,7 +35,7 @@ from bench.generators.stream import unit
 
 TEXT_MODEL = "Xenova/all-MiniLM-L6-v2"
 TOKENS = 16  # of a phrase
-PASSAGE, TOKEN_ROWS = 32, 2_000_000
+PASSAGE = 32
 
 
 def cache_dir() -> Path:
@@ -118,12 +118,12 @@ def minilm() -> Callable:
     )[0]
 
 
-def tokenize(texts: list[str], length: int) -> tuple[np.ndarray, np.ndarray]:
-    """Token IDs, cut or padded to the length, and their mask. Both text models have this vocabulary."""
+def tokenize(texts: list[str], length: int, model: str = TEXT_MODEL) -> tuple[np.ndarray, np.ndarray]:
+    """Token IDs, cut or padded to the length, and their mask. DistilBERT has MiniLM's vocabulary."""
     from huggingface_hub import hf_hub_download
     from tokenizers import Padding, Tokenizer, Truncation
 
-    tokenizer = Tokenizer.from_file(hf_hub_download(TEXT_MODEL, "tokenizer.json")).compile()
+    tokenizer = Tokenizer.from_file(hf_hub_download(model, "tokenizer.json")).compile()
     encoded = tokenizer.encode_batch(texts, padding=Padding(length=length), truncation=Truncation(length))
     return np.array([e.ids for e in encoded], np.int64), np.array(
         [e.attention_mask for e in encoded], np.int64
@@ -140,37 +140,46 @@ def text384() -> np.ndarray:
     return in_batches(embed, np.stack(tokenize(phrases(), TOKENS), 1), 128)
 
 
-def token_states(model: Callable, texts: list[str]) -> np.ndarray:
+def text768() -> np.ndarray:
+    from threadpoolctl import threadpool_limits
+
+    from bench.generators.encoders import MPNet
+
+    model = MPNet(layers=12)
+    tokens, mask = tokenize(phrases()[::2], model.MOST_TOKENS + 1, model.MODEL)
+    lengths = mask.sum(1)
+    short = np.flatnonzero(lengths <= model.MOST_TOKENS)
+    chosen = short[np.linspace(0, len(short) - 1, 100_000).astype(int)]
+    # Phrases of one length need no padding.
+    groups = (tokens[chosen[lengths[chosen] == length], :length] for length in np.unique(lengths[chosen]))
+    with threadpool_limits(1):
+        means = [in_batches(lambda batch: model.states(batch).mean(1), group, 64) for group in groups]
+    return unit(np.concatenate(means)).astype(np.float16)
+
+
+def token_states(model: Callable, texts: list[str], rows: int) -> np.ndarray:
     """A row for each token, in the text's order, of passages drawn from the whole text."""
     words = " ".join(texts).split()
     # A word is at least a token, so no passage needs padding.
     passages = [" ".join(words[i : i + PASSAGE]) for i in range(0, len(words) - PASSAGE, PASSAGE)]
-    chosen = np.linspace(0, len(passages) - 1, TOKEN_ROWS // PASSAGE).astype(int)
+    chosen = np.linspace(0, len(passages) - 1, rows // PASSAGE).astype(int)
     tokens, _ = tokenize([passages[i] for i in chosen], PASSAGE + 2)
     states = in_batches(lambda batch: model(batch)[:, 1:-1].astype(np.float16), tokens, 16)
-    return states.reshape(TOKEN_ROWS, -1)
+    return states.reshape(rows, -1)
 
 
 def tokens384() -> np.ndarray:
     model = minilm()
-    return token_states(lambda tokens: model(tokens, np.ones_like(tokens)), phrases())
+    return token_states(lambda tokens: model(tokens, np.ones_like(tokens)), phrases(), 2_000_000)
 
 
 def tokens768() -> np.ndarray:
     from threadpoolctl import threadpool_limits
 
-    from bench.generators.distilbert import DistilBert
+    from bench.generators.encoders import DistilBert
 
     with threadpool_limits(1):
-        return token_states(DistilBert(layers=4).states, manuals())
-
-
-def text64() -> np.ndarray:
-    vectors = load("text384").astype(np.float32)
-    vectors -= vectors.mean(0, dtype=np.float64).astype(np.float32)
-    axes = np.linalg.eigh(vectors.T @ vectors).eigenvectors[:, ::-1]
-    reduced = vectors @ axes[:, :64]
-    return reduced / np.linalg.norm(reduced, axis=1, keepdims=True)
+        return token_states(DistilBert(layers=4).states, manuals(), 300_000)
 
 
 def pixels784() -> np.ndarray:
@@ -195,7 +204,7 @@ def images512() -> np.ndarray:
         return in_batches(ResNet18().embed, load("pixels784").reshape(-1, 28, 28), 64).astype(np.float16)
 
 
-BUILDERS = {build.__name__: build for build in (text384, text64, tokens384, tokens768, pixels784, images512)}
+BUILDERS = {build.__name__: build for build in (text384, text768, tokens384, tokens768, pixels784, images512)}
 
 if __name__ == "__main__":
     for name in sys.argv[1:] or BUILDERS:

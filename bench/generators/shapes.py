@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from bench.generators.corpus import Corpus
+from bench.corpus import Corpus
 from bench.generators.stream import Stream, exact_product, falling, skewed, unit
 
 

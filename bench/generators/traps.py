@@ -16,8 +16,8 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 import medoid
-from bench.generators.planted import Planted
 from bench.generators.stream import unit
+from bench.planted import Planted
 
 MOST_NUMBERS = 1e9  # in a drawn instance: 2 GB
 ROWS_AT_ONCE = 1 << 15

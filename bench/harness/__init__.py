@@ -1,1 +1,1 @@
-"""What the scripts share."""
+"""The peers that medoid is timed against."""

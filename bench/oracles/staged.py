@@ -2,26 +2,33 @@
 
 Once there are some picks, a candidate beats them on few points. So one pass lists those points for each
 candidate, and lazy greedy goes on from the lists alone. The last nine tenths of the picks are made that way.
-The first tenth, which would take many more passes, is made in the same way on a third of the points.
+The first tenth, which would take many more passes, is made in the same way on a third of the points,
+and so on down to a few hundred picks, which screened greedy makes.
 """
 
 import heapq
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import islice
 
 import numpy as np
 
 from bench.oracles import greedy
-from bench.oracles.greedy import Cover
+from bench.oracles.pairs import Pairs
+from bench.oracles.screened import ScreenedCover
 
 EDGE = np.dtype([("point", np.int32), ("score", np.float32)])
-CANDIDATES_AT_ONCE, POINTS_AT_ONCE = 256, 768
-DENSE_PICKS = 30  # before this, lists are too long to pay
+CANDIDATES_AT_ONCE, POINTS_AT_ONCE = 384, 512
+SCREENED_PICKS = 300  # up to here lists are too long to pay
 FEWER_PICKS, FEWER_POINTS = 10, 3  # in each earlier stage
-POINTS_A_PICK, LEAST_POINTS = 2000, 200_000  # a small k is judged on a sample of this size
+LEAST_ROWS = 200_000
 
 
-class ListedCover(Cover):
+class ListedCover(ScreenedCover):
+    @cached_property
+    def pairs(self) -> Pairs:
+        return Pairs(self.points, self.objective == "rbf")
+
     def add_all(self, rows: np.ndarray) -> None:
         for first in range(0, len(rows), CANDIDATES_AT_ONCE):
             candidates = self._candidates(rows[first : first + CANDIDATES_AT_ONCE])
@@ -38,17 +45,10 @@ class ListedCover(Cover):
         return self.cover
 
     def _block_of_lists(self, rows: np.ndarray, bars: np.ndarray) -> list[np.ndarray]:
-        candidates, places, found = self._candidates(rows), [], []
-        for first in range(0, len(self.points), POINTS_AT_ONCE):
-            some = slice(first, first + POINTS_AT_ONCE)
-            products = self.points[some] @ candidates.T
-            above = np.flatnonzero(products > bars[some, None])
-            places.append(above + first * len(rows))
-            found.append(products.take(above))
-        points, owners = np.divmod(np.concatenate(places), len(rows))
+        owners, points, products = self.pairs.above(self._candidates(rows), bars)
         edges = np.empty(len(points), EDGE)
-        edges["point"], edges["score"] = points, self._scores(np.concatenate(found))
-        edges = edges[np.argsort(owners.astype(np.uint16), kind="stable")]
+        edges["point"], edges["score"] = points, self._scores(products)
+        edges = edges.take(np.argsort(owners, kind="stable"))
         return np.split(edges, np.cumsum(np.bincount(owners, minlength=len(rows)))[:-1])
 
     def lists(self, rows: np.ndarray) -> Iterator[np.ndarray]:
@@ -111,13 +111,13 @@ def staged_greedy(
     """k of the `candidates`, which like `points` and `given` are row numbers. Each point has a weight."""
     random = np.random.default_rng(0)
     candidates, order = random.permutation(candidates), random.permutation(len(points))
-    stages = [(k, len(candidates), min(len(points), max(LEAST_POINTS, POINTS_A_PICK * k)))]
-    while stages[-1][0] > DENSE_PICKS and len(given) < stages[-1][0] // FEWER_PICKS:
+    stages = [(k, len(candidates), len(points))]
+    while stages[-1][0] > SCREENED_PICKS and len(given) < stages[-1][0] // FEWER_PICKS:
         stop, offered, judging = stages[-1]
         if len(stages) > 1:
-            offered = max(offered // FEWER_POINTS, min(offered, LEAST_POINTS))
-        judging = max(judging // FEWER_POINTS, min(judging, LEAST_POINTS // FEWER_PICKS))
-        stages.append((max(DENSE_PICKS, stop // FEWER_PICKS), offered, judging))
+            offered = max(offered // FEWER_POINTS, min(offered, LEAST_ROWS))
+        judging = max(judging // FEWER_POINTS, min(judging, LEAST_ROWS))
+        stages.append((stop // FEWER_PICKS, offered, judging))
 
     picked: list[int] = []  # places among the given points and the candidates, laid end to end
     rows = np.append(given, candidates)
@@ -126,7 +126,7 @@ def staged_greedy(
         offers, judges = vectors[rows[: len(given) + offered]], vectors[points[sample]]
         cover = ListedCover(offers, judges, threads, weights=weights[sample], **objective)
         cover.add_all(taken)
-        more = onward(cover, taken, memory) if len(taken) >= DENSE_PICKS else greedy.picks(cover, taken)
+        more = onward(cover, taken, memory) if stop > SCREENED_PICKS else greedy.picks(cover, taken)
         picked += islice(more, stop - len(picked))
         del cover, more
     return rows[picked]

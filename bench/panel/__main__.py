@@ -4,6 +4,8 @@ python -m bench.panel                        the tuning half
 python -m bench.panel --quick                a part of it, in about ten CPU minutes
 python -m bench.panel 'tail*' cloud-k5000    jobs by name or pattern
 python -m bench.panel --held-out             the other half, for final figures only
+    python -m bench.panel --long                 also 20M rows, and the main job at 200M
+    python -m bench.panel --cliffs               what given points, a small k and coverage cost
 """
 
 import argparse
@@ -17,8 +19,8 @@ from pathlib import Path
 
 import psutil
 
-from bench.panel import report, yardsticks
-from bench.panel.jobs import HELD_OUT, TUNING, Job
+from bench.panel import cliffs, report, yardsticks
+from bench.panel.jobs import HELD_OUT, LONG, TUNING, Job
 from bench.panel.measure import METHODS, measure
 from bench.panel.pool import Call, run_all
 
@@ -30,7 +32,9 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add = parser.add_argument
     add("patterns", nargs="*", metavar="JOB", help="names or patterns; by default, all")
     add("--skip", nargs="+", default=[], metavar="JOB", help="leave these out")
-    add("--held-out", action="store_true")
+    part = parser.add_mutually_exclusive_group()
+    for name in ("--held-out", "--long", "--cliffs"):
+        part.add_argument(name, action="store_true")
     add("--quick", action="store_true", help="fewer jobs, without heads")
     add("--no-heads", action="store_true", help="skip the small jobs that a list's head is compared with")
     add("--synthetic", action="store_true", help="skip the real embeddings, which take models to make")
@@ -43,11 +47,12 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add("--read", nargs="+", type=Path, metavar="FILE", help="run nothing, and report on these --json files")
     add("--method", choices=METHODS, default="medoid")
     add("--store", metavar="LABEL", help="keep the figures as a yardstick: random, greedy or a release")
+    add("--missing", action="store_true", help="with --store: only the jobs that lack that yardstick")
     return parser.parse_args(arguments)
 
 
 def chosen(options: argparse.Namespace) -> list[Job]:
-    jobs = HELD_OUT if options.held_out else TUNING
+    jobs = HELD_OUT if options.held_out else cliffs.CLIFFS if options.cliffs else TUNING + LONG * options.long
     for pattern in options.patterns:
         if not any(fnmatch(job.name, pattern) for job in jobs):
             sys.exit(f"no job matches {pattern!r}; see --list")
@@ -73,11 +78,16 @@ def calls_for(jobs: list[Job], options: argparse.Namespace, stored: dict[str, di
 
     jobs = sorted(jobs, key=lambda job: -last(job, "cpu", job.data.bytes * job.k**0.5 / 1e9))
     runs = [(job, seed) for job in jobs for seed in seeds_of(job, options.method)]
-    threads = options.threads or min(MOST_THREADS, max(1, options.cores // max(1, len(runs))))
+    # Threads add CPU time, and not to all jobs alike, so cliffs are timed on one.
+    spare = 1 if options.cliffs else min(MOST_THREADS, max(1, options.cores // max(1, len(runs))))
     for job, seed in runs:
+        is_wide = job.data.is_streamed or options.method == "greedy"
+        threads = options.threads or (
+            min(options.cores, max(MOST_THREADS, job.rows // 2_500_000)) if is_wide else spare
+        )
         memory = last(job, "peak_memory", 3 * job.data.bytes + 2e9) + 0.5e9 * (threads - 1)
         label = {"job": job.name, "method": options.method, "seed": seed, "threads": threads}
-        yield Call(measure, (options.method, job.name, seed, threads, options.exact), label, threads, memory)
+        yield Call(measure, (options.method, job, seed, threads, options.exact), label, threads, memory)
 
 
 def logged(lines: Iterable[dict], path: Path | None) -> Iterator[dict]:
@@ -107,6 +117,9 @@ def main(arguments: list[str] | None = None) -> int:
         return 0
     has_heads = not (options.quick or options.no_heads or options.method == "greedy")
     with_heads = jobs + [head for job in jobs for head in job.head_jobs() if has_heads]
+    if options.missing:
+        with_heads = [job for job in with_heads if options.store not in stored.get(job.name, {})]
+        jobs = [job for job in jobs if job in with_heads]
     if options.read:
         lines = (json.loads(line) for path in options.read for line in path.read_text().splitlines())
     else:
@@ -122,7 +135,8 @@ def main(arguments: list[str] | None = None) -> int:
         if "@" not in name or "error" in figures:
             print(report.job_line(rows[name]), flush=True)
     ended = [rows.get(job.name, {"job": job.name, "error": "not run"}) for job in jobs]
-    print("", *report.head_lines(jobs, rows, stored), *report.summary(ended), sep="\n")
+    judged = cliffs.lines(ended) if options.cliffs else report.summary(ended)
+    print("", *report.head_lines(jobs, rows, stored), *judged, sep="\n")
     return int(any("error" in row for row in [*ended, *rows.values()]))
 
 

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import numpy as np
 
+from bench.corpus import Corpus
 from bench.generators import real
-from bench.generators.corpus import Corpus
 from bench.generators.stream import Stream
 
 ROWS_AT_ONCE = 100_000
+MOST_KEPT_ROWS = 10_000_000
 
 
 class Embedded(Stream):
@@ -51,6 +52,10 @@ class Data:
         return isinstance(self.stream, Embedded)
 
     @property
+    def is_streamed(self) -> bool:
+        return len(self.stream) > MOST_KEPT_ROWS
+
+    @property
     def bytes(self) -> int:
         return len(self.stream) * self.stream.dim * self.stream.dtype.itemsize
 
@@ -59,7 +64,9 @@ class Data:
         mark = 0 if self.is_real else zlib.crc32(self.stream[:: len(self.stream) // 64].tobytes())
         return real.cache_dir() / f"panel-{self.name}-{len(self.stream)}-{mark:08x}.npy"
 
-    def load(self) -> np.ndarray:
+    def load(self) -> np.ndarray | Stream:
+        if self.is_streamed:
+            return self.stream
         return np.asarray(np.load(real.built(self.path(), self._write), mmap_mode="r"))
 
     def _write(self, path: Path) -> None:

@@ -4,8 +4,8 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from bench.corpus import Corpus
 from bench.generators import shapes, topics
-from bench.generators.corpus import Corpus
 from bench.panel.data import CorpusQuarter, Data, Embedded
 
 HEADS = (10, 100, 1000, 2500)
@@ -24,6 +24,10 @@ class Job:
     """Those that change the method, and not what is asked for."""
     given: int = 0
     """This many evenly spaced rows."""
+    earlier: int = 0
+    """So many picks of an earlier job are given. They vary with the release, so only costs compare."""
+    picked: tuple[int, ...] = ()
+    """Those picks, once they are known."""
     skipped: float = 0
     """The share of the rows, from the first on, that a filter leaves out."""
     target: int = 0
@@ -39,18 +43,21 @@ class Job:
 
     @property
     def seeds(self) -> range:
-        return range(3 if self.k <= SMALL_K and "@" not in self.name else 1)
+        is_helper = "@" in self.name or "/" in self.name  # a job for a head, or one that is only timed
+        return range(3 if self.k <= SMALL_K and not is_helper else 1)
 
     def head_jobs(self) -> list["Job"]:
         sizes = HEADS if self.heads else ()
         return [replace(self, name=f"{self.name}@{k}", k=k, heads=False) for k in sizes]
 
     def given_rows(self) -> np.ndarray:
+        if self.picked:
+            return np.array(self.picked)
         return np.arange(self.given) * (self.rows // max(self.given, 1))
 
     def candidates(self) -> np.ndarray:
         rows = np.arange(int(self.skipped * self.rows), self.rows - self.target)
-        return np.setdiff1d(rows, self.given_rows(), assume_unique=True) if self.given else rows
+        return np.setdiff1d(rows, given, assume_unique=True) if len(given := self.given_rows()) else rows
 
     def demand(self) -> np.ndarray:
         """The rows that count in the value."""
@@ -69,8 +76,8 @@ class Job:
 
     def request(self) -> dict:
         request = self.objective | self.options
-        if self.given:
-            request["given"] = self.given_rows()
+        if len(given := self.given_rows()):
+            request["given"] = given
         if self.skipped:
             request["where"] = f"place >= {int(self.skipped * self.rows)}"
         if self.target:
@@ -216,12 +223,23 @@ HELD_OUT = [
     *on("folded", shapes.Folded(2_000_000, 64, 109, HALF), ("filter", 12_000, 20, {"skipped": 0.25})),
     *on("boilerplate", shapes.Boilerplate(1_400_000, 96, 110, HALF), ("k10000", 10_000, 128, {})),
     *on(
-        "manuals",
-        Embedded("sentences768", 100_000, 768),
+        "phrases768",
+        Embedded("text768", 100_000, 768),
         ("k200", 200, 8, {}),
         ("k5000", 5000, 8, {}),
     ),
-    *on("tokens768", Embedded("tokens768", 500_000, 768), ("k12000", 12_000, 20, {"heads": True})),
+    *on("tokens768", Embedded("tokens768", 300_000, 768), ("k12000", 12_000, 20, {"heads": True})),
 ]
 
-JOBS = {job.name: job for main in TUNING + HELD_OUT for job in (main, *main.head_jobs())}
+LONG = [
+    *on("corpus200m", Corpus(200_000_000), ("k50000", 50_000, 1000, {})),
+    *on("tail200m", topics.LongTail(200_000_000, 64, 1), ("k50000", 50_000, 1000, {})),
+    *on("corpus20m", Corpus(20_000_000), ("k50000", 50_000, 100, {})),
+    *on(
+        "tail20m",
+        topics.LongTail(20_000_000, 64, 1),
+        ("k50000", 50_000, 100, {}),
+        ("k2500", 2500, 100, {}),
+    ),
+    *on("manytopics20m", topics.LongTail(20_000_000, 64, 4, topics=500_000), ("k50000", 50_000, 100, {})),
+]

@@ -3,16 +3,20 @@
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from bench.oracles import check
+from bench import check
 from bench.oracles.staged import staged_greedy
-from bench.panel.jobs import JOBS, SMALL_K, Job
+from bench.panel.jobs import SMALL_K, Job
 from bench.panel.meter import metered
+from bench.panel.streamed import StreamedPoints
+from medoid import Points
 
-CHECK_WORK, RANDOM_WORK = 2e11, 2e12  # multiplications; beyond these a value is estimated on a sample
+CHECK_WORK, RANDOM_WORK = 2e11, 4e11  # multiplications; beyond these a value is estimated on a sample
+LEAST_WORK_A_ROW = 30_000  # reading or making a row costs as much
 CHECKED_HEAD = 10
 STANDARD_ERRORS = 5
 LISTS_A_THREAD = 1.8e9  # bytes, for greedy
@@ -27,7 +31,7 @@ def value_of(
 ) -> tuple[float, float]:
     """The value of the picks with the given points, and its standard error, which is 0 if it is exact."""
     chosen, demand = vectors[np.append(job.given_rows(), picks)], job.demand()
-    count = int(min(len(demand), work / chosen.size))
+    count = int(min(len(demand), work / max(chosen.size, LEAST_WORK_A_ROW)))
     rows = np.sort(np.random.default_rng(0).choice(demand, count, replace=False))
     parts = np.array_split(rows, -(-count // check.POINTS_A_TASK))
     with ThreadPoolExecutor(threads) as pool:
@@ -38,13 +42,15 @@ def value_of(
     return float(scores.mean() * len(demand)), float(error * len(demand))
 
 
-def verify(job: Job, vectors, picks: np.ndarray, gains: np.ndarray, value: float, work: float) -> None:
-    """Where the whole list is checked only on a sample, its head is still checked on every row."""
+def verify(
+    job: Job, vectors, picks: np.ndarray, gains: np.ndarray, value: float, work: float, threads: int = 1
+) -> None:
+    """Where the whole list is checked only on a sample, its head is checked apart, on far more rows."""
     if not len(picks) == len(set(picks)) == job.k or not np.isin(picks, job.candidates()).all():
         raise Wrong(f"the {len(picks):,} picks are not {job.k:,} distinct candidates")
     for count in {job.k, min(job.k, CHECKED_HEAD)}:
         claimed = value - math.fsum(gains[count:])
-        checked, error = value_of(job, vectors, picks[:count], work)
+        checked, error = value_of(job, vectors, picks[:count], work, threads)
         if not math.isclose(claimed, checked, rel_tol=1e-9, abs_tol=STANDARD_ERRORS * error):
             raise Wrong(f"the first {count:,} picks are worth {checked!r} ± {error:.3g}, not {claimed!r}")
 
@@ -61,24 +67,33 @@ def missed_topics(job: Job, picks: np.ndarray) -> dict:
     return {"small_topics": len(small), "missed": len(np.setdiff1d(small, picked))}
 
 
-def by_medoid(job: Job, vectors: np.ndarray, seed: int, threads: int, exact: bool) -> dict:
-    import medoid
+def by_medoid(job: Job, vectors, seed: int, threads: int, exact: bool) -> dict:
+    if job.data.is_streamed:
+        points = StreamedPoints(vectors, job.partitions, threads)
+        result, costs = metered(points, job.k, points.generating, seed=seed, **job.request())
+    else:
+        points = Points(vectors, attributes=job.attributes(), partitions=job.partitions, threads=threads)
+        if job.earlier:
+            job = replace(job, picked=tuple(points.select(job.earlier, seed=seed).ids))
+        result, costs = metered(points, job.k, seed=seed, **job.request())
+    if len(given := job.given_rows()):
+        began = time.process_time()
+        points.score(given, **job.objective)
+        costs["scoring_given"] = time.process_time() - began
+    del points
 
-    points = medoid.Points(vectors, attributes=job.attributes(), partitions=job.partitions, threads=threads)
-    result, costs = metered(points, job.k, seed=seed, **job.request())
-    return judged(job, vectors, np.array(result.ids), np.array(result.gains), result.value, exact) | costs
-
-
-def judged(job: Job, vectors, picks: np.ndarray, gains: np.ndarray, value: float, exact: bool) -> dict:
-    verify(job, vectors, picks, gains, value, math.inf if exact else CHECK_WORK)
-    heads = {head.name: value - math.fsum(gains[head.k :]) for head in job.head_jobs()}
-    return {"value": value, "heads": heads} | missed_topics(job, picks)
+    picks, gains = np.array(result.ids), np.array(result.gains)
+    verify(job, vectors, picks, gains, result.value, math.inf if exact else CHECK_WORK, threads)
+    heads = {head.name: result.value - math.fsum(gains[head.k :]) for head in job.head_jobs()}
+    return {"value": result.value, "heads": heads} | missed_topics(job, picks) | costs
 
 
 def by_chance(job: Job, vectors, seed: int, threads: int, exact: bool) -> dict:
     random, candidates = np.random.default_rng(seed), job.candidates()
     draws = [random.choice(candidates, job.k, replace=False) for _ in range(12 if job.k <= SMALL_K else 2)]
-    values = [value_of(job, vectors, picks, math.inf if exact else RANDOM_WORK)[0] for picks in draws]
+    values = [
+        value_of(job, vectors, picks, math.inf if exact else RANDOM_WORK, threads)[0] for picks in draws
+    ]
     return {"value": float(np.mean(values))} | missed_topics(job, draws[0])
 
 
@@ -100,8 +115,7 @@ def fingerprint(job: Job, vectors) -> float:
     return float(scores.mean() * math.prod(numbers))
 
 
-def measure(method: str, name: str, seed: int, threads: int, exact: bool) -> dict:
-    job = JOBS[name]
+def measure(method: str, job: Job, seed: int, threads: int, exact: bool) -> dict:
     with threadpool_limits(1):
         vectors, began = job.data.load(), time.monotonic()
         figures = METHODS[method](job, vectors, seed, threads, exact)

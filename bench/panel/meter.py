@@ -3,7 +3,7 @@
 import resource
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from unittest.mock import patch
 
@@ -23,15 +23,19 @@ def watching_tasks() -> Iterator[list[tuple[str, int, int]]]:
         yield tasks
 
 
-def metered(points, k: int, **request) -> tuple[object, dict]:
-    """The result and its costs. `cpu` leaves out the frame, which a cluster makes once for a snapshot."""
+def metered(points, k: int, generating: Callable[[], float] = float, **request) -> tuple[object, dict]:
+    """The result and its costs. `cpu` leaves out the frame, which a cluster makes once for a snapshot.
+
+    `generating` tells the CPU time that went into making rows, which is no cost of the job.
+    """
+    made = {0: generating()}  # by the end of each stage
     with watching_tasks() as tasks:
         began = time.process_time()
-        result = points.select(k, **request)
-        cpu = time.process_time() - began
+        result = points.select(k, progress=lambda trace: made.update({len(trace): generating()}), **request)
+        cpu = time.process_time() - began - (generating() - made[0])
     stages, pulled = Counter(), Counter()
-    for stage in result.trace:
-        stages["frame" if stage.name == "draw" else stage.name] += stage.cpu_seconds
+    for i, stage in enumerate(result.trace):
+        stages["frame" if stage.name == "draw" else stage.name] += stage.cpu_seconds - (made[i + 1] - made[i])
     for stage, size, _ in tasks:
         pulled[stage] += size
     return result, {

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from bench.generators.corpus import Corpus
-from bench.oracles import check
+from bench import check
+from bench.corpus import Corpus
 from tests.client.helpers import write_parquet
 from tests.faults import network
 from tests.release.first import ROOT
