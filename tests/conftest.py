@@ -14,6 +14,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 _SLOW_FILES = (
     "test_etcd_members",
     "test_purge",
+    "test_purge_orders",
     "test_quotas",
     "test_planted",
     *(f"test_planted_{quarter}" for quarter in (1, 2, 3, 4)),

@@ -2,19 +2,10 @@
 
 import json
 from pathlib import Path
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
-from medoid.api.purges import PurgeInfo
-from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import Purge
-from medoid.catalog.tables import Stored
-from medoid.coordinator.steward.held import Held
-from medoid.coordinator.steward.remnants import Remnants
-from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import Forbidden, NotFound, Unavailable
 from tests.data.helpers import copies
 from tests.golden import folder, history
@@ -28,8 +19,8 @@ DIM = 16
 class People:
     """Rows whose ID, vector and attribute are each easy to find on a disk."""
 
-    def __init__(self, client, name):
-        self.points = client.create_collection(name, DIM, id_type="string", partitions=3)
+    def __init__(self, client, name, partitions=3, **options):
+        self.points = client.create_collection(name, DIM, id_type="string", partitions=partitions, **options)
         self.written = {}
         self._random = np.random.default_rng(list(name.encode()))
 
@@ -45,10 +36,10 @@ class People:
         return {name for piece in pieces for name in piece["$id"].to_pylist()}
 
 
-def holders(cluster, needles):
+def holders(cluster, needles, under=""):
     """The folders of the processes that have any of the bytes, in a file or a log."""
     found = set()
-    for path in cluster.dir.rglob("*"):
+    for path in cluster.dir.glob(under + "**/*"):
         try:
             content = path.read_bytes() if path.is_file() else b""
         except FileNotFoundError:
@@ -90,7 +81,7 @@ def test_a_purge_reaches_every_file_result_backup_and_absent_node(start_cluster,
     (tmp_path / "ids.txt").write_text("\n".join(secret))
     (info,) = cluster.json("delete", "people", "--ids", tmp_path / "ids.txt", "--purge")["purges"]
     assert (info["state"], info["waits_for_nodes"], info["named"]) == ("waiting", ["node-1"], ["with"])
-    assert (info["snapshots"], info["results"], len(info["broken_backups"])) == (2, 2, 1)
+    assert (info["snapshots"], info["results"], len(info["backups"])) == (2, 2, 1)
     assert holders(cluster, needles) == {"node-1"}
     assert "purges are unfinished" in cluster.run("status", code=3).stdout
     for job in jobs:
@@ -113,8 +104,7 @@ def test_a_purge_reaches_every_file_result_backup_and_absent_node(start_cluster,
 
     cluster.down()
     cluster.wipe("etcd")
-    assert "people" in cluster.up().run("catalog", "restore", tmp_path / "guilty.json", code=2).stderr
-    restored = cluster.run("catalog", "restore", tmp_path / "clean.json")
+    restored = cluster.up().run("catalog", "restore", tmp_path / "guilty.json")
     people.points, bystanders.points = map(cluster.client().collection, ("people", "bystanders"))
     assert (people.ids(), bystanders.ids()) == (set(others), {"picked"}), restored.stdout
 
@@ -132,24 +122,3 @@ def test_a_purge_of_old_data_waits_for_a_backup_that_does_not_say_whose_files_it
     assert [cluster.client().job(each["job"]).info.state for each in recorded] == ["done", "refused"]
     cluster.run("catalog", "release")
     eventually(lambda: "purges" not in cluster.run("status", code=None).stdout, what="the purge")
-
-
-async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanwhile():
-    file, held = "catalog-blob-1", AsyncMock()
-    survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()})
-    remnants = Remnants(SimpleNamespace(etcd=None), survey, held)
-    remnants._record = AsyncMock()
-    info = PurgeInfo(purge="p", collection="c", state="collecting")
-    stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
-
-    async def state():
-        await remnants.step(stored, None, Listing(floor=1, catalog="catalog", abandoned=set()))
-        return remnants._record.call_args.args[1].state
-
-    held.read.return_value = [Held("backup", UNKNOWN, frozenset([file]))]
-    assert await state() == "waiting"
-    held.read.return_value = []
-    survey.holdings["new"].names.add(survey.holdings["old"].names.pop())
-    assert await state() == "collecting"
-    survey.holdings["new"].names.clear()
-    assert await state() == "done"

@@ -150,11 +150,9 @@ def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after,
     changes = segment.lifetimes(segments, wanted, through)
     for at, share in shares.items():
         assert sum(by for when, by in changes.items() if when <= at) == len(old(share))
-    while segments and (left := [*map(np.any, masks := segment.to_purge(segments, wanted, through))]).count(
-        True
-    ):
+    while any(left := [segment.to_purge(each, wanted, through).any() for each in segments]):
         at = left.index(True)
-        rest = segment.without(segments[at], masks[at])
+        rest = segment.without(segments[at], segment.to_purge(segments[at], wanted, through))
         segments[at : at + 1] = [stored(rest)] if rest else []
         assert all(
             segment.share_of(segments, at, SCHEMA) == share for at, share in shares.items() if not old(share)

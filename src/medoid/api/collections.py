@@ -119,6 +119,8 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     find_snapshots: bool = True
     purge: bool = False
     """Also erase the rows from every snapshot, result and file."""
+    dry_run: bool = False
+    """With `purge`: change nothing, and say what would be touched."""
 
 
 class Deleted(Written, frozen=True, kw_only=True):

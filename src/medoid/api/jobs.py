@@ -21,6 +21,7 @@ from medoid.jobs.tasks import Stage
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"
+UNREPEATABLE = "this job is no longer repeatable: a purge has retired its snapshot"
 
 Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
@@ -103,6 +104,8 @@ class JobInfo(msgspec.Struct, kw_only=True):
     failure: Failure | None = None
     kept: bool = False
     """The result and its snapshot stay until the job is deleted."""
+    repeatable: bool = True
+    """False once a purge has retired a kept job's snapshot. Its picks and their figures stay."""
 
 
 class Result(msgspec.Struct, kw_only=True):
@@ -131,6 +134,8 @@ class Result(msgspec.Struct, kw_only=True):
     random_value_estimate: float
     """An estimate, from a sample, of a random subset's value."""
     finalist: str
+    repeatable: bool = True
+    """As in JobInfo. If it is false, `map`, `examples` and `groups` are empty."""
     trace: list[StageTrace] = []
     map: MapPoints = MapPoints()
     examples: Examples = Examples()

@@ -13,33 +13,43 @@ MOST_NAMED = 50
 class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     purge: str
     collection: str
-    state: Literal["erasing", "collecting", "waiting", "done"]
-    """Once past "erasing", nothing returns the rows. Once "waiting", only what it waits for has them."""
+    state: Literal["dry-run", "erasing", "collecting", "waiting", "done"]
+    """Once past "erasing", no call returns the rows. Once "waiting", only what it waits for has them."""
+    ids: int = 0
+    """How many different IDs it was given."""
+    matched: int | None = None
+    """How many of them the collection, its kept results or its backups held. Null until it has looked."""
     snapshots: int = 0
-    """How many it has retired."""
+    """How many it retires."""
     named: list[str] = []
-    """Those of them that were not automatic."""
+    """Those of them that are not automatic."""
     results: int = 0
-    """How many jobs have lost theirs."""
-    broken_backups: list[str] = []
-    """They can no longer restore this collection."""
+    """How many jobs lose theirs."""
+    kept_erased: list[str] = []
+    """Those of the jobs that were kept: each has picked one of the rows."""
+    kept_unrepeatable: list[str] = []
+    """Kept jobs that lose their snapshot, and whose results stay."""
+    backups: list[str] = []
+    """They held some of the rows, and restore the collection without them."""
     waits_for_nodes: list[str] = []
     """They do not answer, and will erase their copies when they do."""
     waits_for_backups: list[str] = []
-    """They keep files that may hold the rows, and it is not known whose the files are."""
+    """They keep files that may hold the rows, and that cannot be searched."""
 
     def explained(self) -> str:
-        if self.state != "waiting":
-            return _PURGE_STATES[self.state]
+        if self.state == "done" and self.matched == 0:
+            return "no row had any of these IDs, so check how they are spelled"
         waits = {
             "these nodes will erase their copies once they answer": self.waits_for_nodes,
             "these backups may hold the rows until `medoid catalog release`": self.waits_for_backups,
         }
-        return "; ".join(f"{what}: {some_of(names)}" for what, names in waits.items() if names)
+        told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]
+        return "; ".join(told + [f"{what}: {some_of(names)}" for what, names in waits.items() if names])
 
 
 _PURGE_STATES = {
+    "dry-run": "nothing was changed",
     "erasing": "rewriting the files that hold the rows",
     "collecting": "deleting the old files",
-    "done": "the rows are gone from every node",
+    "done": "the rows that matched are gone from every node",
 }

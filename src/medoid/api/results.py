@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, Result, StageTrace
 from medoid.jobs.request import with_default_parameter
-from medoid.jobs.summary import RESULT_COLUMNS, Summary
+from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job
 from medoid.rows.attributes import as_list
 
@@ -61,6 +61,16 @@ def reissued(
     stored = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
     result = msgspec.structs.replace(stored, job=job, snapshot=snapshot, seconds=seconds, trace=list(trace))
     return table.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+
+
+def picks_alone(table: pa.Table) -> pa.Table:
+    """A result table that says nothing of any row but its picks, for when a purge retires its snapshot."""
+    stored = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
+    result = msgspec.structs.replace(
+        stored, repeatable=False, map=MapPoints(), examples=Examples(), groups={}
+    )
+    copy = table.take(pa.array(range(table.num_rows), pa.int64()))  # a slice is padded with other rows' bytes
+    return copy.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
 
 
 def read_result(table: pa.Table, kind: type[R]) -> R:

@@ -7,7 +7,9 @@ would be wrong later: leases, other jobs, nodes, and writes that are not sealed.
 import asyncio
 
 import msgspec
+from msgspec.structs import replace
 
+from medoid.api.collections import AUTOMATIC
 from medoid.api.operations import DEFAULT_KEEP, TokenInfo
 from medoid.catalog import etcd, records
 from medoid.catalog.clock import Time
@@ -17,6 +19,7 @@ from medoid.catalog.data import (
     HEADS,
     IMPORTS,
     RETIRED,
+    RETIRED_BY_PURGE,
     SCHEMAS,
     SNAPSHOTS,
     Collection,
@@ -26,10 +29,12 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.jobs import JOBS, JobRecord, job_blob, read_kept, storing
-from medoid.catalog.layout import digest_of
+from medoid.catalog.jobs import JOBS, JobRecord, erased, job_blob, read_kept, storing, unrepeatable
+from medoid.catalog.layout import digest_of, manifest_name
+from medoid.catalog.mends import Mend
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error
+from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
 
 LEAP = 10**8
@@ -121,6 +126,37 @@ async def read_collections(store: Etcd) -> list[Saved]:
     return list(saved.values())
 
 
+def mended(saved: Saved, mend: Mend) -> Saved:
+    """The collection as the purges since its backup would have left it."""
+    head, uid = saved.head, saved.collection.uid
+    blobs = {key: new for key, file in saved.blobs.items() if (new := mend.replaced.get(file.name, file))}
+    if head.layout and mend.manifest:  # other rows make another epoch
+        head = replace(
+            head,
+            epoch=head.epoch + 1,
+            layout=mend.replaced[head.layout.name],
+            rows=head.rows - mend.removed_at(head.epoch),
+            checksum=(head.checksum - mend.checksum) % MODULUS,
+        )
+        blobs[manifest_name(uid, head.epoch)] = mend.manifest
+    snapshots = {key: each for key, each in saved.snapshots.items() if not mend.removed_at(each.epoch)}
+    named = [key for key in saved.snapshots if key not in snapshots and f"/{AUTOMATIC}" not in key]
+    jobs = []
+    for job in saved.jobs:
+        result, lists = job_blob(job.info, "result"), [job_blob(job.info, name) for name in job.attachments]
+        if result not in blobs:
+            job, lists = erased(job), [*lists, job_blob(job.info, "request")]
+        elif any(saved.blobs[key] != blobs.get(key) for key in (result, *lists)):
+            job = unrepeatable(job)
+        else:
+            lists = []
+        jobs.append(job)
+        for key in lists:
+            blobs.pop(key, None)
+    retired = saved.retired | dict.fromkeys(named, RETIRED_BY_PURGE)
+    return replace(saved, head=head, snapshots=snapshots, retired=retired, blobs=blobs, jobs=jobs)
+
+
 async def begin_restore(store: Etcd, backup: Backup, catalog: str) -> Stored[Progress]:
     """Claim an unused catalog for this backup, or find the claim of an earlier attempt."""
     claim = [RESTORE.put("", Progress(backup.id))] if catalog != backup.time.catalog else []
@@ -149,9 +185,7 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
         (etcd.only_if([JOBS.absent(job.info.job)], storing(job)) for job in saved.jobs), [guard]
     )
     # Snapshots come before the head, or compaction would drop the rows that only they can see.
-    snapshots = {
-        key: msgspec.structs.replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()
-    }
+    snapshots = {key: replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()}
     parts: list[tuple[Table, dict]] = [
         (SCHEMAS, saved.schemas),
         (SNAPSHOTS, snapshots),
@@ -161,6 +195,6 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
     for table, part in parts:
         await add(table, part)
     collection = saved.collection
-    head = msgspec.structs.replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
+    head = replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
     await add(COLLECTIONS, {collection.name: collection}, HEADS.put(collection.uid, head))
     await add(BLOBS, saved.blobs)

@@ -4,7 +4,6 @@ A hold is a blob that lists a backup's files. One record lists the holds, oldest
 releases nothing: only word that a whole one is safely stored counts against those before it, and only once.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
@@ -32,13 +31,24 @@ def encode_hold(files: Mapping[str, Iterable[str]]) -> bytes:
 
 
 def decode_hold(hold: memoryview) -> dict[str, frozenset[str]]:
-    files, uid = defaultdict(set), UNKNOWN
+    files, uid = dict[str, set[str]](), UNKNOWN
     for name in msgspec.json.decode(hold, type=list[str]):
         if name.startswith(_OF):
-            uid = name.removeprefix(_OF)
+            files[uid := name.removeprefix(_OF)] = set()
         else:
-            files[uid].add(name)
+            files.setdefault(uid, set()).add(name)
+    if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
+        files[UNKNOWN] = set().union(*files.values())
     return {uid: frozenset(names) for uid, names in files.items()}
+
+
+def backup_id(revision: int, suffix: str) -> str:
+    """`revision` was seen before the catalog was read for the backup."""
+    return f"{revision:016}-{suffix}"
+
+
+def begun_at(backup: str) -> int:
+    return int(backup.partition("-")[0])
 
 
 class Holds:

@@ -24,11 +24,12 @@ from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import Stored, Table
-from medoid.errors import Busy
+from medoid.errors import Busy, NotFound
 
 MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
 _END_OF_TIME = 10**13  # milliseconds
+ERASED = Failure("the job's result was erased by a purge, as its snapshot held purged rows", NotFound.status)
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,6 +67,7 @@ class _Brief(msgspec.Struct, frozen=True, gc=False):
     submitted: float
     seconds: float
     kept: bool = False
+    failure: Failure | None = None
 
 
 class Outline(msgspec.Struct, frozen=True, gc=False):
@@ -152,6 +154,19 @@ def erasing(job: JobRecord | Outline) -> list[Op]:
     ]
 
 
+def erased(job: JobRecord) -> JobRecord:
+    """The record of a job that has lost its result to a purge."""
+    seconds = max(0, time.time() - job.info.submitted)  # so that its reason stays for a while
+    info = msgspec.structs.replace(job.info, state="refused", failure=ERASED, kept=False, seconds=seconds)
+    return msgspec.structs.replace(job, info=info, request_in_file=False)
+
+
+def unrepeatable(job: JobRecord) -> JobRecord:
+    """The record of a kept job that has lost its snapshot and its lists to a purge."""
+    info = msgspec.structs.replace(job.info, repeatable=False)
+    return msgspec.structs.replace(job, info=info, attachments={})
+
+
 async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:
     """The jobs that were kept at a revision."""
     jobs = list(map(_job_of, await store.scan(_KEPT + "history/", revision)))
@@ -213,25 +228,31 @@ class JobCatalog:
         ]
         return (await self._etcd.txn([JOBS.unchanged(stored)], ops)).succeeded
 
-    async def erase(self, jobs: Sequence[str], failure: Failure) -> None:
-        """Make each of the jobs whose snapshot is gone a refused one, with no files."""
+    async def erase(self, jobs: Sequence[str], kept: bool, when: Sequence[Compare] = ()) -> None:
+        """Make each job a refused one with no files, if its snapshot is gone and it is `kept` or not."""
 
         def refusing(stored: Stored[JobRecord]) -> Op:
-            old, job = stored.record, stored.key
-            seconds = max(0, time.time() - old.info.submitted)  # so that its reason stays for a while
-            info = msgspec.structs.replace(
-                old.info, state="refused", failure=failure, kept=False, seconds=seconds
-            )
-            gone = [f"running/{job}", f"drivers/{job}", *(_KEPT + key for key in _listing_keys(info))]
+            old, job, new = stored.record, stored.key, erased(stored.record)
+            gone = [f"running/{job}", f"drivers/{job}", *(_KEPT + key for key in _listing_keys(new.info))]
             ops = [
-                JOBS.put(job, msgspec.structs.replace(old, info=info, request_in_file=False)),
+                JOBS.put(job, new),
                 *map(etcd.delete, gone),
                 *map(PINS.delete, (f"{old.snapshot_key}/{job}", _kept_pin(old))),
-                BLOBS.delete_under(job_blob(info, "")),
+                BLOBS.delete_under(job_blob(old.info, "")),
             ]
             return etcd.only_if([JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key)], ops)
 
-        await self._etcd.in_batches(map(refusing, await JOBS.get_many(self._etcd, jobs)))
+        found = await JOBS.get_many(self._etcd, jobs)
+        await self._etcd.in_batches((refusing(each) for each in found if each.record.info.kept == kept), when)
+
+    async def mark_unrepeatable(self, job: str, when: Sequence[Compare], also: Sequence[Op]) -> None:
+        if stored := await JOBS.get(self._etcd, job):
+            old = stored.record
+            lists = [BLOBS.delete(job_blob(old.info, name)) for name in old.attachments]
+            await self._etcd.txn(
+                [JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key), *when],
+                [JOBS.put(job, unrepeatable(old)), *lists, *also],
+            )
 
     async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
         """Store a job's last state, unless it has already ended."""

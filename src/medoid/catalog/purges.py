@@ -5,6 +5,8 @@ import msgspec
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.tables import Table
 
+EVERY_EPOCH = 1 << 32
+
 
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
     info: PurgeInfo
@@ -13,12 +15,24 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     through: int
     """The last epoch before the delete. Versions written later stay, so a late pass does no harm."""
     at: int
-    """The cluster's clock when it entered its present state."""
+    """The cluster's clock when it last replaced a file, or finished erasing."""
+    bounded: bool = False
+    """The seal that starts an epoch with the delete has set `through`. Until then that may be too low."""
+    erased: int = 0
+    """A revision at which the catalog listed nothing with the rows, so later backups have none."""
+    cleared: list[str] = []
+    """Earlier backups that were found to hold none of the rows, or none any more."""
+    ids_file: str = ""
+    """The file of its IDs, once that is no longer needed or listed."""
+
+    @property
+    def is_uncounted(self) -> bool:
+        return self.info.state == "erasing" and self.info.matched is None
 
 
 PURGES = Table("purges/", Purge)  # uid/purge, while it is unfinished
 FINISHED_PURGES = Table("finished-purges/", Purge)  # uid/purge; leased for the request window
-UNHELD = Table("unheld/", bool)  # backup/uid: the nodes no longer keep that collection's files for it
+UNHELD = Table("unheld/", bool)  # backup/uid: a purge by release 0.2.0 gave up that part of the backup
 
 
 def ids_name(key: str) -> str:

@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.errors import Error
 
-FORMAT = 2
+FORMAT = 3
 """The latest that this release reads."""
 T = TypeVar("T")
 

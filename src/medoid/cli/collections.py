@@ -1,11 +1,12 @@
 """`medoid collection`, `snapshot`, `describe` and `delete`."""
 
 import functools
+from collections.abc import Iterator
 
 import click
 
 from medoid.api.operations import some_of
-from medoid.api.purges import PurgeInfo
+from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.cli import options
 from medoid.cli.display import clock, counted, print_json, print_table
 from medoid.client.client import Client
@@ -151,20 +152,22 @@ def _short(value: object) -> str | None:
 @click.option(
     "--purge",
     is_flag=True,
-    help="Erase them from every file too. Snapshots that hold them are retired, with all their results.",
+    help="Erase them from every file too. Snapshots that hold them are retired.",
 )
+@click.option("--dry-run", is_flag=True, help="With --purge: change nothing, and say what it would touch.")
 @options.as_json
-def delete(name: str, ids: str, purge: bool, as_json: bool) -> None:
+def delete(name: str, ids: str, purge: bool, dry_run: bool, as_json: bool) -> None:
     """Delete points by ID. Earlier snapshots keep them; those that do are named."""
     announce = functools.cache(lambda step: click.echo(f"purging: {step}", err=True))
-    deleted = (
-        Client().collection(name).delete(ids, purge=purge, progress=lambda info: announce(info.explained()))
+    points = Client().collection(name)
+    deleted = points.delete(
+        ids, purge=purge, dry_run=dry_run, progress=lambda info: announce(info.explained())
     )
     if as_json:
         return print_json(deleted)
+    if deleted.purges:
+        return click.echo("\n".join(line for info in deleted.purges for line in _purge_lines(info)))
     click.echo(f"deleted {counted(deleted.rows, 'ID')} from {name}, counting any that were not there")
-    for info in deleted.purges:
-        _print_purge(info)
     if deleted.rows and not (deleted.snapshots or deleted.unchecked):
         click.echo("no snapshot holds any of them")
     for holder, count in deleted.snapshots.items():
@@ -175,13 +178,18 @@ def delete(name: str, ids: str, purge: bool, as_json: bool) -> None:
         click.echo(f"snapshot {holder} could not be searched just now, and may hold some")
 
 
-def _print_purge(info: PurgeInfo) -> None:
-    named = f" ({some_of(info.named)})" if info.named else ""
-    click.echo(
-        f"retired {counted(info.snapshots, 'snapshot')}{named}, and erased {counted(info.results, 'result')}"
-    )
-    click.echo(info.explained())
-    if info.broken_backups:
-        click.echo(
-            f"earlier backups can no longer restore {info.collection}: have an admin make a new one now"
-        )
+def _purge_lines(info: PurgeInfo) -> Iterator[str]:
+    def did(verb: str) -> str:
+        return f"would {verb}" if info.state == "dry-run" else verb.removesuffix("e") + "ed"
+
+    def naming(names: list[str], before: str = "") -> str:
+        return f" ({before}{some_of(names, MOST_NAMED)})" if names else ""
+
+    yield f"{info.matched or 0:,} of {counted(info.ids, 'ID')} matched in {info.collection}"
+    yield f"{did('retire')} {counted(info.snapshots, 'snapshot')}{naming(info.named)}"
+    yield f"{did('erase')} {counted(info.results, 'result')}{naming(info.kept_erased, 'kept: ')}"
+    if info.kept_unrepeatable:
+        yield f"{did('mark')} kept results as no longer repeatable{naming(info.kept_unrepeatable)}"
+    if info.backups:
+        yield f"{did('remove')} the rows from backups, which keep all others{naming(info.backups)}"
+    yield info.explained()

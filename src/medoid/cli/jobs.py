@@ -36,7 +36,7 @@ def list_jobs(kept: bool, as_json: bool) -> None:
         (
             (
                 info.job,
-                "kept" if info.kept else info.state,
+                "kept, no longer repeatable" if not info.repeatable else "kept" if info.kept else info.state,
                 info.kind,
                 f"{info.collection}@{info.snapshot}",
                 info.request.k or None,
@@ -64,6 +64,7 @@ def show(job_id: str, as_json: bool) -> None:
         "job": info.job,
         "state": info.state,
         "kept": info.kept and "until it is deleted",
+        "repeatable": not info.repeatable and "no longer: a purge has retired its snapshot",
         "reason": info.failure and info.failure.error,
         "waiting for": info.waiting_for,
         "team": info.team,

@@ -9,6 +9,7 @@ from typing import Any, Self
 import click
 import pyarrow as pa
 
+from medoid.api.jobs import UNREPEATABLE
 from medoid.api.results import list_size
 from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
@@ -48,6 +49,8 @@ class Destinations:
         self, result: Result, assignments: Callable[[], Iterable[pa.Table]], list_picks: bool
     ) -> None:
         """Stdout gets JSON if asked for; else the picks, if they go to no file; else a summary."""
+        if not result.repeatable:
+            note(UNREPEATABLE)
         if "exclude" in result.lists:
             listed = counted(list_size(result.lists["exclude"]), "ID")
             note(f"--exclude matched {result.excluded:,} of its {listed}")

@@ -141,16 +141,18 @@ class Collection:
         *,
         find_snapshots: bool = True,
         purge: bool = False,
+        dry_run: bool = False,
         progress: Callable[[PurgeInfo], None] | None = None,
     ) -> Deleted:
         """Delete points. Earlier snapshots keep them, and the reply names those that do.
 
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
+        With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
         """
         distinct = as_ids(ids, self.schema.id_type).unique()
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
-            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge)
+            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
             part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
             held = {name: total.snapshots.get(name, 0) + count for name, count in part.snapshots.items()}
             total = Deleted(
@@ -171,7 +173,7 @@ class Collection:
                 progress(info)
             time.sleep(_PURGE_POLL)
             info = self._call("GET", "purges", info.purge, reply=PurgeInfo, expect=_USUAL_SECONDS)
-        if info.waits_for_backups:
+        if info.waits_for_backups and info.state == "waiting":
             raise Unavailable(f"the purge cannot finish yet: {info.explained()}")
         return info
 

@@ -8,26 +8,38 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections import defaultdict
+from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import COLLECTIONS, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
+from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, backup_id, encode_hold
+from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.whereabouts import Whereabouts, identify, whereabouts
 from medoid.coordinator.steward.garbage import grace
-from medoid.errors import Conflict, Error, NotFound, Unavailable
-from medoid.protocol.files import INVENTORY
-from medoid.protocol.nodes import NodeInfo
+from medoid.coordinator.steward.held import read_mend
+from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
 _ATTEMPTS = 3
+
+
+class _Whole(NamedTuple):
+    """A collection of a backup, whose files have all been found."""
+
+    saved: Saved
+    """After any purges, and pointing to where the files are now."""
+    names: set[str]
+    """Of those files."""
+    mend: Mend
+    mend_file: File | None
 
 
 class Backups:
@@ -51,7 +63,7 @@ class Backups:
             began = time.monotonic()
             await self._data.clock.refresh()
             backup = Backup(
-                id=f"{self._etcd.revision:016}-{asked.request_id or ''}{secrets.token_hex(4)}",
+                id=backup_id(self._etcd.revision, (asked.request_id or "") + secrets.token_hex(4)),
                 created=time.time(),
                 time=self._data.clock.time,
                 collections=await backups.read_collections(self._etcd),
@@ -61,7 +73,7 @@ class Backups:
             files = await self._names(backup.collections)
             await self._hold(HeldBackup(id=backup.id, left=asked.keep), files)
             if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
-                if (await self._holders()).keys() >= set().union(*files.values()):
+                if (await whereabouts(self._data.context)).keys() >= set().union(*files.values()):
                     await self._holds.mark_whole(backup.id)
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
@@ -85,27 +97,33 @@ class Backups:
         request, clock = options.request_id or secrets.token_hex(8), self._data.clock
         if backup.time.catalog in await foreign.abandoned(self._etcd):
             raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
-        holders = await self._holders()
-        whole, lost = await self._locate(backup, holders)
+        places, whole, lost = await whereabouts(self._data.context), [], []
+        for saved in backup.collections:
+            if located := await self._locate(backup.id, saved, places):
+                whole.append(located)
+            else:
+                lost.append(saved.collection.name)
         if lost and not options.skip_lost:
             raise Conflict(
                 f"no running node has all the files of {some_of(lost)}: start every node and try "
-                "again, or leave such collections out with --skip-lost. A purge erases backups' files too"
+                "again, or leave such collections out with --skip-lost"
             )
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
         if progress.record.finished_by is None:
             guard = RESTORE.unchanged(progress)
-            for saved in whole:
-                await backups.write_collection(self._etcd, saved, guard)
+            for each in whole:
+                await backups.write_collection(self._etcd, each.saved, guard)
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info)
             # This may be the wrong backup, so the others stay usable for a while.
             hold = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
-            files = await self._names(whole)
-            writers = {backup.time.catalog, *(foreign.writer(name) for own in files.values() for name in own)}
-            found = {name for name in holders if foreign.writer(name) in writers}
+            files = {each.mend.uid: each.names - each.mend.held(frozenset()) for each in whole}
+            writers = {backup.time.catalog, *(foreign.writer(name) for each in whole for name in each.names)}
+            found = {name for name in places if foreign.writer(name) in writers}
             await self._hold(hold, files | {UNKNOWN: found.difference(*files.values())})
+            mends = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
+            await self._etcd.in_batches((BLOBS.put(key, to) for key, to in mends.items() if to), [guard])
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
             now = int(backup.time.now) + LEAP
             # Seals begin before it, in this restore as in earlier ones, and name their files after the empty
@@ -121,7 +139,7 @@ class Backups:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
         return Restored(
-            created=backup.created, collections=[each.collection.name for each in whole], lost=lost
+            created=backup.created, collections=[each.saved.collection.name for each in whole], lost=lost
         )
 
     async def _files(self, saved: Saved) -> list[File]:
@@ -144,35 +162,24 @@ class Backups:
         return self._data.clock.time.catalog
 
     async def _other_catalogs(self) -> set[str]:
-        found = foreign.catalogs_with_rows(await self._holders())
+        found = foreign.catalogs_with_rows(await whereabouts(self._data.context))
         return found - {await self._catalog()} - await foreign.abandoned(self._etcd)
 
-    async def _locate(self, backup: Backup, holders: dict[str, list[str]]) -> tuple[list[Saved], list[str]]:
-        """The collections whose files all exist, pointing to where they are now; and the others' names."""
-
-        def moved(file: File) -> File:
-            return msgspec.structs.replace(file, holders=tuple(holders[file.name]))
-
-        whole, lost = [], []
-        for saved in backup.collections:
-            layout = saved.head.layout and moved(saved.head.layout)
-            saved.head = msgspec.structs.replace(saved.head, layout=layout)
-            saved.blobs = {key: moved(file) for key, file in saved.blobs.items()}
-            has_layout = not layout or layout.holders
-            if has_layout and all(holders[file.name] for file in await self._files(saved)):
-                whole.append(saved)
-            else:
-                lost.append(saved.collection.name)
-        return whole, lost
-
-    async def _holders(self) -> dict[str, list[str]]:
-        context, holders = self._data.context, defaultdict(list)
-
-        async def ask(node: NodeInfo) -> None:
-            with contextlib.suppress(Error):
-                for name in (await context.peers.call(node.url, INVENTORY, "")).added:
-                    holders[name].append(node.name)
-
-        await context.members.refresh()
-        await asyncio.gather(*map(ask, context.members.nodes.values()))
-        return holders
+    async def _locate(self, backup: str, saved: Saved, places: Whereabouts) -> _Whole | None:
+        """With its latest mend that is whole. A later one that is not was never committed."""
+        uid, mends = saved.collection.uid, list[tuple[Mend, File | None]]()
+        for name in [name for name in places if f"-{mend_kind(backup, uid)}-" in name]:
+            with contextlib.suppress(Unavailable, ValueError):
+                file = await identify(self._data.context, name, places[name])
+                mend = await read_mend(self._data.replicas, file)
+                mends += [(mend, file)] * ((mend.backup, mend.uid) == (backup, uid))
+        mends.sort(key=lambda found: (-found[0].number, found[1] and found[1].name))
+        for mend, source in [*mends, (Mend(backup=backup, uid=uid), None)]:
+            now = backups.mended(saved, mend)
+            now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))
+            now.blobs = {key: places.moved(file) for key, file in now.blobs.items()}
+            if now.head.layout is None or now.head.layout.name in places:
+                names = {file.name for file in await self._files(now)}
+                if names <= places.keys():
+                    return _Whole(now, names, mend, source)
+        return None

@@ -34,7 +34,10 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         app = make_app(config.security)
         serve(app, JOIN, members.join)
         serve(app, PROGRESS, jobs.progress)
-        routes = [*collection_routes(data, executor.frame), *JobRoutes(data, executor, jobs).routes()]
+        routes = [
+            *collection_routes(data, executor.frame, steward.purger.dry_run),
+            *JobRoutes(data, executor, jobs).routes(),
+        ]
         api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
         async with running(
             context.lease.keep(config.security),

@@ -57,7 +57,6 @@ class Files:
         serve(app, calls.LIFETIMES, segments.lifetimes)
         serve(app, calls.TRACE, segments.trace)
         serve(app, calls.ERASE, segments.erase)
-        serve(app, calls.HOLDING, segments.holding)
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
         serve(app, calls.SEAL_SPAN, segments.seal)

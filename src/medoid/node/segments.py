@@ -1,15 +1,18 @@
 """The node's work on one partition's segments: sealing, compacting, searching and purging them."""
 
 import msgspec
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.node.box.board import Board
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, fetch_many
-from medoid.protocol.files import Built, Compact, Erase, FileRef, Holding, Put, Seal, Spread, Trace, Traces
+from medoid.protocol.files import Built, Compact, Erase, FileRef, Put, Seal, Spread, Trace, Traces
+from medoid.rows.digest import total
 from medoid.rows.ipc import decode_table
+from medoid.rows.schema import ID
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all
 
@@ -94,34 +97,27 @@ class Segments:
         keys, wanted = await self._keys(asked.segments), decode_table(bulk)
 
         def look() -> Traces:
-            masks = segment.to_purge(keys, wanted, asked.through)
-            oldest = next((at for at, mask in enumerate(masks) if mask.any()), None)
-            return Traces(segment.lifetimes(keys, wanted, asked.through), oldest)
+            found = [each[ID].filter(segment.to_purge(each, wanted, asked.through)) for each in keys]
+            ids = pa.concat_arrays([each.combine_chunks() for each in found])
+            return Traces(
+                changes=segment.lifetimes(keys, wanted, asked.through),
+                checksum=total(segment.live_checksums(keys, wanted, asked.through)),
+                ids=np.flatnonzero(pc.is_in(wanted[ID], ids)).tolist(),
+                files=[file.name for file, each in zip(asked.segments, found, strict=True) if len(each)],
+            )
 
         return await self._shelf.work(look)
 
     async def erase(self, order: Erase, bulk: memoryview) -> Built:
-        file = order.segments[order.at]
-        async with self._board.room(_COPIES_IN_MEMORY * file.size, quick=False):
-            keys, (sections,) = await self._keys(order.segments), await self._shelf.read([file])
+        async with self._board.room(_COPIES_IN_MEMORY * order.segment.size, quick=False):
+            (sections,) = await self._shelf.read([order.segment])
 
             def build() -> tuple[Built, Packed | None]:
-                purged = segment.to_purge(keys, decode_table(bulk), order.through)[order.at]
-                return _pack(segment.without(segment.read_segment(sections), purged))
+                versions = segment.read_segment(sections)
+                purged = segment.to_purge(versions, decode_table(bulk), order.through)
+                return _pack(segment.without(versions, purged))
 
             return await self._write(order, *await self._shelf.work(build))
-
-    async def holding(self, asked: Holding, bulk: memoryview) -> list[str]:
-        wanted = decode_table(bulk)
-
-        def may_hold(name: str) -> bool:
-            try:
-                (keys,) = self._shelf.disk.read(name, None, (segment.KEYS_SECTION,))
-            except Unavailable:
-                return name in self._shelf.disk.damaged()
-            return any(segment.lifetimes([decode_table(keys)], wanted, asked.through).values())
-
-        return [name for name in asked.names if await self._shelf.work(may_hold, name)]
 
     async def _keys(self, files: list[FileRef]) -> list[pa.Table]:
         return [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]

@@ -118,6 +118,9 @@ class Copy(msgspec.Struct, frozen=True):
     stamp: int
 
 
+ANY_STAMP = 1 << 62
+
+
 class Remove(msgspec.Struct, frozen=True):
     names: list[str]
     stamped_before: int
@@ -193,24 +196,22 @@ class Trace(msgspec.Struct, frozen=True):
 class Traces(msgspec.Struct, frozen=True):
     changes: dict[int, int]
     """`segment.lifetimes` of the versions to erase."""
-    oldest: int | None
-    """The first segment that has any."""
+    checksum: int
+    """The total of the checksums of those that are live."""
+    ids: list[int]
+    """The places in the bulk of the IDs that have any."""
+    files: list[str]
+    """The segments that have any."""
 
 
-class Erase(Trace, frozen=True, kw_only=True):
-    """Write one of the segments again, without them."""
+class Erase(msgspec.Struct, frozen=True):
+    """Write a segment again, without them."""
 
-    at: int
+    through: int
+    segment: FileRef
     name: str
     stamp: int
     targets: list[Target]
-
-
-class Holding(msgspec.Struct, frozen=True):
-    """Which of these segments on the node's disk may have a row of the IDs in the bulk, up to that epoch?"""
-
-    through: int
-    names: list[str]
 
 
 class Built(msgspec.Struct, frozen=True, kw_only=True):
@@ -236,9 +237,8 @@ REMOVE = Rpc("remove", Remove, type(None))
 INVENTORY = Rpc("inventory", str, Inventory)
 LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
 """`segment.lifetimes`, for the table of IDs in the bulk."""
-TRACE = Rpc("trace", Trace, Traces)
-ERASE = Rpc("erase", Erase, Built)
-HOLDING = Rpc("holding", Holding, list[str])
+TRACE = Rpc("trace-files", Trace, Traces)
+ERASE = Rpc("erase-file", Erase, Built)
 SEAL = Rpc("seal", Seal, Built)
 COMPACT = Rpc("compact", Compact, Built)
 # The same, in a collection that has been split. A node that would ignore `span` does not know these names.

@@ -139,22 +139,19 @@ def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
     return counts.tolist()
 
 
-def to_purge(segments: Sequence[pa.Table], wanted: pa.Table, through: int) -> list[np.ndarray]:
-    """Which of each segment's versions a purge erases, once its delete is sealed after the epoch `through`.
+def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
+    """What a purge erases: the wanted IDs' versions up to the epoch `through`, and the next's tombstones."""
+    hidden_since = versions[EPOCH].to_numpy().astype(np.int64) - versions[DELETED].to_numpy()
+    return (hidden_since <= through) & pc.is_in(versions[ID], wanted[ID].combine_chunks()).to_numpy()
 
-    They are the wanted IDs' versions up to that epoch, and their tombstones unless an ID was written again.
-    """
-    ids = wanted[ID].combine_chunks()
-    named = [pc.is_in(keys[ID], ids).to_numpy() for keys in segments]
-    later = [keys[EPOCH].to_numpy() > through for keys in segments]
-    parts = list(zip(segments, named, later, strict=True))
-    again = pa.concat_arrays(
-        [
-            keys[ID].filter(mask & new & ~keys[DELETED].to_numpy()).combine_chunks()
-            for keys, mask, new in parts
-        ]
-    )
-    return [mask & ~(new & pc.is_in(keys[ID], again).to_numpy()) for keys, mask, new in parts]
+
+def live_checksums(segments: Sequence[pa.Table], wanted: pa.Table, through: int) -> np.ndarray:
+    """Those of the versions that a purge erases and that are live: in a backup, which lacks its delete."""
+    if not (found := versions_with(segments, wanted[HASH].to_numpy())):
+        return np.zeros(0, np.uint64)
+    versions = join(found)
+    live = versions.take(_live(versions, np.iinfo(np.uint32).max))
+    return live[CHECKSUM].to_numpy()[to_purge(live, wanted, through)]
 
 
 def without(versions: pa.Table, purged: np.ndarray) -> pa.Table:

@@ -36,7 +36,7 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        self.purges = Purges(context, clock, self.sealer, self.blobs, quota)
+        self.purges = Purges(context, self.blobs, quota)
         self.search = Search(context.peers, replicas, self.layouts)
 
     async def health(self) -> Health:

@@ -9,15 +9,13 @@ import pyarrow as pa
 
 from medoid.api.collections import Write
 from medoid.api.purges import PurgeInfo
-from medoid.catalog.clock import Clock
-from medoid.catalog.data import Collection
+from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
-from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.upgrade import require_upgraded
 from medoid.errors import Busy, NotFound
 from medoid.rows.ipc import encode_table
@@ -27,17 +25,24 @@ from medoid.rows.schema import ID
 MAX_UNFINISHED = 100
 
 
-def purge_id(write: Write) -> str:
-    """The same for every copy of a request that has an ID."""
-    return digest_of(write.ticket, write.request_id or secrets.token_hex())[:16]
+def purge_id(write: Write, body: str) -> str:
+    """The same for every copy of a request that has an ID. `body` is its digest."""
+    return digest_of(write.ticket, write.request_id or secrets.token_hex(), body)[:16]
+
+
+async def new_purge(
+    collection: Collection, purge: str, ids: pa.Array, through: int
+) -> tuple[Purge, pa.Table]:
+    """Its record, and its IDs with their hashes, in order."""
+    wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
+    info = PurgeInfo(purge=purge, collection=collection.name, state="erasing", ids=len(wanted))
+    return Purge(info=info, uid=collection.uid, owner=collection.owner, through=through, at=0), wanted
 
 
 class Purges:
-    def __init__(self, context: Context, clock: Clock, sealer: Sealer, blobs: Blobs, quota: Quota) -> None:
+    def __init__(self, context: Context, blobs: Blobs, quota: Quota) -> None:
         self._context = context
         self._etcd = context.etcd
-        self._clock = clock
-        self._sealer = sealer
         self._blobs = blobs
         self._quota = quota
 
@@ -51,17 +56,11 @@ class Purges:
         unfinished = {stored.key for stored in await PURGES.scan(self._etcd, collection.uid + "/")}
         if len(unfinished - {key}) >= MAX_UNFINISHED:
             raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
-        wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
         if key not in unfinished:
             self._quota.admit(collection.owner, catalog=RECORD_BYTES)
             self._quota.tally(collection.owner, RECORD_BYTES)
-        record = Purge(
-            info=PurgeInfo(purge=purge, collection=collection.name, state="erasing"),
-            uid=collection.uid,
-            owner=collection.owner,
-            through=(await self._sealer.seal(collection)).record.epoch,
-            at=await self._clock.now(),
-        )
+        head = await HEADS.get(self._etcd, collection.uid)
+        record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
         async with self._blobs.staged({ids_name(key): encode_table(wanted)}) as (in_time, named):
             yield in_time, [PURGES.put(key, record), *named]
 

@@ -6,10 +6,14 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import takewhile
+
+from msgspec.structs import replace
 
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BATCHES, COLLECTIONS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog, next_epoch
@@ -17,7 +21,7 @@ from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import Error, Unavailable
-from medoid.protocol.files import REMOVE, Remove
+from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +29,6 @@ _POLL = 0.01
 _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
 _REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
-_ANY_STAMP = 1 << 62
 
 
 class Sealer:
@@ -110,20 +113,38 @@ class Sealer:
 
     async def _seal_epoch(self, collection: Collection) -> None:
         uid = collection.uid
-        head = (await self._layouts.head(collection)).record
+        head = await self._layouts.head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
-        sealed = [batch for batch in batches if batch.created <= head.sealed_through]
+        sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
         if waiting := next_epoch(collection, batches[len(sealed) :]):
-            asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
+            asked = [
+                COLLECTIONS.read(collection.name),
+                IMPORTS.read_under(uid + "/"),
+                PURGES.read_under(uid + "/"),
+            ]
             reads = (await self._etcd.txn((), asked)).reads
             latest = COLLECTIONS.one(reads[0])
             imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
-            if latest and latest.record.uid == uid:
-                if await self._epochs.seal(latest.record, head, waiting, imports):
+            purges = {purge.created: purge for purge in map(PURGES.decode, reads[2])}
+            # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
+            waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
+            if (
+                latest
+                and latest.record.uid == uid
+                and await self._bound(purges.get(waiting[0].created), head)
+            ):
+                if await self._epochs.seal(latest.record, head.record, waiting, imports):
                     sealed += waiting
                 else:
                     await self._clock.refresh()
         await self._retire(sealed)
+
+    async def _bound(self, purge: Stored[Purge] | None, head: Stored[Head]) -> bool:
+        """Tell the purge whose delete comes next how far it reaches. False if the head has changed."""
+        if purge is None or purge.record.bounded:
+            return True
+        bounded = PURGES.put(purge.key, replace(purge.record, through=head.record.epoch, bounded=True))
+        return (await self._etcd.txn([PURGES.unchanged(purge), HEADS.unchanged(head)], [bounded])).succeeded
 
     async def _retire(self, sealed: Sequence[Stored[Batch]]) -> None:
         """Drop sealed batches. Their receipts keep them from being committed again."""
@@ -142,4 +163,4 @@ class Sealer:
     async def _remove(self, holder: str, names: list[str]) -> None:
         if node := self._context.members.nodes.get(holder):
             with contextlib.suppress(Error):  # garbage collection finds what is left
-                await self._context.peers.call(node.url, REMOVE, Remove(names, _ANY_STAMP))
+                await self._context.peers.call(node.url, REMOVE, Remove(names, ANY_STAMP))

@@ -3,35 +3,58 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
-from typing import Generic, NamedTuple, TypeVar
+from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.data import Collection
-from medoid.catalog.layout import Partition
+from medoid.catalog.layout import Layout, Partition, Segment
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.net.wire import M, Rpc
+from medoid.net.wire import M, R, Rpc
 from medoid.protocol.fetching import ask_holders
-from medoid.protocol.files import LIFETIMES, FileRef
+from medoid.protocol.files import LIFETIMES, TRACE, FileRef, Trace, Traces
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
 
 _AT_ONCE = 128
-A = TypeVar("A")
 
 
-class Found(NamedTuple, Generic[A]):
-    index: int  # type: ignore[assignment]
-    partition: Partition
-    wanted: pa.Table
-    """The IDs that belong there."""
-    answer: A
+@dataclass
+class Findings:
+    """What a purge must erase from one layout."""
+
+    layout: Layout = field(default_factory=lambda: Layout(()))
+    traces: dict[int, Traces] = field(default_factory=dict)
+    """By partition."""
+    files: dict[str, pa.Table] = field(default_factory=dict)
+    """The segments that hold any of the rows, by name, each with the IDs that it could hold."""
+    clean: set[str] = field(default_factory=set)
+    """The other segments."""
+    matched: list[int] = field(default_factory=list)
+    """The places of the IDs that were found."""
+
+    def changes(self) -> Counter[int]:
+        changes = Counter[int]()
+        for each in self.traces.values():
+            changes.update(each.changes)
+        return changes
+
+    def to_rewrite(self, partition: Partition) -> list[Segment]:
+        return [each for each in partition.segments if each.file.name in self.files]
+
+
+def _by_partition(layout: Layout, wanted: pa.Table) -> dict[int, slice]:
+    """The sorted IDs of each partition that has some, and has segments."""
+    offsets = partition_offsets(wanted[HASH].to_numpy(), len(layout.partitions)).tolist()
+    indexes = np.flatnonzero(np.diff(offsets)).tolist()
+    return {at: slice(offsets[at], offsets[at + 1]) for at in indexes if layout.partitions[at].segments}
 
 
 def live_at(changes: Mapping[int, int], epochs: Sequence[int]) -> list[int]:
@@ -50,33 +73,51 @@ class Search:
     async def count_at(self, collection: Collection, ids: pa.Array, epochs: Sequence[int]) -> list[int]:
         """How many of the IDs are live at each snapshot's epoch, from one pass over their versions."""
         wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
-        changes: Counter[int] = Counter()
-        for found in await self.ask(collection, wanted, LIFETIMES, lambda files: files):
-            changes.update(found.answer)
-        return live_at(changes, epochs)
-
-    async def ask(
-        self,
-        collection: Collection,
-        wanted: pa.Table,
-        rpc: Rpc[M, A],
-        message: Callable[[list[FileRef]], M],
-    ) -> list[Found[A]]:
-        """Send `message(its segments)` to a holder of each partition that may have some of the sorted IDs."""
         head = await self._layouts.head(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
-        offsets = partition_offsets(wanted[HASH].to_numpy(), len(layout.partitions))
+        changes, parts = Counter[int](), _by_partition(layout, wanted)
+        questions = [(layout.partitions[index].segments, wanted[ids]) for index, ids in parts.items()]
+        for answer in await self._ask(questions, LIFETIMES, lambda files: files):
+            changes.update(answer)
+        return live_at(changes, epochs)
+
+    async def trace(self, layout: Layout, wanted: pa.Table, through: int, clean: set[str]) -> Findings:
+        """Look for a purge's sorted IDs. The files in `clean` are known to lack them, and more are added."""
+        found, ask = Findings(layout), partial(Trace, through)
+        segments = [each for each, _ in layout.stored()]
+        await self._replicas.know(each.file for each in segments)
+        parts = {
+            index: ids
+            for index, ids in (_by_partition(layout, wanted) if segments else {}).items()
+            if not clean.issuperset(each.file.name for each in layout.partitions[index].segments)
+        }
+        # A file from before a split also has the rows of partitions that no longer list it.
+        shared = [each for each in segments if each.shared and each.file.name not in clean]
+        questions = [(layout.partitions[index].segments, wanted[ids]) for index, ids in parts.items()]
+        questions += [((each,), wanted) for each in shared]
+        answers = await self._ask(questions, TRACE, ask)
+        found.traces = dict(zip(parts, answers, strict=False))
+        starts = [ids.start for ids in parts.values()] + [0] * len(shared)
+        for (_, ids), start, answer in zip(questions, starts, answers, strict=True):
+            found.files |= dict.fromkeys(answer.files, ids)
+            found.matched += [start + place for place in answer.ids]
+        found.clean = {each.file.name for each in segments}.difference(found.files)
+        clean |= found.clean
+        return found
+
+    async def _ask(
+        self,
+        questions: Sequence[tuple[Sequence[Segment], pa.Table]],
+        rpc: Rpc[M, R],
+        message: Callable[[list[FileRef]], M],
+    ) -> list[R]:
+        """For each question, send `message(its segments)` and its IDs to a holder."""
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 
-        async def search(index: int) -> Found[A]:
-            partition = layout.partitions[index]
-            files = [self._replicas.ref(segment.file) for segment in partition.segments]
+        async def ask(segments: Sequence[Segment], ids: pa.Table) -> R:
+            files = [self._replicas.ref(each.file) for each in segments]
             async with turns:
-                ids = wanted[offsets[index] : offsets[index + 1]]
-                bulk = [encode_table(ids)]
-                what = f"partition {index}"
-                answer, _ = await ask_holders(self._peers, files, rpc, message(files), hedges, what, bulk)
-            return Found(index, partition, ids, answer)
+                bulk, what = [encode_table(ids)], f"file {files[0].name}"
+                return (await ask_holders(self._peers, files, rpc, message(files), hedges, what, bulk))[0]
 
-        indexes = np.flatnonzero(np.diff(offsets)).tolist()
-        return await all_of(search(at) for at in indexes if layout.partitions[at].segments)
+        return await all_of(ask(*question) for question in questions)

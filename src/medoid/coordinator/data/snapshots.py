@@ -7,6 +7,7 @@ import time
 import msgspec
 
 from medoid.api.collections import AUTOMATIC
+from medoid.api.jobs import UNREPEATABLE
 from medoid.catalog import records
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
@@ -102,7 +103,8 @@ class Snapshots:
 
     async def of_job(self, job: JobRecord) -> Snapshot:
         """The snapshot that a job names, even if its name has been deleted since."""
-        info = job.info
+        if not (info := job.info).repeatable:
+            raise NotFound(UNREPEATABLE)
         found = await COLLECTIONS.get(self._etcd, info.collection)
         if found is None or found.record.uid != job.collection_uid:
             raise NotFound(f"the collection {info.collection!r} was dropped")

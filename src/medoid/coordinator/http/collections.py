@@ -3,6 +3,7 @@
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 
 import msgspec
 import pyarrow as pa
@@ -40,10 +41,11 @@ _AUTOMATIC_NAMED = 100
 
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
+DryRun = Callable[[Collection, pa.Array], Awaitable[PurgeInfo]]
 
 
-def collection_routes(data: Data, prepare: Prepare) -> list[Route]:
-    on, every = _Handlers(data, prepare), "/v1/collections"
+def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun) -> list[Route]:
+    on, every = _Handlers(data, prepare, dry_run), "/v1/collections"
     one = every + "/{collection}"
     snapshots, imports = one + "/snapshots", one + "/imports"
 
@@ -91,9 +93,10 @@ def collection_routes(data: Data, prepare: Prepare) -> list[Route]:
 
 
 class _Handlers:
-    def __init__(self, data: Data, prepare: Prepare) -> None:
+    def __init__(self, data: Data, prepare: Prepare, dry_run: DryRun) -> None:
         self._data = data
         self._prepare = prepare
+        self._dry_run = dry_run
         self._exports = Allowance("exports", for_team=4 << 30, in_all=8 << 30)
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
@@ -162,23 +165,26 @@ class _Handlers:
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
         ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
-        purge = purge_id(call.query) if call.body.purge and len(ids) else None
-        digest = xxh3_64_hexdigest(body) + ("-purge" if purge else "")
-        async with contextlib.AsyncExitStack() as stack:
-            along: tuple[list, list] = [], []
-            if purge:
-                along = await stack.enter_async_context(self._data.purges.starting(stored.record, purge, ids))
-            rows = await self._data.intake.write(
-                stored, call.query, lambda _: pa.table({ID: ids}), len(body), digest, not call.uid, along
-            )
-        deleted = api.Deleted(rows=rows, ticket=await self._data.clock.now())
-        if purge:
-            return msgspec.structs.replace(
-                deleted, purges=[await self._data.purges.get(stored.record.uid, purge)]
-            )
-        if not (call.body.find_snapshots and rows):
+        digest, collection, purges = xxh3_64_hexdigest(body), stored.record, self._data.purges
+        write = partial(self._data.intake.write, stored, call.query, lambda _: pa.table({ID: ids}), len(body))
+        if call.body.dry_run:
+            if not call.body.purge:
+                raise BadRequest("only a purge has a dry run")
+            found = [await self._dry_run(collection, ids)] if len(ids) else []
+            return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=found)
+        if call.body.purge and len(ids):
+            purge = purge_id(call.query, digest)
+            try:  # a late copy of the request must not put the IDs on the disks again
+                info = await purges.get(collection.uid, purge)
+            except NotFound:
+                async with purges.starting(collection, purge, ids) as along:
+                    await write(digest + "-purge", not call.uid, along)
+                info = await purges.get(collection.uid, purge)
+            return api.Deleted(rows=len(ids), ticket=await self._data.clock.now(), purges=[info])
+        deleted = api.Deleted(rows=await write(digest, not call.uid), ticket=await self._data.clock.now())
+        if not (call.body.find_snapshots and deleted.rows):
             return deleted
-        return await self._with_snapshots(deleted, stored.record, ids)
+        return await self._with_snapshots(deleted, collection, ids)
 
     async def get_purge(self, call: Call) -> PurgeInfo:
         """Show how far a purge is. A finished one is known for the request window."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, Collection, Head
 from medoid.catalog.layout import Layout, Partition, Pruned, Segment
+from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
@@ -58,8 +59,10 @@ class Compaction:
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
         self._resting = {key: until for key, until in self._resting.items() if until > now}
         importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
+        # Read after the heads. Pruning would take the rows that a purge has yet to count.
+        uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
-            if head := heads.get(uid := collection.uid):
+            if (head := heads.get(uid := collection.uid)) and uid not in uncounted:
                 quiet = now - self._epoch_since[uid, head.epoch] > _QUIET_AFTER
                 try:
                     progress |= await self._compact(collection, head, quiet, uid in importing)
@@ -113,7 +116,7 @@ class Compaction:
                 work.append((box, size, partial(merge, index, partition, run, size)))
 
         def publish(now: Head, current: Layout) -> tuple[Head, Layout] | None:
-            return with_merged(merged, now, current) if now.splits == head.splits else None
+            return _with_merged(merged, now, current) if now.splits == head.splits else None
 
         if not work:
             return False
@@ -133,7 +136,7 @@ def home_box(members: Members, partition: Partition) -> str:
     return next((members.nodes[name].box for name in names if name in members.nodes), "")
 
 
-def with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
+def _with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
     """A merge whose inputs are no longer all there, or are shared now, is left out: its file is garbage."""
     partitions = list(layout.partitions)
     for index, inputs, output, pruned in merged:

@@ -1,6 +1,6 @@
 """Erasing the passwords and signed queries that release 0.1.0 stored with its imports.
 
-Its coordinators may still be running, and its backups may be restored, so this is never finished.
+Its backups may be restored, so this is never finished.
 """
 
 import copy

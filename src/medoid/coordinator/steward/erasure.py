@@ -1,183 +1,205 @@
-"""The first half of a purge: afterwards the catalog lists nothing that holds the rows.
+"""The first half of a purge: afterwards neither the catalog nor a backup names anything with the rows.
 
-Each step looks at what is left, so any steward can carry on, and a late one finds nothing to do. The order
-matters: a snapshot is retired before its rows go, so that none ever changes.
+Each step starts from what is left, so any steward can carry on, and a late one finds nothing to do. Only
+one order matters: a snapshot is retired before its rows go, so that none ever changes.
 """
 
-from collections import Counter
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import partial
 
-import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import AUTOMATIC
-from medoid.api.jobs import Failure
 from medoid.api.purges import MOST_NAMED
-from medoid.catalog import etcd
-from medoid.catalog.clock import Clock
-from medoid.catalog.data import (
-    BATCHES,
-    COLLECTIONS,
-    HEADS,
-    LAST_JOBS,
-    RETIRED,
-    RETIRED_BY_PURGE,
-    SNAPSHOTS,
-    Collection,
-)
+from medoid.catalog import etcd, records
+from medoid.catalog.clock import floor_allows
+from medoid.catalog.data import BLOBS, HEADS, LAST_JOBS, RETIRED, RETIRED_BY_PURGE, SNAPSHOTS, File
+from medoid.catalog.holds import HOLDS
 from medoid.catalog.jobs import JobCatalog
-from medoid.catalog.layout import Partition, Segment
+from medoid.catalog.layout import Layout, Manifest, Partition, Segment
+from medoid.catalog.mends import mend_kind, mend_name
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
-from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.search import Found, Search, live_at
-from medoid.coordinator.steward.compaction import RATE, Merged, home_box, with_merged
-from medoid.coordinator.steward.expiry import Expiry
-from medoid.coordinator.steward.stock import Stock, Stocktaker
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.search import Findings
+from medoid.coordinator.steward.compaction import RATE, home_box
+from medoid.coordinator.steward.reach import InBackup, Reach
 from medoid.coordinator.steward.throttle import in_waves
-from medoid.errors import NotFound
-from medoid.net.loops import breathing
-from medoid.protocol.files import ERASE, TRACE, Erase, Target, Trace, Traces
+from medoid.errors import Error, Unavailable
+from medoid.protocol.files import ERASE, Erase, Target
+from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 
-_ERASED = Failure("the job's result was erased by a purge, as its snapshot held purged rows", NotFound.status)
+log = logging.getLogger(__name__)
+
+Rewritten = dict[str, Segment | None]
+"""By the name of a segment's file, that segment without the rows, if anything is left of it."""
 
 
 class Erasure:
-    def __init__(
-        self,
-        context: Context,
-        clock: Clock,
-        replicas: Replicas,
-        layouts: Layouts,
-        stocktaker: Stocktaker,
-        expiry: Expiry,
-    ) -> None:
-        self._context = context
-        self._etcd = context.etcd
-        self._clock = clock
-        self._replicas = replicas
-        self._layouts = layouts
-        self._stocktaker = stocktaker
-        self._expiry = expiry
-        self._search = Search(context.peers, replicas, layouts)
-        self._left: dict[str, pa.Table] = {}
-        """Each purge's IDs, less those of partitions that were found without a trace: they stay so."""
+    """One step of one purge."""
 
-    async def step(self, stored: Stored[Purge], wanted: pa.Table) -> bool:
+    def __init__(self, data: Data, stored: Stored[Purge], reach: Reach) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self._stored = stored
+        self._reach = reach
+
+    async def step(self) -> bool:
         """Do some of what is left, and move the purge on once that is nothing. False if it must wait."""
-        purge = stored.record
-        known = await COLLECTIONS.get(self._etcd, purge.info.collection)
-        if known and known.record.uid == purge.uid:
-            batches = await BATCHES.scan(self._etcd, purge.uid + "/")
-            sealed = (await self._layouts.head(known.record)).record.sealed_through
-            if any(sealed < batch.created <= stored.created for batch in batches):
-                return False  # the delete comes first
-            found = await self._trace(stored, known.record, wanted)
-            if found and await self._retire(stored, known.record, found):
-                return True
-            # After a split the rows may also be in a file that only another partition lists.
-            head = (await self._layouts.head(known.record)).record
-            if (await self._layouts.load(purge.uid, head)).shares_files:
-                return False
-            if found:
-                await self._rewrite(purge, known.record, found)
-                return True
-        stock = await self._stocktaker.take()
-        if not await self._erase_results(stored, stock):
-            await self._expiry.expire(stock)  # which takes the retired snapshots' frames
-            await self._clock.refresh()
-            moved_on = replace(
-                purge, info=replace(purge.info, state="collecting"), at=await self._clock.now()
-            )
-            await self._etcd.txn([PURGES.unchanged(stored)], [PURGES.put(stored.key, moved_on)])
-            self._left.pop(stored.key, None)
-        return True
+        reach, purge, clock = self._reach, self._stored.record, self._data.clock
+        if purge.is_uncounted:
+            await self._note(info=reach.told(purge.info))
+        await self._retire()
+        await self._erase_results()
+        async with clock.stamp() as stamp:
+            rewritten = await self._rewrite(stamp)
+            if reach.collection and rewritten.keys() & reach.segments.files:
+                await self._data.layouts.update(
+                    reach.collection, lambda head, now: (head, without(reach.segments, rewritten, now)), stamp
+                )
+            mended = [await self._mend(each, rewritten, stamp) for each in reach.backups]
+        if cleared := [each.held.backup for each in reach.backups if each.is_clear]:
+            await self._note(cleared=[*purge.cleared, *cleared])
+        if not (purge.erased or reach.in_catalog or any(mended)):
+            await clock.refresh()
+            info = replace(self._stored.record.info, state="collecting")
+            await self._note(info=info, at=await clock.now(), erased=self._etcd.revision)
+        return bool(rewritten) or self._stored.record != purge or any([reach.snapshots, reach.kept, *mended])
 
-    async def _trace(
-        self, stored: Stored[Purge], collection: Collection, wanted: pa.Table
-    ) -> list[Found[Traces]]:
-        wanted, trace = self._left.get(stored.key, wanted), partial(Trace, stored.record.through)
-        asked = await self._search.ask(collection, wanted, TRACE, trace)
-        found = [each for each in asked if each.answer.oldest is not None]
-        self._left[stored.key] = pa.concat_tables([wanted[:0], *(each.wanted for each in found)])
-        return found
-
-    async def _retire(
-        self, stored: Stored[Purge], collection: Collection, found: list[Found[Traces]]
-    ) -> bool:
-        """True if any snapshot still held some of the rows."""
-        changes = Counter[int]()
-        for each in found:
-            changes.update(each.answer.changes)
-        # Read after the delete was sealed: a snapshot that is made later holds none of them.
-        snapshots = await SNAPSHOTS.scan(self._etcd, collection.uid + "/")
-        counts = live_at(changes, [snapshot.record.epoch for snapshot in snapshots])
-        holding = [snapshots[at] for at in np.flatnonzero(counts)]
-        if not holding:
-            return False
-        names = [each.record.name for each in holding if not each.record.name.startswith(AUTOMATIC)]
-        if not stored.record.info.snapshots:
-            await self._note(stored, snapshots=len(holding), named=sorted(names)[:MOST_NAMED])
+    async def _retire(self) -> None:
+        holding, uid = self._reach.snapshots, self._stored.record.uid
         # The names first, so that none is ever free for other rows.
-        retirements = (RETIRED.put(f"{collection.uid}/{name}", RETIRED_BY_PURGE) for name in names)
-        await self._etcd.in_batches(retirements, [HEADS.exists(collection.uid)])
+        named = (each for each in holding if not each.record.name.startswith(AUTOMATIC))
+        await self._etcd.in_batches(
+            (RETIRED.put(each.key, RETIRED_BY_PURGE) for each in named), [HEADS.exists(uid)]
+        )
         await self._etcd.in_batches(
             etcd.only_if([], [SNAPSHOTS.delete(each.key), LAST_JOBS.delete(each.key)]) for each in holding
         )
+        await self._etcd.in_batches(
+            etcd.only_if([BLOBS.unchanged(each)], [BLOBS.delete(each.key)]) for each in self._reach.frames
+        )
+
+    async def _erase_results(self) -> None:
+        """Each compares with what was searched: a job that has been kept since waits for the next step."""
+        jobs, reach = JobCatalog(self._etcd), self._reach
+        await jobs.erase(reach.results + reach.refusals, kept=False)
+        for job, (result, rest) in reach.kept.items():
+            if rest is None:
+                await jobs.erase([job], kept=True, when=[BLOBS.unchanged(result)])
+            else:
+                async with self._data.blobs.staged({result.key: rest}) as (in_time, named):
+                    await jobs.mark_unrepeatable(job, [BLOBS.unchanged(result), *in_time], named)
+
+    async def _rewrite(self, stamp: int) -> Rewritten:
+        """A wave of whole partitions. A file is written once, however many layouts list it."""
+        data, rewritten, turns = self._data, Rewritten(), defaultdict[str, asyncio.Lock](asyncio.Lock)
+        builds, through = Builds(data.context.peers, data.clock, data.replicas), self._stored.record.through
+
+        async def rewrite(found: Findings, index: int, old: Segment) -> None:
+            def order(name: str, targets: list[Target]) -> Erase:
+                return Erase(through, data.replicas.ref(old.file), name, stamp, targets)
+
+            partition, bulk = found.layout.partitions[index], [encode_table(found.files[old.file.name])]
+            file, built = await builds.run(
+                index, partition, ERASE, order, old.file.size, bulk, old.file.holders
+            )
+            rewritten[old.file.name] = Segment(file, built.versions, 0) if built.versions else None
+
+        async def rewrite_all(files: list[tuple[Findings, int, Segment]]) -> None:
+            for found, index, old in files:
+                try:
+                    async with turns[old.file.name]:
+                        if old.file.name not in rewritten:
+                            await rewrite(found, index, old)
+                except Error as error:
+                    log.warning("a purge of %s must wait: %s", self._stored.record.info.collection, error)
+
+        by_first_hash = defaultdict(list)
+        for found in self._reach.segments, *(each.segments for each in self._reach.backups):
+            for index, partition in enumerate(found.layout.partitions):
+                for old in found.to_rewrite(partition):
+                    by_first_hash[index / len(found.layout.partitions)].append((found, index, old))
+        work = []
+        for files in by_first_hash.values():
+            found, index, _ = files[0]
+            box = home_box(data.context.members, found.layout.partitions[index])
+            size = sum({old.file.name: old.file.size for *_, old in files}.values())
+            work.append((box, size, partial(rewrite_all, files)))
+        await in_waves(work, RATE, lanes=1)
+        return rewritten
+
+    async def _mend(self, backup: InBackup, rewritten: Rewritten, stamp: int) -> bool:
+        """Have the backup name what has been written again. True if that is anything."""
+        held, found, write = backup.held, backup.segments, partial(self._data.replicas.write, stamp=stamp)
+        mend, files = held.mend, dict[str, File | None]()
+        for name, rest in backup.blobs.items():
+            files[name] = None if rest is None else await write("blob", rest)
+        # The rows are live here, so a partition's versions go all at once, and its counts change with them.
+        partitions, changes, checksum = list(found.layout.partitions), Counter(mend.changes), mend.checksum
+        for index, old in enumerate(partitions):
+            if {each.file.name for each in found.to_rewrite(old)} <= rewritten.keys():
+                partitions[index] = _without(found, rewritten, old)
+                if traces := found.traces.get(index):
+                    partitions[index] = replace(
+                        partitions[index], rows=old.rows - sum(traces.changes.values())
+                    )
+                    changes.update(traces.changes)
+                    checksum = (checksum + traces.checksum) % MODULUS
+        if (layout := replace(found.layout, partitions=tuple(partitions))) != found.layout:
+            # A file from before a split is listed in both forms, until each of its parts has had its turn.
+            listed = {each.file.name for each, _ in layout.stored()}
+            files |= {
+                each.file.name: None for each, _ in found.layout.stored() if each.file.name not in listed
+            }
+            files |= {
+                each.file.name: each.file for each, _ in layout.stored() if each.file.name not in held.files
+            }
+            files[backup.layout] = await write("layout", records.encode(layout))
+            manifest = await write("manifest", records.encode(Manifest.of(layout)))
+            mend = replace(mend, manifest=manifest, changes=dict(changes), checksum=checksum)
+        if not files:
+            return False
+        mend = replace(mend, number=mend.number + 1, replaced=mend.replacing(files))
+        name, info = mend_name(held.backup, held.uid), self._stored.record.info
+        file = await write(mend_kind(held.backup, held.uid), records.encode(mend))
+        same = BLOBS.unchanged(held.mend_blob) if held.mend_blob else BLOBS.absent(name)
+        state = "collecting" if info.state == "waiting" else info.state
+        await self._note(
+            [same, BLOBS.exists(HOLDS + held.backup), floor_allows(stamp)],
+            [BLOBS.put(name, file)],
+            info=replace(info, state=state, backups=sorted({*info.backups, held.backup})[:MOST_NAMED]),
+            at=await self._data.clock.now(),
+        )
         return True
 
-    async def _rewrite(self, purge: Purge, collection: Collection, found: list[Found[Traces]]) -> None:
-        """Each partition's oldest segment with a trace: a tombstone must outlast what it hides."""
-        builds, done = Builds(self._context.peers, self._clock, self._replicas), []
+    async def _note(
+        self, when: Sequence[etcd.Compare] = (), also: Sequence[etcd.Op] = (), **facts: object
+    ) -> None:
+        stored, noted = self._stored, replace(self._stored.record, **facts)
+        outcome = await self._etcd.txn(
+            [PURGES.unchanged(stored), *when], [PURGES.put(stored.key, noted), *also]
+        )
+        if not outcome.succeeded:
+            raise Unavailable("its record, or a backup's, has changed meanwhile")
+        self._stored = replace(stored, record=noted, revision=outcome.revision)
 
-        async def rewrite(each: Found[Traces], at: int) -> None:
-            partition: Partition = each.partition
-            old, refs = partition.segments[at], [self._replicas.ref(s.file) for s in partition.segments]
 
-            def order(name: str, targets: list[Target]) -> Erase:
-                return Erase(
-                    through=purge.through, segments=refs, at=at, name=name, stamp=stamp, targets=targets
-                )
+def without(found: Findings, rewritten: Rewritten, layout: Layout) -> Layout:
+    """A later layout than the one that was searched, with as many of the rewritten segments as is safe."""
+    return replace(layout, partitions=tuple(_without(found, rewritten, each) for each in layout.partitions))
 
-            file, built = await builds.run(
-                each.index, partition, ERASE, order, old.file.size, [encode_table(each.wanted)]
-            )
-            output = (Segment(file, built.versions, old.first_epoch),) if built.versions else ()
-            done.append(Merged(each.index, (old,), output, None))
 
-        work = []
-        for each in found:
-            if (at := each.answer.oldest) is not None:
-                box, size = (
-                    home_box(self._context.members, each.partition),
-                    each.partition.segments[at].file.size,
-                )
-                work.append((box, size, partial(rewrite, each, at)))
-        async with self._clock.stamp() as stamp:
-            await in_waves(work, RATE, lanes=1)
-            await self._layouts.update(collection, partial(with_merged, done), stamp)
-
-    async def _erase_results(self, stored: Stored[Purge], stock: Stock) -> bool:
-        """Those whose snapshot is gone: nothing tells any more what they hold. True if there were any."""
-        snapshots = {snapshot.key async for snapshot in breathing(stock.snapshots)}
-        jobs = [
-            job.key
-            async for job in breathing(stock.jobs)
-            if job.record.collection_uid == stored.record.uid
-            and job.record.info.state in ("running", "done")
-            and job.record.snapshot_key not in snapshots
-        ]
-        if jobs:
-            if not stored.record.info.results:
-                await self._note(stored, results=len(jobs))
-            await JobCatalog(self._etcd).erase(jobs, _ERASED)
-        return bool(jobs)
-
-    async def _note(self, stored: Stored[Purge], **facts: object) -> None:
-        noted = replace(stored.record, info=replace(stored.record.info, **facts))
-        await self._etcd.txn([PURGES.unchanged(stored)], [PURGES.put(stored.key, noted)])
+def _without(found: Findings, rewritten: Rewritten, partition: Partition) -> Partition:
+    """From the oldest segment, up to one that may still hold the rows: a tombstone outlasts what it hides."""
+    segments, rest = [], list(partition.segments)
+    while rest and (rest[0].file.name in rewritten or rest[0].file.name in found.clean):
+        old = rest.pop(0)
+        if new := rewritten.get(old.file.name, old):
+            segments.append(replace(old, file=new.file, versions=new.versions))
+    return replace(partition, segments=(*segments, *rest))

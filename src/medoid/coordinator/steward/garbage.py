@@ -12,11 +12,10 @@ from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
-from medoid.protocol.files import REMOVE, Remove
+from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 
 _GRACE = 30.0
 _BACKED_UP_A_SECOND = 5_000  # files' records, on a busy machine
-_ANY_STAMP = 1 << 62  # another catalog's clock says nothing about ours
 
 
 def grace(files: int) -> float:
@@ -60,13 +59,13 @@ class Garbage:
             if held.answers and (names := [name for name, first in since.items() if now - first >= wait]):
                 due[node] = names
             await asyncio.sleep(0)
-        if due:
+        if due:  # another catalog's clock says nothing about ours, so its stamps do not count
             spared = set[str]().union(*(each.files for each in await self._held.read())) - listed
             await asyncio.gather(
                 *(
                     self._remove(node, {name for name in names if name.startswith(prefix)} - spared, floor)
                     for node, names in due.items()
-                    for prefix, floor in ((ours, listing.floor), (abandoned, _ANY_STAMP))
+                    for prefix, floor in ((ours, listing.floor), (abandoned, ANY_STAMP))
                 )
             )
 

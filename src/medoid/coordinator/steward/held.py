@@ -2,10 +2,13 @@
 
 from typing import NamedTuple
 
-from medoid.catalog.data import BLOBS
+from medoid.catalog import records
+from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.holds import HOLDS, decode_hold
+from medoid.catalog.holds import HOLDS, begun_at, decode_hold
+from medoid.catalog.mends import MENDS, Mend, mend_name
 from medoid.catalog.purges import UNHELD
+from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
 
 
@@ -15,6 +18,10 @@ class Held(NamedTuple):
     backup: str
     uid: str
     files: frozenset[str]
+    since: int
+    """The backup is of the catalog at this revision, or at a later one."""
+    mend: Mend
+    mend_blob: Stored[File] | None
 
 
 class HeldFiles:
@@ -22,15 +29,28 @@ class HeldFiles:
         self._etcd = store
         self._replicas = replicas
         self._holds: dict[str, dict[str, frozenset[str]]] = {}
+        self._mends: dict[str, Mend] = {}
 
     async def read(self) -> list[Held]:
+        # Before the holds: what has none then is of a released backup.
         unheld = {stored.key for stored in await UNHELD.scan(self._etcd)}
-        holds, held = {}, []
+        blobs = {stored.key: stored for stored in await BLOBS.scan(self._etcd, MENDS)}
+        holds, mends, held, released = {}, {}, [], set(unheld)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
             holds[file.name] = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
-            held += [Held(backup, uid, files) for uid, files in holds[file.name].items()]
-        self._holds = holds
-        keys = [f"{each.backup}/{each.uid}" for each in held]
-        await self._etcd.in_batches(map(UNHELD.delete, unheld.difference(keys)))  # of released backups
-        return [each for each, key in zip(held, keys, strict=True) if key not in unheld]
+            for uid, files in holds[file.name].items():
+                mend, since = Mend(backup=backup, uid=uid), min(stored.created, begun_at(backup))
+                if blob := blobs.pop(mend_name(backup, uid), None):
+                    name = blob.record.name
+                    mend = mends[name] = self._mends.get(name) or await read_mend(self._replicas, blob.record)
+                released.discard(key := f"{backup}/{uid}")
+                if key not in unheld:
+                    held.append(Held(backup, uid, mend.held(files) if blob else files, since, mend, blob))
+        self._holds, self._mends = holds, mends
+        await self._etcd.in_batches([*map(UNHELD.delete, released), *map(BLOBS.delete, blobs)])
+        return held
+
+
+async def read_mend(replicas: Replicas, file: File) -> Mend:
+    return records.decode(bytes(await replicas.read(file)), Mend)

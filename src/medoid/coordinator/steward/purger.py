@@ -3,16 +3,23 @@
 import logging
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.operations import some_of
-from medoid.catalog.data import BLOBS
-from medoid.catalog.etcd import Etcd
-from medoid.catalog.purges import PURGES, ids_name
+from medoid.api.purges import PurgeInfo
+from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
+from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
+from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
-from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purges import new_purge
 from medoid.coordinator.steward.erasure import Erasure
+from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.steward.reach import Look, uncleared
 from medoid.coordinator.steward.remnants import Remnants
+from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.upgrade import not_upgraded, require_upgraded
 from medoid.errors import Error, NotFound
 from medoid.rows.ipc import decode_table
 
@@ -22,31 +29,50 @@ _CACHED_BYTES = 256 << 20
 
 
 class Purger:
-    def __init__(
-        self, store: Etcd, replicas: Replicas, survey: Survey, erasure: Erasure, remnants: Remnants
-    ) -> None:
-        self._etcd = store
-        self._replicas = replicas
+    def __init__(self, data: Data, survey: Survey, held: HeldFiles, stocktaker: Stocktaker) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
         self._survey = survey
-        self._erasure = erasure
-        self._remnants = remnants
+        self._held = held
+        self._stocktaker = stocktaker
+        self._remnants = Remnants(data.context, survey)
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
+        self._clean: dict[str, set[str]] = {}
 
     async def run(self) -> bool:
         """True if some purge has work that need not wait."""
-        purges, busy = await PURGES.scan(self._etcd), False
+        purges, busy = sorted(await PURGES.scan(self._etcd), key=lambda stored: stored.created), False
+        self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
+        # A steward of an earlier release knows no mends, and would delete the files that they name.
+        if not purges or await not_upgraded(self._data.context, nodes=True):
+            return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
-        listing = await self._survey.take() if erased else None
+        listing, erasing = await self._survey.take() if erased else None, set()
         for stored in purges:
+            purge = stored.record
             try:
-                wanted = await self._wanted(stored.key)
-                if stored.record.info.state == "erasing":
-                    busy |= await self._erasure.step(stored, wanted)
+                if purge.info.state == "erasing":
+                    # One at a time, so that whatever has lost its snapshot is older than this purge.
+                    if purge.uid not in erasing:
+                        erasing.add(purge.uid)
+                        busy |= await self._erase(await self._bounded(stored))
+                    continue
+                stored = replace(stored, record=replace(purge, erased=purge.erased or stored.revision))
+                holds = await self._held.read()
+                if not purge.ids_file and uncleared(stored.record, holds) and await self._erase(stored):
+                    busy = True  # a backup that was being made meanwhile, or was out of reach
                 elif listing:
-                    await self._remnants.step(stored, wanted, listing)
+                    await self._remnants.step(stored, listing, holds)
             except Error as error:
-                log.warning("a purge of %s must wait: %s", stored.record.info.collection, error)
+                log.warning("a purge of %s must wait: %s", purge.info.collection, error)
         return busy
+
+    async def dry_run(self, collection: Collection, ids: pa.Array) -> PurgeInfo:
+        await require_upgraded(self._data.context, "a purge", nodes=True)
+        await self._data.sealer.seal(collection)
+        purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
+        reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, await self._held.read())
+        return reach.told(replace(purge.info, state="dry-run"))
 
     async def notes(self) -> list[str]:
         infos = [stored.record.info for stored in await PURGES.scan(self._etcd)]
@@ -55,10 +81,27 @@ class Purger:
         collections = sorted({info.collection for info in infos})
         return [f"{len(infos):,} purges are unfinished, of {some_of(collections)}: {infos[0].explained()}"]
 
-    async def _wanted(self, key: str) -> pa.Table:
-        async def read() -> pa.Table:
-            if (stored := await BLOBS.get(self._etcd, ids_name(key))) is None:
-                raise NotFound("another steward has finished it")
-            return decode_table(await self._replicas.read(stored.record))
+    async def _bounded(self, stored: Stored[Purge]) -> Stored[Purge]:
+        """The record once its delete is sealed, which it is by the time that its rows have been counted."""
+        purge = stored.record
+        if not purge.is_uncounted:
+            return stored
+        known = await COLLECTIONS.get(self._etcd, purge.info.collection)
+        if is_there := known is not None and known.record.uid == purge.uid:
+            await self._data.sealer.seal(known.record)
+        if (now := await PURGES.get(self._etcd, stored.key)) is None:
+            raise NotFound("another steward has finished it")
+        if is_there or now.record.bounded:
+            return now
+        return replace(now, record=replace(now.record, through=EVERY_EPOCH))  # nothing followed the delete
 
-        return await self._ids.get(key, read)
+    async def _erase(self, stored: Stored[Purge]) -> bool:
+        async def read() -> pa.Table:
+            if (blob := await BLOBS.get(self._etcd, ids_name(stored.key))) is None:
+                raise NotFound("another steward has finished it")
+            return decode_table(await self._data.replicas.read(blob.record))
+
+        look = Look(self._data, stored.record, await self._ids.get(stored.key, read), self._clean[stored.key])
+        return await Erasure(
+            self._data, stored, await look.take(self._stocktaker, await self._held.read())
+        ).step()

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -21,6 +20,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.whereabouts import identify
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves, pace
@@ -28,7 +28,7 @@ from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.fetching import deadline
-from medoid.protocol.files import COPY, IDENTIFY, Copy
+from medoid.protocol.files import COPY, Copy
 
 log = logging.getLogger(__name__)
 
@@ -186,14 +186,13 @@ class Repair:
     async def _copy_held(self, file: File, nodes: Sequence[str], stamp: int) -> bool:
         """A restore finds a file by its name on any node, so there is nothing to record."""
         survey, start = self._survey, time.monotonic()
-        source = survey.nodes[random.choice([name for name in file.holders if survey.has(name, file)])]
         try:
-            size, digest = await self._context.peers.call(source.url, IDENTIFY, file.name)
+            found = await identify(self._context, file.name, [n for n in file.holders if survey.has(n, file)])
         except Error as error:
-            log.warning("%s cannot identify %s: %s", source.name, file.name, error)
+            log.warning("%s", error)
             return False
-        copied = await self._copy(replace(file, size=size, digest=digest), nodes, stamp)
-        await pace(start, size, _RATE, _LANES)  # the wave did not know its size
+        copied = await self._copy(replace(found, holders=file.holders), nodes, stamp)
+        await pace(start, found.size, _RATE, _LANES)  # the wave did not know its size
         return copied is not None
 
     async def _commit(self, stored: Stored, file: File, stamp: int) -> None:

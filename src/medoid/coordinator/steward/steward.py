@@ -14,14 +14,12 @@ from medoid.catalog.tables import Mirror, Table
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
-from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.purger import Purger
-from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
@@ -53,9 +51,8 @@ class Steward:
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
-        erasure = Erasure(context, clock, replicas, layouts, self._stocktaker, self._expiry)
         survey = Survey(context, clock, layouts, blobs, held=None)
-        self._purger = Purger(context.etcd, replicas, survey, erasure, Remnants(context, survey, held))
+        self.purger = Purger(data, survey, held, self._stocktaker)
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -74,7 +71,7 @@ class Steward:
     async def health(self) -> Health:
         async with self._health_lock:
             health = await check_health(self._context.etcd, self._health_survey, await self._clock.now())
-        health.notes += await self._purger.notes()
+        health.notes += await self.purger.notes()
         return health
 
     async def _tick(self) -> None:
@@ -137,7 +134,7 @@ class Steward:
 
     async def _purge(self) -> None:
         start = time.monotonic()
-        if self.elected and not await self._purger.run():
+        if self.elected and not await self.purger.run():
             await asyncio.sleep(_rest_since(start, 1))
 
     async def _forget_dropped(self) -> None:

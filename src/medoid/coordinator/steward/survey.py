@@ -154,8 +154,7 @@ class Survey:
         async for name, hold in breathing(needed_by.items()):
             nodes = holders[name]
             safe = {node.machine for node in nodes if node.name in self._shown and not node.draining}
-            # A node of release 0.1.0 cannot say what a file's digest is, so nothing can be copied from it.
-            if len(safe) < COPIES and (not nodes or any(node.algorithm > 1 for node in nodes)):
+            if len(safe) < COPIES:
                 exposed.append(Listed(File(name, 0, "", tuple(node.name for node in nodes)), hold))
         return exposed
 

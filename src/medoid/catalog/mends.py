@@ -1,0 +1,53 @@
+"""What purges have taken out of one collection of a backup.
+
+A backup is a file off the cluster, and cannot be changed. So a purge writes the files that it names again,
+and leaves a *mend* on the nodes. A restore, which has no catalog, finds that by its file's name.
+"""
+
+from typing import ClassVar
+
+import msgspec
+
+from medoid.catalog.data import File
+from medoid.catalog.layout import digest_of
+
+MENDS = "mends/"  # blobs, followed by backup/uid
+
+
+class Mend(msgspec.Struct, frozen=True, kw_only=True):
+    least_format: ClassVar[int] = 3
+
+    backup: str
+    uid: str
+    number: int = 0
+    """Each takes in the one before, and is right by itself."""
+    replaced: dict[str, File | None] = {}
+    """By the backup's name for it, what stands for a layout, a segment or a kept job's file."""
+    manifest: File | None = None
+    """Of the new layout."""
+    changes: dict[int, int] = {}
+    """By how much each epoch changed the number of live rows that have been taken out."""
+    checksum: int = 0
+    """The total of their checksums, for those that were live in the backup."""
+
+    def held(self, names: frozenset[str]) -> frozenset[str]:
+        """The files that the backup needs now, from those that it names."""
+        new = filter(None, [*self.replaced.values(), self.manifest])
+        return names.difference(self.replaced).union(file.name for file in new)
+
+    def replacing(self, files: dict[str, File | None]) -> dict[str, File | None]:
+        """`replaced`, once some of the files that the backup needs now are replaced too."""
+        origins = {file.name: name for name, file in self.replaced.items() if file}
+        return self.replaced | {origins.get(name, name): file for name, file in files.items()}
+
+    def removed_at(self, epoch: float) -> int:
+        return sum(change for when, change in self.changes.items() if when <= epoch)
+
+
+def mend_name(backup: str, uid: str) -> str:
+    return f"{MENDS}{backup}/{uid}"
+
+
+def mend_kind(backup: str, uid: str) -> str:
+    """The middle of its file's name."""
+    return "mend" + digest_of(backup, uid)[:16]

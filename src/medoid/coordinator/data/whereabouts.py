@@ -1,0 +1,56 @@
+"""Finding files of which only the names are known, such as a backup's."""
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from medoid.catalog.data import File
+from medoid.catalog.layout import Layout
+from medoid.coordinator.context import Context
+from medoid.errors import Error, Unavailable
+from medoid.protocol.files import IDENTIFY, INVENTORY
+
+
+class Whereabouts(dict[str, tuple[str, ...]]):
+    """For each file's name, the nodes that have just shown it."""
+
+    def moved(self, file: File) -> File:
+        return replace(file, holders=self.get(file.name, file.holders))
+
+    def moved_layout(self, layout: Layout) -> Layout:
+        partitions = (
+            replace(p, segments=tuple(replace(s, file=self.moved(s.file)) for s in p.segments))
+            for p in layout.partitions
+        )
+        return replace(layout, partitions=tuple(partitions))
+
+
+async def whereabouts(context: Context) -> Whereabouts:
+    holders = defaultdict(list)
+
+    async def ask(node: str, url: str) -> None:
+        with contextlib.suppress(Error):
+            for name in (await context.peers.call(url, INVENTORY, "")).added:
+                holders[name].append(node)
+
+    await context.members.refresh()
+    await asyncio.gather(*(ask(node.name, node.url) for node in context.members.nodes.values()))
+    return Whereabouts((name, tuple(nodes)) for name, nodes in holders.items())
+
+
+async def identify(context: Context, name: str, holders: Sequence[str]) -> File:
+    """The file as most of its holders have it: one of them may hold another sound file under this name."""
+    said = {}
+
+    async def ask(node: str) -> None:
+        with contextlib.suppress(Error, KeyError):
+            said[node] = await context.peers.call(context.members.nodes[node].url, IDENTIFY, name)
+
+    await asyncio.gather(*map(ask, holders))
+    votes = Counter(said.values()).most_common(2)
+    if not votes or (votes[1:] and votes[0][1] == votes[1][1]):
+        raise Unavailable(f"file {name} has no copy within reach, or its copies differ")
+    return File(name, *votes[0][0], tuple(holders))

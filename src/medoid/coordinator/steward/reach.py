@@ -1,0 +1,217 @@
+"""What a purge has left to do. A dry run reports it, and each step of a real one starts from it.
+
+Looking changes nothing, and nothing is concluded from anything else: each layout and each result is searched.
+"""
+
+import logging
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from medoid.api.collections import AUTOMATIC
+from medoid.api.jobs import RESULT_KEY, Result
+from medoid.api.purges import MOST_NAMED, PurgeInfo
+from medoid.api.results import picks_alone
+from medoid.catalog import records
+from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
+from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.jobs import ERASED, job_blob
+from medoid.catalog.layout import FRAMES, Layout, frame_name
+from medoid.catalog.purges import Purge
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.search import Findings, live_at
+from medoid.coordinator.data.whereabouts import Whereabouts, identify, whereabouts
+from medoid.coordinator.steward.held import Held
+from medoid.coordinator.steward.stock import Stock, Stocktaker
+from medoid.errors import Error, Unavailable
+from medoid.net.loops import breathing
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import ID
+
+log = logging.getLogger(__name__)
+
+
+class InBackup(NamedTuple):
+    held: Held
+    layout: str
+    """The name of its file, if the collection has one."""
+    segments: Findings
+    blobs: dict[str, pa.Buffer | None]
+    """By name, the kept jobs' files that must be replaced, or go."""
+
+    @property
+    def is_clear(self) -> bool:
+        return not (self.segments.files or self.blobs)
+
+
+@dataclass
+class Reach:
+    matched: np.ndarray
+    """For each ID, whether it was found."""
+    collection: Collection | None = None
+    segments: Findings = field(default_factory=Findings)
+    snapshots: list[Stored[SnapshotRecord]] = field(default_factory=list)
+    frames: list[Stored[File]] = field(default_factory=list)
+    results: list[str] = field(default_factory=list)
+    """The jobs that lose theirs."""
+    refusals: list[str] = field(default_factory=list)
+    """Jobs that have only a reason, which may quote a row."""
+    kept: dict[str, tuple[Stored[File], pa.Buffer | None]] = field(default_factory=dict)
+    """For each kept job that must change, its result, and what may stay of that."""
+    backups: list[InBackup] = field(default_factory=list)
+    unsearched: list[str] = field(default_factory=list)
+    """Other backups that may hold the rows."""
+
+    @property
+    def in_catalog(self) -> bool:
+        """Whether the catalog still lists anything with the rows."""
+        return any([self.segments.files, self.snapshots, self.frames, self.results, self.refusals, self.kept])
+
+    def told(self, info: PurgeInfo) -> PurgeInfo:
+        names = [each.record.name for each in self.snapshots]
+        erased = [job for job, (_, rest) in self.kept.items() if rest is None]
+        lists = {
+            "named": [name for name in names if not name.startswith(AUTOMATIC)],
+            "kept_erased": erased,
+            "kept_unrepeatable": self.kept.keys() - erased,
+            "backups": [each.held.backup for each in self.backups if not each.is_clear],
+            "waits_for_backups": self.unsearched,
+        }
+        return replace(
+            info,
+            matched=int(self.matched.sum()),
+            snapshots=len(names),
+            results=len(self.results) + len(erased),
+            **{name: sorted(found)[:MOST_NAMED] for name, found in lists.items()},
+        )
+
+
+def uncleared(purge: Purge, holds: list[Held]) -> list[Held]:
+    """The collection's parts of the backups that are not known to be without the rows."""
+    return [
+        each
+        for each in holds
+        if each.uid == purge.uid
+        and each.backup not in purge.cleared
+        and (not purge.erased or each.since <= purge.erased)
+    ]
+
+
+class Look:
+    """One look at what a purge reaches. `clean` has files that are known to lack the rows, and gains more."""
+
+    def __init__(self, data: Data, purge: Purge, wanted: pa.Table, clean: set[str]) -> None:
+        self._data = data
+        self._purge = purge
+        self._wanted = wanted
+        self._clean = clean
+        self._reach = Reach(np.zeros(len(wanted), bool))
+        self._staying: dict[str, str] = {}
+        """The digest of each snapshot that stays."""
+
+    async def take(self, stocktaker: Stocktaker, holds: list[Held]) -> Reach:
+        """Call it once the delete is sealed: a snapshot that is made later holds none of the rows."""
+        purge, reach, data = self._purge, self._reach, self._data
+        known = await COLLECTIONS.get(data.context.etcd, purge.info.collection)
+        if known and known.record.uid == purge.uid and not purge.erased:
+            reach.collection = known.record
+            head = await data.layouts.head(known.record)
+            reach.segments = await self._search(await data.layouts.load(purge.uid, head.record))
+        await self._in_stock(await stocktaker.take())
+        reach.unsearched = [each.backup for each in holds if each.uid == UNKNOWN]
+        if own := uncleared(purge, holds):
+            places = await whereabouts(data.context)
+            for each in own:
+                try:
+                    reach.backups.append(await self._in_backup(each, places))
+                except Error as error:
+                    log.warning("backup %s cannot be searched for a purge: %s", each.backup, error)
+                    reach.unsearched.append(each.backup)
+        return reach
+
+    async def _search(self, layout: Layout) -> Findings:
+        found = await self._data.search.trace(layout, self._wanted, self._purge.through, self._clean)
+        self._reach.matched[found.matched] = True
+        return found
+
+    async def _in_stock(self, stock: Stock) -> None:
+        reach, uid = self._reach, self._purge.uid
+        own = [each async for each in breathing(stock.snapshots) if each.key.startswith(uid)]
+        counts = live_at(reach.segments.changes(), [each.record.epoch for each in own])
+        reach.snapshots = [own[at] for at in np.flatnonzero(counts)]
+        # The stock has its jobs from after its snapshots. With these, no job's is missed for being new.
+        going = {each.key for each in reach.snapshots}
+        staying = [each.record for each in await self._data.snapshots.stored(uid) if each.key not in going]
+        self._staying = {each.name: each.digest for each in staying}
+        frames = {frame_name(uid, each.frame) for each in staying}
+        frames |= {f"frames/{uid}/{each.epoch}" for each in staying}  # as release 0.1.0 named them
+        blobs, innocent = {blob.key: blob async for blob in breathing(stock.blobs)}, set()
+        async for stored in breathing(stock.jobs):
+            job, info = stored.key, stored.record.info
+            if stored.record.collection_uid != uid:
+                continue
+            if info.snapshot in self._staying:
+                innocent.add(job_blob(info, ""))
+            elif self._purge.erased or info.state == "cancelled" or info.failure == ERASED:
+                continue
+            elif not info.kept:
+                (reach.refusals if info.state == "refused" else reach.results).append(job)
+            elif result := blobs.get(job_blob(info, "result")):
+                for rest in (await self._in_blob(result.record)).values():
+                    reach.kept[job] = result, rest
+            else:  # it has ended since the blobs were read
+                raise Unavailable(f"the result of job {job} has yet to be searched")
+        async for key, blob in breathing(blobs.items()):
+            folder = key.rpartition("/")[0]
+            if folder + "/" in innocent:
+                self._clean.add(blob.record.name)
+            elif key.startswith((FRAMES + uid, f"frames/{uid}")) and frames.isdisjoint((key, folder)):
+                reach.frames += [] if self._purge.erased else [blob]
+
+    async def _in_backup(self, held: Held, places: Whereabouts) -> InBackup:
+        """A hold has only names, so the digests of its layout and blobs are those of most of their copies."""
+        context, layout, found = self._data.context, "", Findings()
+        blobs: dict[str, pa.Buffer | None] = {}
+        for name in sorted(held.files - self._clean):
+            if "-blob-" in name:
+                blobs |= await self._in_blob(await identify(context, name, places.get(name, ())))
+            elif "-layout-" in name:
+                file = await identify(context, layout := name, places.get(name, ()))
+                content = await self._data.replicas.read(file)
+                found = await self._search(places.moved_layout(_layout_of(held, content)))
+        return InBackup(held, layout, found, blobs)
+
+    async def _in_blob(self, file: File) -> dict[str, pa.Buffer | None]:
+        """Nothing, if a job's file may stay as it is. Else, under its name, what may stay of it."""
+        if file.name in self._clean:
+            return {}
+        content = await self._data.replicas.read(file)
+        if bytes(content[:1]) != b"{":  # which is a request, and has only its user's words
+            table = decode_table(content)
+            stored = (table.schema.metadata or {}).get(RESULT_KEY)
+            result = stored and msgspec.json.decode(stored, type=Result)
+            if not result or self._staying.get(result.snapshot) != result.snapshot_digest:
+                named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
+                if named.any():
+                    self._reach.matched |= named
+                    return {file.name: None}
+                if result and result.repeatable:
+                    return {file.name: encode_table(picks_alone(table))}
+        self._clean.add(file.name)
+        return {}
+
+
+def _layout_of(held: Held, content: memoryview) -> Layout:
+    try:
+        layout = records.decode(bytes(content), Layout)
+        if {each.file.name for each, _ in layout.stored()} == {n for n in held.files if "-segment-" in n}:
+            return layout
+    except ValueError:
+        pass
+    raise Unavailable("another file has taken the place of its layout")
