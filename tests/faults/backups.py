@@ -41,12 +41,14 @@ class Backups(threading.Thread):
     def restore(self):
         """The restored rows go into the history as a snapshot that was taken during the backup."""
         rig, workload, (backup, file, snapshots) = self._rig, self._workload, self._last
+        workload.eraser.search([])  # an unfinished purge is lost with the catalog
         rig.kill(rig.seats())
         for seat in rig.seats("etcd"):
             shutil.rmtree(seat.data)
         rig.start(rig.seats())
         rig.wait_healthy(only_up=True)
-        rig.run("catalog", "restore", file, "--with-tokens", "--skip-lost")  # purges have broken a part
+        rig.run("catalog", "restore", file, "--with-tokens")
+        workload.eraser.check_restored()
         rng = random.Random(workload.seed)
         for shape in workload.shapes:
             user = workload.user(shape)

@@ -22,7 +22,7 @@ class Eraser:
         self._recorder, self._shape, self._user = workload.recorder, shape, workload.user(shape)
         # A write that was given up could rightly land after a purge, so none is.
         self._user.client._transport.patience = JOB_LIMIT
-        self._clean = None
+        self._workload, self._clean = workload, None
         self._purges, self._vectors = [], set()
 
     def prepare(self):
@@ -36,16 +36,23 @@ class Eraser:
             written = self._shape.make(PURGED, until_done(lambda: user.insert(PURGED))["op"])
             self._vectors.update(map(bytes, _unique(self._shape, written)))
             holding = self._snapshot()
-        job = until_done(lambda: user.job(draw_request(rng, self._shape), holding))["job"]
+        result = until_done(lambda: user.job(draw_request(rng, self._shape), holding))
+        job, picked = result["job"], set(result["ids"]) & set(self._shape.ids(PURGED))
         with self._operation("keep", job=job):
             user.client.job(job).keep()
         self._purge(rng)
         with self._operation("purged", snapshot=holding, job=job) as reply:
             calls = {
                 "snapshot": lambda: user.collection.describe(holding),
-                "result": lambda: user.client.job(job).wait(),
+                "assignments": lambda: list(user.client.job(job).assignments()),
             }
+            calls |= {"result": lambda: user.client.job(job).wait()} if picked else {}
             reply["remains"] = [name for name, call in calls.items() if _answers(call)]
+        if not picked:
+            expected = [result["ids"], result["gains"], False]
+            user.expect(
+                "a kept result with no purged pick stays, and is marked", expected, lambda: self._kept(job)
+            )
         if self._clean:  # it never held them, so it must be as it was
             until_done(lambda: user.export(self._clean))
             user.delete_snapshot(self._clean)
@@ -60,6 +67,22 @@ class Eraser:
             while (remains := self._unfinished() or self._holders(folders)) and time.monotonic() < deadline:
                 time.sleep(1)
             reply["remains"] = remains
+
+    def check_restored(self):
+        """Each life has ended in a purge, so whenever the backup was made, it has just the other rows."""
+        user = self._workload.user(self._shape)
+
+        def numbers():
+            pieces = user.collection.read_rows(user.collection.snapshot().name)
+            return sorted(
+                self._shape.numbers([one for rows in pieces for one in rows["$id"].to_pylist()]).tolist()
+            )
+
+        user.expect("a restore lacks the purged rows, and no others", list(range(PERMANENT)), numbers)
+
+    def _kept(self, job):
+        result = self._user.client.job(job).wait()
+        return [result.ids, result.gains, result.repeatable]
 
     def _operation(self, kind, **fields):
         return self._recorder.operation(kind, collection=self._shape.name, **fields)
@@ -78,15 +101,18 @@ class Eraser:
             )
             self._purges.append(reply.purges[0].purge)
         deadline = time.monotonic() + JOB_LIMIT
-        while self._state(self._purges[-1]) == "erasing" and time.monotonic() < deadline:
+        while self._info(self._purges[-1]).state == "erasing" and time.monotonic() < deadline:
             self._user.insert(rng.sample(range(PERMANENT), 5))
             time.sleep(0.5)
+        self._user.expect(
+            "a purge counts its rows", len(PURGED), lambda: self._info(self._purges[-1]).matched
+        )
 
-    def _state(self, purge):
-        return self._user.collection._call("GET", "purges", purge, reply=PurgeInfo).state
+    def _info(self, purge):
+        return self._user.collection._call("GET", "purges", purge, reply=PurgeInfo)
 
     def _unfinished(self):
-        self._purges = [purge for purge in self._purges if self._state(purge) != "done"]
+        self._purges = [purge for purge in self._purges if self._info(purge).state != "done"]
         return [f"the unfinished purge {purge}" for purge in self._purges]
 
     def _holders(self, folders):
