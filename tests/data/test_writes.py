@@ -132,8 +132,11 @@ def test_an_import_resumes_and_its_highest_part_wins_in_any_order(cluster):
 
     resumed = points.call("POST", "/imports", {"fingerprint": "f"})
     assert (resumed["import_id"], resumed["parts"], resumed["rows"]) == (begun, [7], 19_911)
-    points.send([1], points.vectors(1), import_id=begun, part=7)
-    points.send([95, 600], points.vectors(2), import_id=begun, part=3)
+    with pytest.raises(Conflict, match="other rows"):
+        points.send([1], points.vectors(1), import_id=begun, part=7)
+    vectors = points.vectors(2)
+    for _ in range(2):
+        points.send([95, 600], vectors, import_id=begun, part=3)
     points.insert([601], import_id=begun, part=9)
     points.send([601], points.vectors(1), import_id=begun, part=8)
     done = points.call("POST", f"/imports/{begun}/finish")

@@ -37,6 +37,8 @@ AUTOMATIC = "auto-"
 PART_WAITS = 30.0
 """Seconds for which a part of an import may wait for the sealing of earlier ones."""
 MAX_DELETE = 1_000_000
+MAX_CLAIMS = 10_000
+EVERY_FILE = ""
 _SOURCE_LENGTH = 1024
 _DIGESTED = "sha256:"
 
@@ -97,8 +99,9 @@ class Write(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     window, the write is refused. Without a ticket, a retry that late counts as a new write."""
     import_id: RequestId | None = None
     part: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)] | None = None
-    """With `import_id`, in place of a request ID and ticket. Each part lands once. Where parts share an ID
-    the highest part wins, in whatever order they arrive."""
+    """With `import_id`, in place of a ticket. Each part lands once, and is refused if it comes again with
+    other rows. A `request_id` then names the rows, in place of the body's bytes. Where parts share an ID the
+    highest part wins, in whatever order they arrive."""
     id_column: str | None = None
     vector_column: str | None = None
     """For an Arrow body whose columns leave a doubt."""
@@ -165,11 +168,21 @@ class Export(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Only this partition's rows."""
 
 
-class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An import's IDs are PREFIX/FILE/ROW. It is refused if an earlier one made them from other content."""
+
+    prefix: str
+    files: Annotated[dict[str, RequestId], msgspec.Meta(max_length=MAX_CLAIMS)]
+    """A digest of each file's content, by its name. The empty name stands for every name."""
+    replace: bool = False
+
+
+class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     fingerprint: Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
     """Identifies the input. An unfinished import with the same fingerprint is resumed."""
     source: Annotated[str, msgspec.Meta(max_length=_SOURCE_LENGTH)] = ""
     """A description for people. The user, password and query of any URL in it are dropped."""
+    made_ids: MadeIds | None = None
 
     def __post_init__(self) -> None:
         hide_credentials(self)
@@ -186,6 +199,8 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Rows written so far, by this run and earlier ones."""
     parts: list[int] = []
     """The parts that are committed and need not be sent again."""
+    request_ids: dict[int, str] = {}
+    """Of those parts that had one, in the reply to a beginning. They show whether the input is the same."""
     replaced: int | None = None
     """Once finished: how many of its rows had an ID that was there already."""
 

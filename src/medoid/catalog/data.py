@@ -114,6 +114,8 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     started: float
     rows: int = 0
     replaced: int | None = None
+    claim: str | None = None
+    """Its key in ID_CLAIMS."""
 
 
 COLLECTIONS = Table("collections/", Collection)  # name
@@ -134,6 +136,8 @@ IMPORTS = Table("imports/", Import)  # uid/import
 PARTS = Table("parts/", Receipt)  # uid/import/part
 FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
 IMPORT_ENDS = Table("import-ends/", str)  # uid/; the last to end, whose revision stops a late "begin"
+# uid/prefix/import number; the content of each file that IDs were made from. Prefixes and names are digests.
+ID_CLAIMS = Table("id-claims/", dict[str, str])
 BLOBS = Table("blobs/", File)  # logical name
 
 BY_UID = (
@@ -147,6 +151,7 @@ BY_UID = (
     PARTS,
     FINISHED_IMPORTS,
     IMPORT_ENDS,
+    ID_CLAIMS,
 )
 
 

@@ -22,6 +22,7 @@ _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a termin
 @click.argument("collection")
 @click.argument("paths", nargs=-1, required=True, metavar="PATH...")
 @options.reading
+@click.option("--replace", is_flag=True, help="With --id-from-path: replace earlier files of the same names.")
 @options.placing
 @options.as_json
 def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: Any) -> None:

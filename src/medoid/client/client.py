@@ -121,9 +121,18 @@ class Client:
         return found
 
     def import_files(
-        self, name: str, paths: Paths, *, progress: Progress | None = None, **options: Unpack[FileOptions]
+        self,
+        name: str,
+        paths: Paths,
+        *,
+        replace: bool = False,
+        progress: Progress | None = None,
+        **options: Unpack[FileOptions],
     ) -> Imported:
-        """Load files or folders into a collection, which is created if need be. Run it again to resume."""
+        """Load files or folders into a collection, which is created if need be. Run it again to resume.
+
+        With `id_from_path`, a file may take the IDs of another of its name only if `replace` is true.
+        """
         paths = path_list(paths)
         collection = self._find(name)
         source = open_files(paths, options, collection.schema if collection else None)
@@ -143,7 +152,11 @@ class Client:
         def feed(index: int) -> Iterator[Part]:
             return ((batch.rows, batch.skipped) for batch in source.batches(index))
 
-        begin = BeginImport(fingerprint=source.fingerprint, source=_describe_input(paths, options))
+        begin = BeginImport(
+            fingerprint=source.fingerprint,
+            source=_describe_input(paths, options),
+            made_ids=source.made_ids(replace),
+        )
         feeds = [partial(feed, index) for index in range(len(source.files))]
         done = Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
         done.ignored_columns = source.ignored_columns

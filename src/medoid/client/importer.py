@@ -1,6 +1,7 @@
 """Sends a large input as the numbered parts of one import, over all coordinators at once.
 
 The cluster remembers which parts have landed, so the same input, sent again, carries on where it stopped.
+Each part is named by a digest of its rows, so that other rows are never taken for those that have landed.
 """
 
 import socket
@@ -10,14 +11,18 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+import numpy as np
 import pyarrow as pa
 
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
 from medoid.client.window import Window
-from medoid.errors import HIDDEN, BadRequest
+from medoid.errors import HIDDEN, BadRequest, Conflict, Error
 from medoid.rows.checks import BadRow
+from medoid.rows.digest import checksums, total
+from medoid.rows.placement import hash_ids
+from medoid.rows.schema import HASH, ID
 
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
@@ -58,7 +63,9 @@ class Import:
         self._collection = collection
         # Loading machines may keep different shares under one path, and must not close each other's imports.
         source = f"{begin.source} (on {socket.gethostname()})"
-        self._info = collection.begin_import(BeginImport(fingerprint=begin.fingerprint, source=source))
+        self._info = collection.begin_import(
+            BeginImport(fingerprint=begin.fingerprint, source=source, made_ids=begin.made_ids)
+        )
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._window = Window(self._senders)
@@ -70,6 +77,8 @@ class Import:
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
         self._send_all(feeds)
+        if not self._failures and (read := self._state.rows + len(self._state.skipped)) != expected_rows:
+            self._failures.append(Error(f"only {read:,} of the {expected_rows:,} rows were read"))
         if self._failures:
             raise self._explained(self._failures[0])
         self._state.replaced = self._collection.finish_import(self._info.import_id).replaced or 0
@@ -105,6 +114,12 @@ class Import:
             for part, (rows, skipped) in enumerate(() if self._failures else feed(), first_part):
                 with self._lock:
                     self._state.skipped += skipped
+                if (landed := self._info.request_ids.get(part)) and landed != _name_of(rows):
+                    raise Conflict(
+                        "an unfinished import has written other rows from files of the same names, sizes and "
+                        "times. If it is another machine's, `touch` these files; if they have changed, "
+                        "abandon it"
+                    )
                 if part in self._landed or not len(rows):
                     self._count(len(rows), resumed=len(rows))
                     continue
@@ -113,16 +128,17 @@ class Import:
                     return self._window.leave()
                 self._wrote = True
                 senders.submit(self._send, part, rows)
-        except Exception as error:
+        except BaseException as error:  # the pool would swallow even an exit from `progress`
             self._failures.append(error)
 
     def _send(self, part: int, rows: pa.Table) -> None:
         try:
-            query, began = {"import_id": self._info.import_id, "part": part}, time.monotonic()
+            query = {"import_id": self._info.import_id, "part": part, "request_id": _name_of(rows)}
+            began = time.monotonic()
             self._collection.send_rows(rows, query, self._transport.patience * PATIENCE_FACTOR)
             self._window.answered(rows.nbytes, time.monotonic() - began)
             self._count(len(rows), sent=rows.nbytes)
-        except Exception as error:
+        except BaseException as error:
             self._failures.append(error)
         finally:
             self._window.leave()
@@ -143,3 +159,9 @@ class Import:
                 f"import {self._info.import_id} is unfinished: run it again to complete it, or abandon it"
             )
         return failure
+
+
+def _name_of(rows: pa.Table) -> str:
+    """Unlike the bytes that are sent, it does not depend on how a library has laid the rows out."""
+    sums = (checksums(pa.table(some).append_column(HASH, [hash_ids(some[ID])])) for some in rows.to_batches())
+    return f"{total(np.concatenate([np.zeros(0, np.uint64), *sums])):016x}"

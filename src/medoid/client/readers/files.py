@@ -18,12 +18,14 @@ from typing import Any, NamedTuple
 from urllib.parse import unquote
 
 import pyarrow as pa
+import xxhash
 
 from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
 
 _HEAD_BYTES = 512
+_SAMPLES, _SAMPLE_BYTES = 32, 1 << 13
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
 _VERSION_KEYS = (
@@ -88,6 +90,25 @@ class File:
     @cached_property
     def head(self) -> bytes:
         return self.first(_HEAD_BYTES)
+
+    @cached_property
+    def content(self) -> str:
+        """Tells other files of this name apart, from pieces all over it: hashing all would read it twice."""
+        digest = xxhash.xxh3_64(b"%d" % self.size)
+        if not self.is_local:  # a URL means the same on every machine, unless a part of it is hidden
+            digest.update(f"{self.name}{self.changed}".encode(errors="replace"))
+            digest.update(self.first(1 << 16) if HIDDEN in self.name else b"")
+            return digest.hexdigest()
+        last = max(self.size - _SAMPLE_BYTES, 0)
+        with reading(self.name), self.open() as source:
+            for start in [*range(0, last, max(last // _SAMPLES, _SAMPLE_BYTES)), last]:
+                digest.update(source.read_at(_SAMPLE_BYTES, start))
+        return digest.hexdigest()
+
+    @property
+    def key(self) -> tuple[int, str]:
+        """The same for one file, however it was named. A path leaves out the protocol, host or archive."""
+        return id(self.filesystem), self.path
 
     def first(self, size: int) -> bytes:
         with reading(self.name), self.open() as source:

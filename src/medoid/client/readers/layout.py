@@ -35,9 +35,9 @@ class Layout:
             vectors = arrays or tables
             lists, tables, in_folder = self._expand(metadata, is_metadata=True)
             tables += lists
-            taken = {table.path for table in tables}
+            taken = {table.key for table in tables}
             arrays, spare_allowed = (
-                [file for file in vectors if file.path not in taken],
+                [file for file in vectors if file.key not in taken],
                 in_folder and not any_folder,
             )
         elif arrays and not tables:
@@ -87,7 +87,7 @@ class Layout:
 
 
 def _once(files: list[File]) -> list[File]:
-    return list({file.path: file for file in files}.values())
+    return list({file.key: file for file in files}.values())
 
 
 def _siblings(arrays: list[File]) -> list[File]:

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
+from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.client.readers import account, common_schema
 from medoid.client.readers.files import File, PathLike, reading, shown
 from medoid.client.readers.layout import Layout
@@ -29,7 +30,7 @@ from medoid.rows.vector_shapes import doubts
 BATCH_BYTES = 1 << 24
 
 _THREADS = 8
-_READING = 2  # raised when the same files come to give other batches
+_READING = 3  # raised when the same files come to give other batches
 _log = logging.getLogger(__name__)
 
 
@@ -123,17 +124,21 @@ class Source:
 
     @property
     def fingerprint(self) -> str:
-        """Changes when the files or the options do."""
+        """Changes when the files, the options or the batches do."""
         files = [reader.file for shard in self.files for reader in shard.readers]
-        # Credentials come and go, so a URL that has some is told from others by how its file starts.
-        facts = [
-            (name.encode(errors="replace"), file.size, file.changed, start)
-            for file in files
-            for name in [shown(file.path)]
-            for start in [name != file.path and xxhash.xxh3_128_hexdigest(file.first(1 << 16))]
-        ]
+        with ThreadPoolExecutor(_THREADS) as pool:
+            facts = list(pool.map(lambda file: (shown(file.path), file.changed, file.content), files))
         options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
-        return xxhash.xxh3_128_hexdigest(msgspec.json.encode([facts, options, BATCH_BYTES, _READING]))
+        return _digest([facts, options, self.schema, BATCH_BYTES, _READING])
+
+    def made_ids(self, replace: bool) -> MadeIds | None:
+        """What the IDs are made from, so that the cluster can refuse to make the same from other files."""
+        if self.options.id_from_path is None:
+            return None
+        vectors = [shard.vectors for shard in self.files if shard.rows]
+        files = {each.file.stem: _digest([each.file.content, each.vector]) for each in vectors}
+        files = files if len(files) <= MAX_CLAIMS else {EVERY_FILE: _digest(files)}
+        return MadeIds(prefix=self.options.id_from_path, files=files, replace=replace)
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
@@ -251,3 +256,7 @@ def _within_size(table: pa.Table) -> Iterator[pa.Table]:
 
 def _many(paths: PathLike | Sequence[PathLike]) -> Sequence[PathLike]:
     return [paths] if isinstance(paths, str | os.PathLike) else paths
+
+
+def _digest(facts: object) -> str:
+    return xxhash.xxh3_64_hexdigest(ascii(facts).encode())

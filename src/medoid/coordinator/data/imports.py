@@ -2,18 +2,33 @@
 
 import math
 import time
+from collections import defaultdict
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import BeginImport, ImportInfo
-from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, PARTS, Collection, Import
+from medoid.api.collections import EVERY_FILE, BeginImport, ImportInfo, MadeIds
+from medoid.catalog.data import (
+    COLLECTIONS,
+    FINISHED_IMPORTS,
+    ID_CLAIMS,
+    IMPORT_ENDS,
+    IMPORTS,
+    PARTS,
+    Collection,
+    Import,
+    Receipt,
+)
 from medoid.catalog.etcd import Op
+from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
-from medoid.errors import NotFound, TooLarge
+from medoid.errors import Conflict, NotFound, TooLarge
 
 MAX_UNFINISHED = 100
+NAMED = "request:"
+"""How the receipt of a part starts, if a request ID names its rows."""
 
 
 def import_id_of(collection: Collection, number: int) -> str:
@@ -31,6 +46,13 @@ def no_such_import(collection: Collection, import_id: str) -> NotFound:
     return NotFound(f"{collection.name!r} has no unfinished import {import_id[:64]!r}")
 
 
+def other_rows(import_id: str, part: int | None) -> Conflict:
+    return Conflict(
+        f"part {part} of import {import_id} was written with other rows, by another importer whose input has "
+        "the same fingerprint; give this one its own, as `touch` on its files does"
+    )
+
+
 class Imports:
     def __init__(self, context: Context, sealer: Sealer, quota: Quota) -> None:
         self._quota = quota
@@ -46,24 +68,64 @@ class Imports:
             unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
             for known in unfinished:
                 if known.record.fingerprint == request.fingerprint:
-                    return await self._progress(collection, known.record)
+                    parts = await PARTS.scan(self._etcd, known.key + "/")
+                    return _progress(collection, known.record, parts, with_names=True)
             if len(unfinished) >= MAX_UNFINISHED:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
-            self._quota.admit(collection.owner, catalog=RECORD_BYTES)
-            number = stored.record.imports + 1
+            number, claim, files = stored.record.imports + 1, None, {}
+            if made := request.made_ids:
+                under = f"{collection.uid}/{_digest(made.prefix)}/"
+                files = await self._unclaimed(under, made, request.source, [s.record for s in unfinished])
+                claim = f"{under}{number:06}" if files else None
+            self._quota.admit(collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files)))
             new = Import(
-                number=number, fingerprint=request.fingerprint, source=request.source, started=time.time()
+                number=number,
+                fingerprint=request.fingerprint,
+                source=request.source,
+                started=time.time(),
+                claim=claim,
             )
             ops = [
+                *([ID_CLAIMS.put(claim, files)] if claim else []),
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
                 IMPORTS.put(_key(collection, number), new),
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
                 return _info(collection, new)
 
+    async def _unclaimed(
+        self, under: str, made: MadeIds, source: str, unfinished: list[Import]
+    ) -> dict[str, str]:
+        """The files to record for a new import. Beginnings rewrite the collection, so none is missed."""
+        sources = {each.claim: each.source for each in unfinished}
+        held: dict[str, tuple[str, str]] = {}
+        for stored in await ID_CLAIMS.scan(self._etcd, under):
+            held = {} if _digest(EVERY_FILE) in stored.record else held
+            held |= {name: (content, stored.key) for name, content in stored.record.items()}
+        files = {}
+        for name, content in made.files.items():
+            own = held.get(_digest(name))
+            rival = own or held.get(_digest(EVERY_FILE))
+            rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
+            # An unfinished import of the same path on the same machine is of the files before their mending.
+            if not made.replace and any(old != content and sources.get(by) != source for old, by in rivals):
+                raise Conflict(
+                    f"an earlier import made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from a file "
+                    "with other content, and these rows would replace its rows. Give --id-from-path another "
+                    "prefix, or add --replace if that is meant"
+                )
+            if (
+                not own or own[0] != content or own[1] in sources
+            ):  # an unfinished import may give its claim up
+                files[_digest(name)] = content
+        return files
+
     async def unfinished(self, collection: Collection) -> list[ImportInfo]:
         found = await IMPORTS.scan(self._etcd, collection.uid + "/")
-        return [await self._progress(collection, stored.record) for stored in found]
+        parts = defaultdict(list)
+        for part in await PARTS.scan(self._etcd, collection.uid + "/") if found else ():
+            parts[part.key.rpartition("/")[0]].append(part)
+        return [_progress(collection, stored.record, parts[stored.key]) for stored in found]
 
     async def finish(self, collection: Collection, import_id: str) -> ImportInfo:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
@@ -94,15 +156,28 @@ class Imports:
         if not 0 < number <= collection.imports:
             raise no_such_import(collection, import_id)
         key = _key(collection, number)
+        if (stored := await IMPORTS.get(self._etcd, key)) and (claim := stored.record.claim):
+            unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
+            await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
         await self._etcd.txn([IMPORTS.exists(key)], _ending(collection, key))
 
-    async def _progress(self, collection: Collection, record: Import) -> ImportInfo:
-        parts = await PARTS.scan(self._etcd, _key(collection, record.number) + "/")
-        return msgspec.structs.replace(
-            _info(collection, record),
-            rows=sum(part.record.rows for part in parts),
-            parts=sorted(int(part.key.rpartition("/")[2]) for part in parts),
-        )
+
+def _progress(
+    collection: Collection, record: Import, stored: list[Stored[Receipt]], with_names: bool = False
+) -> ImportInfo:
+    parts = {int(part.key.rpartition("/")[2]): part.record for part in stored}
+    named = [number for number, part in parts.items() if with_names and part.body.startswith(NAMED)]
+    return msgspec.structs.replace(
+        _info(collection, record),
+        rows=sum(part.rows for part in parts.values()),
+        parts=sorted(parts),
+        request_ids={number: parts[number].body.removeprefix(NAMED) for number in named},
+    )
+
+
+def _digest(name: str) -> str:
+    """A file's name is part of its rows' IDs, which a purge must be able to erase."""
+    return xxh3_64_hexdigest(name.encode())
 
 
 def _key(collection: Collection, number: int) -> str:

@@ -28,7 +28,7 @@ from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.imports import import_number, no_such_import
+from medoid.coordinator.data.imports import NAMED, import_number, no_such_import, other_rows
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
@@ -92,6 +92,7 @@ class Intake:
         `along` is more for the transaction that commits the write.
         """
         uid = stored.record.uid
+        name = NAMED + write.request_id if write.import_id and write.request_id else body
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
         for attempt in range(_ATTEMPTS):
@@ -114,10 +115,12 @@ class Intake:
                     added = len(packed.data) if packed and prepared.adds_rows else 0
                     once = once if attempt else await self._admit(collection, write, once, added)
                     file = packed and await self._replicas.write_batch(uid, packed, stamp)
-                receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=body)
+                receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
                 while True:
                     earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
-                    if earlier and earlier.body != body and write.import_id is None:
+                    if earlier and earlier.body not in (body, name):
+                        if write.import_id is not None:
+                            raise other_rows(write.import_id, write.part)
                         raise Conflict(f"request ID {write.request_id!r} was used for another write")
                     if earlier:
                         return earlier.rows

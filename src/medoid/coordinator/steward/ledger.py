@@ -6,7 +6,16 @@ from collections.abc import Iterable
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd
 from medoid.catalog.clock import Clock, sortable
-from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, RETIRED, SCHEMAS, Collection, SnapshotRecord
+from medoid.catalog.data import (
+    COLLECTIONS,
+    ID_CLAIMS,
+    IMPORTS,
+    PARTS,
+    RETIRED,
+    SCHEMAS,
+    Collection,
+    SnapshotRecord,
+)
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import frame_name
@@ -22,7 +31,7 @@ from medoid.protocol.copies import COPIES
 
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
-_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, PURGES)
+_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, ID_CLAIMS, PURGES)
 
 
 class _Count:

@@ -1,0 +1,162 @@
+"""An import that succeeds has written every row, and replaced none under an ID that it made up."""
+
+import os
+import sys
+import zipfile
+
+import numpy as np
+import pytest
+
+import medoid
+from medoid.client.readers import source
+from tests.client.helpers import cli, cli_json, refusal, write_parquet
+
+VECTORS = np.random.default_rng(0).normal(size=(40_000, 16)).astype("f4")
+FIRST, SECOND = VECTORS[:1000], VECTORS[1000:2000]
+
+
+@pytest.fixture(autouse=True)
+def small_parts(monkeypatch, tmp_path):
+    monkeypatch.setattr(source, "BATCH_BYTES", 1 << 15)
+    monkeypatch.chdir(tmp_path)
+
+
+def share(vectors, first_id=0):
+    """What one machine has under the path that all use: the size and the time are always the same."""
+    np.savez("share.npz", emb=vectors, id=np.arange(len(vectors)) + first_id)
+    os.utime("share.npz", (1e9, 1e9))
+    return "share.npz"
+
+
+def all_but_finish(client, name, path, host="loader-1", **options):
+    def lose_power(*_):
+        raise ConnectionError
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(ConnectionError):
+        patch.setattr("socket.gethostname", lambda: host)
+        patch.setattr(medoid.Collection, "finish_import", lose_power)
+        client.import_files(name, path, **options)
+
+
+def holds(client, name, vectors, ids=None):
+    snapshot = client.collection(name).snapshot(partial=True)
+    return snapshot.digest == medoid.select(vectors, 1, ids=ids).snapshot_digest
+
+
+def made(stem, count=1000):
+    return [f"p/{stem}/{row}" for row in range(count)]
+
+
+def test_shares_with_equal_names_sizes_and_times_both_arrive(client, name):
+    all_but_finish(client, name, share(FIRST))
+    second = client.import_files(name, share(SECOND, 1000))
+    assert (second.resumed, len(second.others_unfinished)) == (0, 1)
+    assert client.import_files(name, share(FIRST)).resumed == 1000  # also on another machine
+    assert holds(client, name, VECTORS[:2000])
+
+
+def test_a_difference_that_the_fingerprint_misses_is_found_in_its_part(client, name, monkeypatch):
+    monkeypatch.setattr(source, "BATCH_BYTES", 1 << 20)
+    monkeypatch.setattr(source.Source, "fingerprint", "the same")
+    all_but_finish(client, name, share(VECTORS))
+    other = VECTORS.copy()
+    other[23_456, 7] += 1
+    with pytest.raises(medoid.Conflict, match="other rows"):
+        client.import_files(name, share(other))
+    assert client.import_files(name, share(VECTORS)).resumed == len(VECTORS)
+
+
+def test_a_part_that_another_importer_has_just_written_is_not_taken_for_ones_own(client, name, monkeypatch):
+    monkeypatch.setattr(source.Source, "fingerprint", "the same")
+    begin = medoid.Collection.begin_import
+
+    def overtaken(collection, request):
+        info = begin(collection, request)
+        monkeypatch.setattr(medoid.Collection, "begin_import", begin)
+        all_but_finish(client, name, share(SECOND, 1000))
+        share(FIRST)
+        return info
+
+    monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
+    with pytest.raises(medoid.Conflict, match="other rows"):
+        client.import_files(name, share(FIRST))
+
+
+def test_a_second_run_that_cuts_other_parts_does_not_resume(client, name, monkeypatch):
+    """Another importer made a float32 collection just after this one had found none."""
+    half = FIRST.astype("f2")
+    client.create_collection(name, 16)
+    with monkeypatch.context() as patch:
+        patch.setattr(medoid.Client, "_find", lambda *_: None)
+        all_but_finish(client, name, share(half))
+    assert client.import_files(name, share(half)).resumed == 0
+    assert holds(client, name, half.astype("f4"))
+
+
+def test_an_exit_from_the_progress_function_leaves_the_import_unfinished(client, name):
+    all_but_finish(client, name, share(FIRST))
+    with pytest.raises(SystemExit):
+        client.import_files(name, share(FIRST), progress=lambda _: sys.exit())
+    assert len(client.collection(name).imports()) == 1
+
+
+def test_files_of_one_path_in_two_places_are_both_read(client, name, tmp_path):
+    for number, vectors in enumerate([FIRST, SECOND]):
+        with zipfile.ZipFile(f"{number}.zip", "w") as archive:
+            archive.write(
+                write_parquet(tmp_path / "a.parquet", vectors, np.arange(1000) + 1000 * number), "a.pq"
+            )
+    client.import_files(name, [f"zip://a.pq::{tmp_path}/{number}.zip" for number in range(2)])
+    assert holds(client, name, VECTORS[:2000])
+
+
+def test_one_prefix_is_refused_for_another_file_of_the_same_name(client, name):
+    command = "import", name, "a.npy", "--id-from-path", "p"
+    np.save("a.npy", FIRST)
+    cli(*command)
+    np.save("a.npy", FIRST)
+    assert cli_json(*command)["replaced"] == 1000
+    np.save("a.npy", SECOND)
+    assert "p/a/*" in refusal(*command)
+    assert holds(client, name, FIRST, made("a"))
+    assert not client.collection(name).imports()
+
+    np.save("b.npy", FIRST)
+    cli("import", name, "b.npy", "--id-from-path", "p")
+    cli(*command, "--replace")
+    cli(*command)
+    assert holds(client, name, np.r_[SECOND, FIRST], made("a") + made("b"))
+
+
+def test_one_prefix_is_refused_while_another_machine_imports(client, name):
+    np.save("a.npy", FIRST)
+    all_but_finish(client, name, "a.npy", id_from_path="p")
+    np.save("a.npy", SECOND)
+    assert "another prefix" in refusal("import", name, "a.npy", "--id-from-path", "p")
+
+
+def test_one_prefix_is_refused_for_another_array_of_the_file(name):
+    np.savez("a.npz", img=FIRST, txt=SECOND)
+    cli("import", name, "a.npz", "--id-from-path", "p", "--vector-column", "img")
+    assert "--replace" in refusal("import", name, "a.npz", "--id-from-path", "p", "--vector-column", "txt")
+
+
+def test_very_many_files_take_their_whole_prefix(name, monkeypatch):
+    monkeypatch.setattr(source, "MAX_CLAIMS", 2)
+    for stem, vectors in zip("abc", np.split(FIRST[:30], 3), strict=True):
+        np.save(f"{stem}.npy", vectors)
+    for _ in range(2):
+        cli("import", name, "*.npy", "--id-from-path", "p")
+    cli("import", name, "a.npy", "--id-from-path", "q")
+    np.save("a.npy", SECOND)
+    for path, prefix in ("a.npy", "p"), ("*.npy", "p"), ("*.npy", "q"):
+        assert "another prefix" in refusal("import", name, path, "--id-from-path", prefix)
+
+
+@pytest.mark.parametrize("row", [0, 999])
+def test_a_mended_file_keeps_its_prefix(client, name, row):
+    np.save("a.npy", FIRST * (np.arange(1000) != row)[:, None])
+    assert "zeros" in refusal("import", name, "a.npy", "--id-from-path", "p")
+    np.save("a.npy", FIRST)
+    assert not cli_json("import", name, "a.npy", "--id-from-path", "p")["others_unfinished"]
+    assert holds(client, name, FIRST, made("a"))
