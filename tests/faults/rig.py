@@ -195,6 +195,6 @@ class Rig:
         except medoid.Unavailable as error:
             return [str(error)]
         up = sum(process["up"] for process in status["processes"])
-        self.spares = [each["url"] for each in status["processes"] if each.get("spare")]  # 0.1.0 has none
+        self.spares = [each["url"] for each in status["processes"] if each["spare"]]
         well = up == len(self.seats()) and (only_up or status["healthy"])
         return [] if well else [f"{up} up", *status["problems"]]

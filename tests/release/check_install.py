@@ -11,7 +11,7 @@ from bench import check
 from bench.corpus import Corpus
 from tests.client.helpers import write_parquet
 from tests.faults import network
-from tests.release.first import ROOT
+from tests.release.earlier import ROOT
 from tests.release.pages import blocks, shell
 from tests.support.cluster import Cluster, clean_env
 

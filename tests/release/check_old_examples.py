@@ -1,4 +1,4 @@
-"""The examples in the user docs of release 0.1.0 work against this one, from the clients of either."""
+"""The examples in the user docs of the last release work against this one, from the clients of either."""
 
 import json
 import os
@@ -13,11 +13,12 @@ import pytest
 
 import medoid
 from tests.client.helpers import PROGRAM
-from tests.release import first, surface
+from tests.release import surface
+from tests.release.earlier import LAST
 from tests.release.pages import blocks, indented_commands, shell
 from tests.support.cluster import Cluster
 
-DOCS = first.SOURCE / "docs"
+DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
 
 pytestmark = pytest.mark.usefixtures("old")
@@ -39,7 +40,7 @@ def run(request, start_cluster, tmp_path):
     """Runs a script against a cluster of this release."""
     cluster = start_cluster(nodes=3)
     env = cluster.env | {"MEDOID_URL": ",".join(cluster.urls), "MEDOID_TOKEN": cluster.token}
-    env = with_programs(first.PYTHON.parent if request.param == "old client" else PROGRAM.parent, env)
+    env = with_programs(LAST.python.parent if request.param == "old client" else PROGRAM.parent, env)
     return lambda script: shell(script, cwd=tmp_path, env=env)
 
 
@@ -51,11 +52,11 @@ def test_the_readme(own, tmp_path):
     (tmp_path / "embeddings").mkdir()
     table = {"id": range(ROWS), "vector": list(vectors(ROWS)), "source": ["web", "books"] * (ROWS // 2)}
     pd.DataFrame(table).to_parquet(tmp_path / "embeddings/all.parquet")
-    _, *scripts = blocks(first.SOURCE / "README.md", "sh")  # the first is `make`, which check_install runs
+    _, *scripts = blocks(LAST.source / "README.md", "sh")  # the first is `make`, which check_install runs
     own("".join(scripts))
     assert len(pd.read_csv(tmp_path / "picks.csv")) == 1000
     assert (pd.read_parquet(tmp_path / "picks.parquet").id % 2).tolist() == [0] * 50_000
-    exec(*blocks(first.SOURCE / "README.md", "python"), names := {"vectors": vectors(5000)})
+    exec(*blocks(LAST.source / "README.md", "python"), names := {"vectors": vectors(5000)})
     assert len(names["result"].ids) == 1000
 
 
@@ -135,7 +136,7 @@ def test_filters_pass_the_same_rows(old, tmp_path):
 def test_no_command_option_or_python_name_is_gone():
     then, now = (
         set(json.loads(subprocess.check_output([python, "-P", surface.__file__])))
-        for python in (first.PYTHON, sys.executable)
+        for python in (LAST.python, sys.executable)
     )
     assert {"medoid select --where", "Collection.insert"} <= then
     assert not then - now
@@ -147,7 +148,7 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
             return json.load(reply)
 
     with Cluster(tmp_path / "old") as cluster:
-        subprocess.run([*first.MEDOID, "up", "--nodes", "3"], env=cluster.env, check=True)
+        subprocess.run([*LAST.command, "up", "--nodes", "3"], env=cluster.env, check=True)
         then = described(cluster)
     now = described(start_cluster(nodes=3))
     for path, methods in then["paths"].items():

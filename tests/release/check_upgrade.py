@@ -1,4 +1,4 @@
-"""Upgrade a cluster of release 0.1.0 under load, and hold the recorded history against every promise."""
+"""Upgrade a cluster of an earlier release under load, and hold the history against every promise."""
 
 import asyncio
 import shutil
@@ -10,7 +10,7 @@ import pytest
 import medoid
 from medoid.catalog.data import BATCHES
 from tests.faults.rig import MACHINES, Rig
-from tests.release import first
+from tests.release.earlier import FIRST, LAST
 from tests.release.keepsakes import Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
@@ -41,7 +41,8 @@ def end(load, keepsakes, lose_catalog, single_faults):
     load.check_history(single_faults)
 
 
-def test_after_a_kill_with_writes_unsealed(old, tmp_path):
+@pytest.mark.parametrize("release", [FIRST, LAST], ids=lambda release: release.version)
+def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
     async def unsealed():
         async with cluster.etcd() as etcd:
             return await etcd.scan(BATCHES.prefix)
@@ -52,10 +53,10 @@ def test_after_a_kill_with_writes_unsealed(old, tmp_path):
         cluster.run("up", code=None)  # it is unhealthy, as the nodes hold another catalog's files
 
     with Cluster(tmp_path / "cluster") as cluster:
-        Keepsakes(tmp_path, cluster.env).old("up", "--nodes", 6, "--machines", 4)
+        Keepsakes(tmp_path, release, cluster.env).old("up", "--nodes", 6, "--machines", 4)
         ca_file = str(cluster.home.credentials / "ca.pem")
-        keepsakes = Keepsakes(tmp_path, reaching(cluster.urls, cluster.token, ca_file))
-        load = Load(tmp_path, old, cluster.urls, cluster.token, ca_file)
+        keepsakes = Keepsakes(tmp_path, release, reaching(cluster.urls, cluster.token, ca_file))
+        load = Load(tmp_path, release, old, cluster.urls, cluster.token, ca_file)
         begin(load, keepsakes)
         for shape in (shape for shape in load.shapes if not shape.planted):
             load.user(shape).insert([1, 2, 3])
@@ -68,7 +69,7 @@ def test_after_a_kill_with_writes_unsealed(old, tmp_path):
 
 
 class Upgrading(Rig):
-    """Each process runs release 0.1.0 until it is upgraded."""
+    """Each process runs the last release until it is upgraded."""
 
     def __init__(self, folder):
         super().__init__(folder, isolated=False)
@@ -85,12 +86,7 @@ class Upgrading(Rig):
 
     def _command(self, seat):
         command = super()._command(seat)
-        if seat in self.upgraded:
-            return command
-        if "--takeover-after" in command:
-            at = command.index("--takeover-after")
-            del command[at : at + 2]
-        return first.MEDOID + command[len(MEDOID) :]
+        return command if seat in self.upgraded else LAST.command + command[len(MEDOID) :]
 
 
 def check_an_old_coordinator_adopts(rig, new_url, old_url):
@@ -99,7 +95,7 @@ def check_an_old_coordinator_adopts(rig, new_url, old_url):
     upgraded = [seat for seat in rig.seats("coordinator") if seat in rig.upgraded]
     rig.kill(upgraded)
     result = old.job(job.id).wait()
-    assert (result.algorithm, len(result.ids)) == (first.ALGORITHM, 2000)
+    assert (result.algorithm, len(result.ids)) == (LAST.algorithm, 2000)
     rig.start(upgraded)
     rig.wait_healthy()
 
@@ -126,8 +122,8 @@ def test_a_machine_at_a_time(order, old, tmp_path):
     with Upgrading(tmp_path) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
-        keepsakes = Keepsakes(tmp_path, reaching(rig.urls, rig.token, rig.ca_file))
-        load = Load(tmp_path, old, rig.urls, rig.token, rig.ca_file)
+        keepsakes = Keepsakes(tmp_path, LAST, reaching(rig.urls, rig.token, rig.ca_file))
+        load = Load(tmp_path, LAST, old, rig.urls, rig.token, rig.ca_file)
         begin(load, keepsakes)
         for step, seats in enumerate(order(rig)):
             with load.recorder.operation("fault", (), fault=f"upgrade {[seat.name for seat in seats]}"):

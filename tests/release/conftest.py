@@ -1,11 +1,15 @@
 import pytest
 
-from tests.release import first
+from tests.release.earlier import LAST
 
 
-@pytest.fixture(scope="session")
-def old():
-    """The `medoid` package of release 0.1.0."""
-    first.build()
-    with first.package() as package:
+@pytest.fixture(scope="module")
+def release():
+    return LAST
+
+
+@pytest.fixture
+def old(release):
+    """The release's `medoid` package."""
+    with release.package() as package:
         yield package

@@ -1,4 +1,4 @@
-"""What a team and an operator have from release 0.1.0's command line: files, tokens, results and backups."""
+"""What a team and an operator have from an earlier command line: files, tokens, results and backups."""
 
 import json
 import subprocess
@@ -6,22 +6,22 @@ import subprocess
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tests.release import first
+from tests.release.earlier import ROOT
 from tests.support.cluster import MEDOID, eventually
 
-_SAMPLE = first.SOURCE / "docs/sample"
+_SAMPLE = ROOT / "docs/sample"
 _REQUEST = ["--where", "label != 'bag'", "--exclude", _SAMPLE / "evaluation.txt"]
 _PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
 
 
 class Keepsakes:
-    def __init__(self, folder, env):
-        self._folder, self._env = folder, env
+    def __init__(self, folder, release, env):
+        self._folder, self._release, self._env = folder, release, env
         self.backups = []
         """Each backup's file, and the workload's snapshots that it must hold."""
 
     def old(self, *args, **options):
-        return self._run(first.MEDOID, args, **options)
+        return self._run(self._release.command, args, **options)
 
     def new(self, *args, **options):
         return self._run(MEDOID, args, **options)
@@ -38,7 +38,7 @@ class Keepsakes:
 
     def wait_healthy(self):
         """As either release's operations.md says, with one wait for the whole cluster."""
-        eventually(lambda: not self.old("status", code=None).returncode, 180, "0.1.0's status to pass")
+        eventually(lambda: not self.old("status", code=None).returncode, 180, "the old status to pass")
         self.new("status", "--wait", "--timeout", 180)
 
     def processes_up(self):
@@ -71,9 +71,9 @@ class Keepsakes:
         run("catalog", "backup", self.backups[-1][0], "--keep", 20)
 
     def check_while_mixed(self, new_url, old_url):
-        """What 0.1.0 could not follow is refused, or done in a way that it can."""
-        for args in (*self._new_requests(), _PURGE):
-            assert "until the upgrade is finished" in self.new(*args, code=2, url=new_url).stderr
+        """What the last release could not follow is refused, and the rest goes on."""
+        assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(
             pa.table({"id": [1, 2, 3], "vector": [[1.0, 2.0]] * 3, **wide}), self._folder / "wide.pq"

@@ -13,7 +13,7 @@ from tests.faults.history import Recorder, read_history, succeeded
 from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
 from tests.faults.workload import Workload
-from tests.release import first
+from tests.release.earlier import FIRST
 from tests.support.cluster import eventually
 
 _NEW_OPTIONS = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
@@ -33,14 +33,14 @@ class _User(User):
         self._labels["client"] = "old" if self._is_old else "new"
 
     def job(self, request, snapshot=None, recompute=False):
-        if self._is_old or not self._load.upgraded:
+        if self._load.earlier is FIRST and (self._is_old or not self._load.upgraded):
             request = _as_in_first_release(request)
         if recompute and "#" in self.shape.name:  # a tenant's only job: of three runs, two share a version
             super().job(request, snapshot, recompute)
         return super().job(request, snapshot, recompute)
 
     def export_files(self, snapshot):
-        """Only the new client can."""
+        """The first release's client cannot."""
         return User.export_files(self._load.user(self.shape, release=medoid), snapshot)
 
 
@@ -59,12 +59,13 @@ class _Door:
 class Load(Workload):
     """Until `upgraded` is set, new clients use only what the changelog allows during an upgrade."""
 
-    def __init__(self, folder, old, urls, token, ca_file):
+    def __init__(self, folder, earlier, old, urls, token, ca_file):
         self._history = folder / "history.jsonl"
         access = Access(urls, token, ca_file)
         super().__init__(Recorder(self._history), access, scale=0.4, pace=0.6, extremes=True)
-        # Release 0.1.0 cannot split, and many partitions would only make this slow.
-        self.shapes = [shape for shape in self.shapes if not shape.split_at and shape.partitions < 100]
+        self.earlier = earlier
+        # Many partitions would only make this slow, and the first release cannot split.
+        self.shapes = [each for each in self.shapes if each.partitions < 100 and each == self._possible(each)]
         self._old, self._admin = old, medoid.Client(urls, token, ca_file)
         self._own = threading.local()
         self.upgraded = False
@@ -76,7 +77,10 @@ class Load(Workload):
 
     def tenant(self, number, patience=None):
         shape = model.reused_shape(f"{self._prefix}-reused-{number}")
-        return Tenant(self, dataclasses.replace(shape, split_at=None), patience)
+        return Tenant(self, self._possible(shape), patience)
+
+    def _possible(self, shape):
+        return dataclasses.replace(shape, split_at=None) if self.earlier is FIRST else shape
 
     def start(self):
         def act(number, release, role):
@@ -109,17 +113,19 @@ class Load(Workload):
             found = self._admin.job(op["job"]).wait()
             for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm", "columns"):
                 assert getattr(found, name) == op[name], (op["job"], name)
-        for op in [op for op in results if op["algorithm"] == first.ALGORITHM][:12]:
+        for op in [op for op in results if op["algorithm"] == self.earlier.algorithm][:12]:
             assert sum(map(len, self._admin.job(op["job"]).assignments())) == op["points"], op["job"]
 
     def check_history(self, single_faults):
         """Each result must be, bit for bit, what the release that it names gives in process."""
         ops = read_history(self._history)
-        report = check(ops, single_faults=single_faults, earlier={first.ALGORITHM: self._old})
+        report = check(ops, single_faults=single_faults, earlier={self.earlier.algorithm: self._old})
         pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
         print(report, f"results by client and algorithm: {dict(pairs)}", sep="\n")
         assert not report.violations, report
-        assert set(pairs) == set(itertools.product(["old", "new"], [first.ALGORITHM, ALGORITHM_VERSION]))
+        assert set(pairs) == set(
+            itertools.product(["old", "new"], [self.earlier.algorithm, ALGORITHM_VERSION])
+        )
 
     def _results(self):
         ops = read_history(self._history)
