@@ -21,7 +21,9 @@ async def listed(data, work):
 
 
 def get(data, path, **names):
-    (route,) = (each for each in collection_routes(data, None) if (each.method, each.path) == ("GET", path))
+    (route,) = (
+        each for each in collection_routes(data, None, None) if (each.method, each.path) == ("GET", path)
+    )
     return route.handler(SimpleNamespace(path=names, uid=None))
 
 

@@ -16,12 +16,22 @@ from tests.faults.workload import Workload
 from tests.release.earlier import FIRST
 from tests.support.cluster import eventually
 
-_NEW_OPTIONS = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
+_SINCE_LAST = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
+_SINCE_FIRST = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
 _FOR_AUTO = {"gamma": 0.3, "threshold": 0.7}
 
 
+def _as_in_last_release(request):
+    plain = {name: value for name, value in request.items() if name not in _SINCE_LAST}
+    if plain.get("candidates") == "@rest" or ("represent" in plain and "candidates" not in plain):
+        plain["candidates"] = "true"
+    if "columns" in plain:
+        plain["columns"] = [name for name in plain["columns"] if name != "vector"]
+    return plain
+
+
 def _as_in_first_release(request):
-    plain = {name: value for name, value in request.items() if name not in _NEW_OPTIONS}
+    plain = {name: value for name, value in request.items() if name not in _SINCE_FIRST}
     plain |= {name: number for name, number in _FOR_AUTO.items() if request.get(name) == "auto"}
     return plain | ({"given": request["given"][:10]} if "given" in request else {})
 
@@ -33,8 +43,10 @@ class _User(User):
         self._labels["client"] = "old" if self._is_old else "new"
 
     def job(self, request, snapshot=None, recompute=False):
-        if self._load.earlier is FIRST and (self._is_old or not self._load.upgraded):
-            request = _as_in_first_release(request)
+        if self._is_old or not self._load.upgraded:
+            request = _as_in_last_release(request)
+            if self._load.earlier is FIRST:
+                request = _as_in_first_release(request)
         if recompute and "#" in self.shape.name:  # a tenant's only job: of three runs, two share a version
             super().job(request, snapshot, recompute)
         return super().job(request, snapshot, recompute)
