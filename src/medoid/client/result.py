@@ -30,7 +30,8 @@ class Result(jobs.Result, dict=True):
 
         try:
             with open(os.path.expanduser(path), "rb") as file:
-                table = pq.ParquetFile(file).read()
+                # A thread of Arrow's that frees Python's bytes during the exit aborts the process.
+                table = pq.ParquetFile(file, pre_buffer=False).read(use_threads=False)
         except (OSError, pa.ArrowException) as error:
             raise BadRequest(
                 f"cannot read {path} as Parquet: {getattr(error, 'strerror', None) or error}"

@@ -3,33 +3,28 @@
 A batch keeps the user's types and is not checked yet; `checks` does that.
 """
 
-import re
 import struct
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES
+from medoid.rows.columns import check_distinct, find_id_column, flattened, is_frame_index, named_ranges
+from medoid.rows.columns import listed as listed
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import as_id_column, id_array
 from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
 from medoid.rows.origins import labelled, origins_in
 from medoid.rows.schema import ID, VECTOR, from_matrix
-from medoid.rows.vector_shapes import VECTOR_WORD, Likeness, likeness, unwrapped
+from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
+from medoid.rows.vector_shapes import unwrapped
 from medoid.rows.vectors import check_dim
 
-SAMPLE_ROWS = 256  # from which the column of vectors is chosen
-_VECTOR_NAME = re.compile(r"(?i)(emb|embed|embedding|vec|vector|feat|feature)s?\*?$")
-ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
 _CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
-
-
-class NoVectors(BadRequest):
-    """No column of a table clearly holds vectors."""
 
 
 def from_table(
@@ -41,11 +36,14 @@ def from_table(
     """
     if isinstance(table, Mapping) and is_dataset(table):
         raise BadRequest(f"the data set has the splits {listed(list(table))}; give one of them")
+    given = table
     try:
         table = native(table)
         if isinstance(table, Mapping):
             table = {name: _column(values) for name, values in table.items()}
         table = table if isinstance(table, pa.Table) else pa.table(table)
+        for name, numbers in named_ranges(table.schema, len(table)).items():
+            table = table.append_column(name, pa.array(numbers, pa.int64()))
     except _CONVERSION_ERRORS as error:
         raise BadRequest(f"the rows cannot be read as an Arrow table: {error}") from None
     check_distinct(table.column_names)
@@ -55,25 +53,53 @@ def from_table(
     else:
         named = (id_column, vector_column)
         table = table.drop_columns([n for n in table.column_names if is_frame_index(n) and n not in named])
-    ranks = {name: likeness(name, table[name][:SAMPLE_ROWS], for_collection) for name in table.column_names}
-    vector_column = choose_vectors(ranks, vector_column)
+        table = _with_vectors(flattened(table), id_column, vector_column, for_collection)
     id_column = find_id_column(table.column_names, id_column)
     if id_column is None and not for_collection:
-        id_column, table = ID, table.append_column(ID, pa.array(np.arange(len(table))))
+        id_column, table = ID, table.append_column(ID, [id_array(_row_labels(given, len(table)))])
     if id_column is None:
         raise BadRequest(f"no column is named 'id'; name the ID column, one of {listed(table.column_names)}")
-    if id_column == vector_column:
-        raise BadRequest(f"column {id_column!r} cannot be both the ID and the vector")
-    table = table.rename_columns({id_column: ID, vector_column: VECTOR})
+    table = table.rename_columns({id_column: ID})
     for name, plain in (ID, as_id_column), (VECTOR, unwrapped):
         table = table.set_column(table.column_names.index(name), name, plain(table[name]))
     return table
 
 
+def _with_vectors(
+    table: pa.Table, id_column: str | None, named: str | None, length_is_known: bool
+) -> pa.Table:
+    """VECTOR in place of the columns that hold the vectors, found as in a file."""
+    check_distinct(table.column_names)
+    sample = {name: table[name][:SAMPLE_ROWS] for name in table.column_names}
+    vectors = VectorColumns(sample, named, length_is_known=length_is_known)
+    if id_column in vectors.columns:
+        raise BadRequest(f"column {id_column!r} cannot be both the ID and the vector")
+    if len(vectors.columns) == 1 and not vectors.in_text:
+        return table.rename_columns({vectors.name: VECTOR})
+    read = vectors.read(table)
+    if (row := pc.index(read[FAULT].is_valid(), True).as_py()) >= 0:
+        raise BadRequest(f"row {row}: {read[FAULT][row]}")
+    return table.drop_columns(vectors.columns).append_column(VECTOR, read[VECTOR])
+
+
+def _row_labels(rows: Any, count: int) -> Any:
+    """The IDs of rows that have none. With pandas, neither `loc` nor `iloc` may then find other rows."""
+    numbers = np.arange(count)
+    if not hasattr(type(rows), "loc") or np.array_equal(rows.index, numbers):
+        return numbers
+    if rows.index.inferred_type == "string" and rows.index.is_unique:
+        return rows.index.to_list()
+    raise BadRequest(
+        "pandas' index is not the row numbers, so the IDs could be either. For use with `loc`, pass "
+        "frame.reset_index(names='id'), or a series with ids=series.index; for `iloc`, reset_index(drop=True)"
+    )
+
+
 def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = None) -> pa.Table:
     """Parallel arrays. Without `ids` the rows are numbered from 0."""
-    vectors = vector_array(vectors)
-    columns = {ID: as_id_column(id_array(np.arange(len(vectors)) if ids is None else ids)), VECTOR: vectors}
+    given, vectors = vectors, vector_array(vectors)
+    ids = _row_labels(given, len(vectors)) if ids is None else ids
+    columns = {ID: as_id_column(id_array(ids)), VECTOR: vectors}
     for name, values in (attributes or {}).items():
         if name in columns:
             raise BadRequest(f"{name!r} cannot name an attribute")
@@ -134,66 +160,6 @@ def vector_array(vectors: Any) -> pa.Array | pa.ChunkedArray:
         return from_matrix(np.ascontiguousarray(matrix, matrix.dtype.newbyteorder("=")))
     except _CONVERSION_ERRORS as error:
         raise BadRequest(f"vectors must be lists of numbers: {error}") from None
-
-
-def find_id_column(names: Sequence[str], named: str | None) -> str | None:
-    """The named column, else the only one with a usual name for IDs. None if there is no such column."""
-    if named is not None:
-        return _existing(named, names)
-    for usual in ({ID}, {"id"}, ID_NAMES):
-        choices = [name for name in names if name.lower() in usual]
-        if len(choices) > 1:
-            raise BadRequest(f"the IDs could be in {listed(choices)}; name the ID column (--id-column)")
-        if choices:
-            return choices[0]
-    return None
-
-
-def choose_vectors(columns: Mapping[str, Likeness | None], named: str | None) -> str:
-    """The named column, else the only one that looks most like vectors, unless another is named like them."""
-    if named is not None:
-        return _existing(named, list(columns))
-    if VECTOR in columns:
-        return VECTOR
-    ranked = {name: like for name, like in columns.items() if like is not None}
-    best = min([*ranked.values(), Likeness.POSSIBLE])
-    choices = [name for name, like in ranked.items() if like == best]
-    if not any(VECTOR_WORD.search(name) for name in choices):
-        choices += [name for name in ranked if _VECTOR_NAME.search(name) and name not in choices]
-    if len(choices) > 1:
-        raise BadRequest(f"the vectors could be in {listed(choices)}; name one of these with --vector-column")
-    if not choices or ranked[choices[0]] == Likeness.DOUBTFUL:
-        doubtful = [name for name, like in ranked.items() if like == Likeness.DOUBTFUL]
-        raise NoVectors(
-            f"{listed(doubtful)} may hold token IDs, boxes, logits or bytes (uint8), and is taken as vectors "
-            "only if --vector-column names it"
-            if doubtful
-            else f"no column holds lists of numbers; the columns are {listed(list(columns))}"
-        )
-    return choices[0]
-
-
-def is_frame_index(name: str) -> bool:
-    """pandas saves an unnamed index as a column, which the user never made."""
-    return re.fullmatch(r"__index_level_[0-9]+__|Unnamed: [0-9.]+|", name) is not None
-
-
-def check_distinct(names: Sequence[str]) -> None:
-    repeated = [name for name, count in Counter(names).items() if count > 1]
-    if repeated:
-        raise BadRequest(f"more than one column is named {listed(repeated)}")
-
-
-def listed(names: Sequence[str], most: int = 20) -> str:
-    """Names for a message."""
-    shown = ", ".join(repr(name[:200]) for name in names[:most]) or "none"
-    return shown if len(names) <= most else f"{shown} and {len(names) - most:,} more"
-
-
-def _existing(name: str, names: Sequence[str]) -> str:
-    if name not in names:
-        raise BadRequest(f"there is no column {name!r}; the columns are {listed(names)}")
-    return name
 
 
 def _column(values: Any) -> pa.Array | pa.ChunkedArray:

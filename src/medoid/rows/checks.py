@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attributes_of, cast_attribute, merge_attributes
-from medoid.rows.batches import check_distinct
+from medoid.rows.columns import check_distinct
 from medoid.rows.ids import id_fault, id_type_of, show_id, usable_ids
 from medoid.rows.origins import labelled, origin_of, origins_in
 from medoid.rows.schema import ARROW_TYPES, HAVE_ORIGINS, ID, VECTOR, Schema, from_matrix

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
-from medoid.rows.attributes import Column, decoded, is_text
+from medoid.rows.attributes import Column, attribute_type, decoded, is_text
 from medoid.rows.foreign import native
 from medoid.rows.schema import ARROW_TYPES, IdType
 
@@ -67,12 +67,25 @@ def id_array(ids: Any) -> Column:
 def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
     """A list of IDs in the given type. One that cannot be an ID of that type is refused."""
     original = id_array(ids)
+    if _is_mask(original):
+        raise BadRequest("the list holds only 0 and 1, as a mask does; give the IDs, as np.flatnonzero does")
     cast = usable_ids(original, id_type)
     if cast.null_count:
         row = pc.index(cast.is_null(), True).as_py()
         value = original[row].as_py()
         raise BadRequest(f"entry {row} of the IDs, {show_id(value)}: {id_fault(value, id_type)}")
     return cast.combine_chunks() if isinstance(cast, pa.ChunkedArray) else cast
+
+
+def _is_mask(ids: Column) -> bool:
+    if len(ids) <= 4 or not attribute_type(ids.type):
+        return pa.types.is_boolean(ids.type)
+    return all(
+        pc.all(
+            pc.match_substring_regex(some.cast(pa.large_string()), r"(?i)^([01](\.0*)?|true|false)$")
+        ).as_py()
+        for some in (ids[:64], ids)
+    )
 
 
 def usable_ids(ids: Column, id_type: IdType) -> Column:

@@ -1,46 +1,16 @@
-"""The shapes in which writers wrap a vector, and how much a column looks like one of vectors."""
+"""The shapes in which writers wrap a vector, and signs that an array is not one of vectors."""
 
-import re
 from collections.abc import Iterator
-from enum import IntEnum
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
-from medoid.rows.attributes import Column, attribute_type, is_text
+from medoid.rows.attributes import Column
 from medoid.rows.vectors import LIST_TYPES, check_dim, is_vector_type
 
-VECTOR_WORD = re.compile("(?i)emb|vec|feat")
-_NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?|logits)$")
 SPARK_FIELDS = ["type", "size", "indices", "values"]
-
-
-class Likeness(IntEnum):
-    CERTAIN = 0  # floats
-    POSSIBLE = 1  # integers, text such as "[1, 2]", or numbered columns
-    DOUBTFUL = 2  # token IDs, boxes, logits, or the bytes of floats: read only when the user names the column
-    UNREADABLE = 3  # text, bytes, or a vector for each token, which may yet be what the user means
-
-
-def likeness(name: str, sample: Column, length_is_known: bool = False) -> Likeness | None:
-    """None for a column of numbers, dates or booleans. A known length would show up bytes or tokens."""
-    if attribute_type(sample.type) and not is_text(sample.type):
-        return None
-    try:
-        vectors = unwrapped(sample)
-    except BadRequest:
-        return Likeness.UNREADABLE
-    if not is_vector_type(vectors.type):
-        return Likeness.UNREADABLE
-    if vectors.type.value_type == pa.uint8() and not length_is_known:
-        return Likeness.DOUBTFUL
-    values = pc.list_flatten(vectors).to_numpy(zero_copy_only=False)
-    are_codes = all_whole(values) and values.min(initial=0) >= 0 and values.max(initial=0) > 255
-    if not VECTOR_WORD.search(name) and ((are_codes and not length_is_known) or _NOT_VECTORS.search(name)):
-        return Likeness.DOUBTFUL
-    return Likeness.CERTAIN if pa.types.is_floating(vectors.type.value_type) else Likeness.POSSIBLE
 
 
 def all_whole(values: np.ndarray) -> bool:

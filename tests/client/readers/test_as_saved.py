@@ -241,7 +241,7 @@ READ = {
         lambda: shards("d=1/l=a/x.npy", "d=1/l=b/x.npy"),
         NUMBERS,
         "",
-        {"l": [*"aaaaaabbbbbb"]},
+        {"d": [1] * 12, "l": [*"aaaaaabbbbbb"]},
         path="d=1/*/*",
     ),
     "structs": good(
@@ -286,14 +286,14 @@ def lone_quotes(name, delimiter, vector, rows):
 
 REFUSED = {
     "an unknown format in a folder": bad(
-        lambda: (shards("d/a.parquet"), raw("d/b.h5", b"1")), "b.h5 may hold"
+        lambda: (shards("d/a_0.parquet"), raw("d/a_1.h5", b"1")), "a_1.h5 may hold"
     ),
     "a shard half written": bad(lambda: shards("d/a.parquet", "d/b.parquet.tmp"), "b.parquet.tmp may hold"),
     "text without an ending": bad(lambda: (shards("d/a.parquet"), text("d/part-1", ROWS)), "part-1 may hold"),
     "numbers in .txt": bad(lambda: (shards("d/a_0.npy"), np.savetxt("d/a_1.txt", X)), "a_1.txt may hold"),
     "compressed and not": bad(
         lambda: (table("d/a.csv", ROWS), raw("d/a.csv.gz", gzip.compress(Path("d/a.csv").read_bytes()))),
-        "both",
+        "'d/a.csv', 'd/a.csv.gz'",
     ),
     "two layers": bad(lambda: shards("d/layer_6.npy", "d/layer_12.npy"), "'layer_6', 'layer_12'"),
     "two epochs": bad(lambda: shards("d/epoch1/e.npy", "d/epoch2/e.npy"), "'epoch1', 'epoch2'"),
@@ -341,7 +341,7 @@ REFUSED = {
     "only token IDs in CSV": bad(lambda: table("d/a.csv", [["tokens"], *zip(TOKENS)]), "token IDs"),
     "floats as bytes": bad(lambda: parquet("d/a.parquet", v=list(X.view("u1"))), "uint8"),
     "boxes beside bytes": bad(lambda: parquet("d/a.parquet", b=BOXES, emb=list(map(bytes, X))), "'b', 'emb'"),
-    "boxes beside int8": bad(lambda: parquet("d/a.parquet", b=BOXES, emb=list(X.astype("i1"))), "'b', 'emb'"),
+    "scores beside int8": bad(lambda: parquet("d/a.parquet", b=ROWS, emb=list(X.astype("i1"))), "'b', 'emb'"),
     "boxes beside base64": bad(
         lambda: jsonl("d/a.jsonl", {"id": 1, "b": BOXES[0], "vec": "AA=="}), "'b', 'vec'"
     ),

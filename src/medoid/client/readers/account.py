@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from medoid.client.readers.shard import Shard
-from medoid.rows.batches import is_frame_index, listed
+from medoid.rows.columns import is_frame_index, listed
 from medoid.rows.schema import Schema
 
 

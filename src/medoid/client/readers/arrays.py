@@ -15,9 +15,9 @@ from medoid.client.readers.files import File
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
-from medoid.rows.batches import choose_vectors, vector_array
-from medoid.rows.schema import VECTOR, AttributeType
-from medoid.rows.vector_shapes import Likeness, likeness
+from medoid.rows.batches import vector_array
+from medoid.rows.schema import VECTOR, AttributeType, from_matrix
+from medoid.rows.vector_columns import NoVectors, VectorColumns
 from medoid.rows.vectors import check_dim
 
 # Each row is its length as an int32, then its values.
@@ -61,8 +61,8 @@ class ArrayReader(Reader):
         if "" in arrays and len(shape := arrays[""].shape) == 1 and shape[0] and arrays[""].dtype.kind == "f":
             arrays[""] = arrays[""]._replace(shape=(1, *shape))  # a file for each point
             self.is_one_vector = True
-        chosen = _choose_vectors(arrays, vector_column, file)
-        vectors = arrays.pop(chosen)
+        self._arrays = arrays
+        vectors = arrays.pop(chosen := self._choose(vector_column))
         self.rows, self.vector = vectors.shape[0], None if chosen in ("", VECTOR) else chosen
         if self.rows:
             self.dim = check_dim(vectors.shape[1] if file.suffix not in _VECS else vectors.dtype[1].shape[0])
@@ -98,6 +98,32 @@ class ArrayReader(Reader):
                 }
                 yield pa.table({VECTOR: vectors} | table | texts)
 
+    def _choose(self, named: str | None) -> str:
+        arrays, chosen = self._arrays, next(iter(self._arrays), "")
+        if chosen in ("", VECTOR):  # its one array has no name, so a name can only be that of its series
+            if named is not None and named not in "/".join(self.file.place.split("/")[-2:]):
+                raise NoVectors(
+                    f"it holds one array without a name, so --vector-column {named!r} does not apply"
+                )
+        elif any(map(_is_matrix, arrays.values())):
+            chosen = VectorColumns({name: self._sample(name) for name in arrays}, named).name
+            arrays = {chosen: arrays[chosen]}
+        if chosen != VECTOR and not any(map(_is_matrix, arrays.values())):
+            held = "; ".join(map(_described, list(arrays.values())[:5])) or "nothing"
+            raise NoVectors(f"vectors must be a 2-D array of numbers, a row each, but it holds {held}")
+        return chosen
+
+    def _sample(self, name: str) -> pa.Array:
+        """The first rows of a matrix. Anything else only shows whether it might be meant as vectors."""
+        array = self._arrays[name]
+        if not _is_matrix(array):
+            return pa.array([True if len(array.shape) < 2 and not array.dtype.hasobject else b""])
+        if 0 in array.shape:
+            return pa.array([[0.5]])
+        with self._open(name) as source:
+            block = _read(source, array, 0, min(array.shape[0], 16))
+        return from_matrix(np.ascontiguousarray(block, "f8" if block.dtype.kind == "f" else "i8"))
+
     @contextmanager
     def _open(self, name: str) -> Iterator[Any]:
         member = self._arrays[name].member
@@ -116,37 +142,12 @@ def _squeezed(array: _Array, among_others: bool) -> _Array:
     return array._replace(shape=(*array.shape[:1], *(rest or [1] * (not is_column))))
 
 
+def _is_matrix(array: _Array) -> bool:
+    return (len(array.shape) == 2 or array.shape == (0,)) and array.dtype.kind in "fiu"
+
+
 def _described(array: _Array) -> str:
     return PICKLED if array.dtype.hasobject else f"{array.dtype} of shape {array.shape}"
-
-
-def _choose_vectors(arrays: dict[str, _Array], named: str | None, file: File) -> str:
-    def is_matrix(name: str) -> bool:
-        shape, kind = arrays[name].shape, arrays[name].dtype.kind
-        return name == VECTOR or ((len(shape) == 2 or shape == (0,)) and kind in "fiu")
-
-    def like(name: str) -> Likeness | None:
-        if len(arrays[name].shape) < 2 and not is_matrix(name) and not arrays[name].dtype.hasobject:
-            return None
-        is_float = arrays[name].dtype.kind == "f" or arrays[name].bfloat16
-        sample = pa.array([[0.5 if is_float else 1]])
-        return likeness(name, sample) if is_matrix(name) else Likeness.UNREADABLE
-
-    chosen = next(iter(arrays), "")
-    if chosen in ("", VECTOR):  # the file's one array has no name, so a name can only be that of its series
-        if named is not None and named not in file.place:
-            raise BadRequest(
-                f"it holds one array without a name, so --vector-column {named!r} does not apply"
-            )
-    elif any(map(is_matrix, arrays)):
-        chosen = choose_vectors({name: like(name) for name in arrays}, named)
-        arrays = {chosen: arrays[chosen]}
-    if not any(map(is_matrix, arrays)):
-        held = "; ".join(map(_described, list(arrays.values())[:5]))
-        raise BadRequest(
-            f"vectors must be a 2-D array of numbers, a row each, but it holds {held or 'nothing'}"
-        )
-    return chosen
 
 
 def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:

@@ -8,7 +8,7 @@ from medoid.client.readers.reader import Reader, widest
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest, Conflict
 from medoid.rows.attributes import convertible
-from medoid.rows.batches import find_id_column, listed
+from medoid.rows.columns import find_id_column, listed
 from medoid.rows.schema import AttributeType, IdType
 from medoid.rows.vectors import check_dim
 

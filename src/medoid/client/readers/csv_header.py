@@ -8,11 +8,12 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from medoid.client.readers import cells
 from medoid.client.readers.files import File
-from medoid.client.readers.vector_columns import ADD_A_HEADER, column_names
+from medoid.client.readers.reader import column_names
 from medoid.errors import BadRequest
-from medoid.rows.batches import check_distinct
+from medoid.rows import vector_text
+from medoid.rows.columns import check_distinct
+from medoid.rows.vector_columns import ADD_A_HEADER
 from medoid.rows.vector_shapes import all_whole
 
 _TOP_CHARACTERS = 1 << 20
@@ -37,8 +38,6 @@ class FirstLine(NamedTuple):
 def read_first_line(file: File) -> FirstLine:
     with file.text() as text:
         top = text.read(_TOP_CHARACTERS)
-    if "\0" in top:
-        raise BadRequest("it holds NUL bytes, so it is not UTF-8 text; save it as UTF-8")
     lines = list(islice(io.StringIO(top, newline=""), _TOP_LINES))
     for skipped, line in enumerate(lines):
         delimiter = "\t" if "\t" in line and file.suffix == ".tsv" else _delimiter(line)
@@ -74,22 +73,22 @@ def header_names(first: FirstLine) -> list[str]:
 def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) -> list[str] | None:
     """Names for the columns if the first line is a row, which it is if it holds a vector. Else None."""
     texts = [cell.strip() for cell in first.cells]
-    if any(cells.are_vectors(pa.array([text])) for text in texts):
+    if any(vector_text.are_vectors(pa.array([text])) for text in texts):
         return column_names(len(texts))
     # Columns of names may come before the numbers, and a delimiter may end each line.
     filled = [
         [cell for cell in (text, *column[:20].to_pylist()) if cell]
         for text, column in zip(texts, sample, strict=True)
     ]
-    start = int(2 * sum(map(cells.is_number, filled[0])) <= len(filled[0]))
+    start = int(2 * sum(map(vector_text.is_number, filled[0])) <= len(filled[0]))
     end = len(texts) - (not filled[-1])
     numbers = texts[start:end]
-    numeric = list(filter(cells.is_number, numbers))
+    numeric = list(filter(vector_text.is_number, numbers))
     if len(numbers) <= start or (numeric != numbers and all(map(str.isdigit, numeric))):
         return None
     if any(numbers == list(map(str, range(low, low + len(numbers)))) for low in (0, 1)):
         return None  # as pandas numbers the columns of an array
-    whole = all(all_whole(cells.numbers(column, decimal_comma)[0]) for column in sample[start:end])
+    whole = all(all_whole(vector_text.numbers(column, decimal_comma)[0]) for column in sample[start:end])
     if all(map(str.isdigit, numbers)) and not whole:
         raise BadRequest(f"its first line holds only integers, and may be a header or a row; {ADD_A_HEADER}")
     return [*column_names(start), *map(str, range(len(numbers))), f"Unnamed: {end}"][: len(texts)]
@@ -97,7 +96,7 @@ def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) ->
 
 def _delimiter(line: str) -> str:
     for delimiter in ";\t":  # without a header, decimal commas outnumber these
-        if delimiter in line and all(map(cells.is_number, line.split(delimiter)[1:])):
+        if delimiter in line and all(map(vector_text.is_number, line.split(delimiter)[1:])):
             return delimiter
     return max(_DELIMITERS, key=re.sub(r'"[^"]*"|\[[^]]*]|\{[^}]*}', "", line).count)
 

@@ -1,8 +1,11 @@
 """CSV and TSV files. Every cell is read as text, and a first pass over the whole file decides the types."""
 
+import queue
 import re
+import weakref
 from collections import deque
 from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import numpy as np
@@ -12,12 +15,12 @@ import pyarrow.csv
 
 from medoid.client.readers import cells, csv_header
 from medoid.client.readers.files import File
-from medoid.client.readers.reader import FAULT, Reader, widest
-from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
+from medoid.client.readers.reader import Reader, widest
 from medoid.errors import BadRequest
-from medoid.rows.batches import SAMPLE_ROWS, NoVectors
 from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
 from medoid.rows.schema import AttributeType
+from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns
+from medoid.rows.vector_text import NUMBER, texts_at
 from medoid.rows.vectors import usual_length
 
 _BLOCK_BYTES = 1 << 22  # also the longest row
@@ -48,12 +51,9 @@ class CsvReader(Reader):
             self._skip = first.skipped
             sample = self._sample(ragged)
             self.notes["$header"] = "it has no header, so its first line is read as a row"
-        named = dict(zip(self._columns, sample, strict=True))
-        if not has_vectors:
-            self.vector = spare_vectors(named)
-        elif sample and len(sample[0]):
-            self._find_vectors(named, vector_column)
-        elif ragged:
+        if has_vectors and sample and len(sample[0]):
+            self._find_vectors(dict(zip(self._columns, sample, strict=True)), vector_column)
+        elif has_vectors and ragged:
             raise BadRequest(f"row 0: {self._fault(ragged[0])}. {_ADVICE}")
         taken: set[str] = set(self._vectors.columns) if self._vectors else set()
         self.names = [name for name in self._columns if name not in taken]
@@ -80,7 +80,7 @@ class CsvReader(Reader):
         try:
             self._vectors = VectorColumns(sample, named, self._decimal_comma)
         except NoVectors as error:
-            raise BadRequest(f"{error}. {_ADVICE}") from None
+            raise NoVectors(f"{error}. {_ADVICE}") from None
         self.vector = self._vectors.name
 
     def _infer_schema(self, has_vectors: bool) -> None:
@@ -103,7 +103,7 @@ class CsvReader(Reader):
         if self.dim and len(spanning):
             delimiters = pc.count_substring(spanning, self._first.delimiter)
             enough = pc.multiply(pc.count_substring(spanning, "\n"), len(self._columns) - 1)
-            vector = rf"(?:{cells.NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{cells.NUMBER}"
+            vector = rf"(?:{NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{NUMBER}"
             spanning = spanning.filter(pc.greater_equal(delimiters, enough))
             if len(rows := spanning.filter(pc.match_substring_regex(spanning, vector))):
                 raise _open_quote(rows[0].as_py())
@@ -152,52 +152,38 @@ class CsvReader(Reader):
                 block = block.take(pa.array(np.cumsum(~is_ragged) - 1, mask=is_ragged))
             if self._first.padded:
                 block = pa.record_batch([pc.ascii_trim(column, " ") for column in block], schema=block.schema)
-            block = block.rename_columns(self._columns).append_column(FAULT, cells.texts_at(faults, count))
+            block = block.rename_columns(self._columns).append_column(FAULT, texts_at(faults, count))
             block = self._without_filler(block)
             if len(block):
                 yield block
 
     def _parse(self, ragged: deque[Any]) -> Iterator[pa.RecordBatch]:
-        def set_aside(row: Any) -> str:
-            ragged.append(row)
-            return "skip"
-
         columns = pa.schema([(str(n), pa.string()) for n in range(len(self._first.cells))])
         if self._first.is_last and self._skip == self._first.lines:
             yield pa.RecordBatch.from_pylist([], columns)
             return
         last = ""
-        with self.file.stream() as source:
-            try:
-                for block in pyarrow.csv.open_csv(
-                    source,
-                    pyarrow.csv.ReadOptions(
-                        use_threads=False,
-                        block_size=_BLOCK_BYTES,
-                        skip_rows=self._skip,
-                        column_names=columns.names,
-                    ),
-                    pyarrow.csv.ParseOptions(
-                        delimiter=self._first.delimiter,
-                        newlines_in_values=True,
-                        invalid_row_handler=set_aside,
-                    ),
-                    pyarrow.csv.ConvertOptions(column_types=columns),
-                ):
-                    last = block[-1][-1].as_py() if len(block) else last
-                    yield block
-            except pa.ArrowInvalid as error:
-                if "invalid UTF8" in str(error):
-                    raise UnicodeError from None
-                if "straddl" in str(error):
-                    raise BadRequest(
-                        f"a row is longer than {_BLOCK_BYTES >> 20} MiB, or a quote is never closed"
-                    ) from None
-                raise
+        try:
+            for block in _parsed(self.file, self._first.delimiter, columns, self._skip, ragged):
+                last = block[-1][-1].as_py() if len(block) else last
+                yield block
+        except pa.ArrowInvalid as error:
+            if "invalid UTF8" in str(error):
+                raise UnicodeError from None
+            if "straddl" in str(error):
+                raise BadRequest(
+                    f"a row is over {_BLOCK_BYTES >> 20} MiB, or a quote is never closed"
+                ) from None
+            raise
         # Arrow lets a quote that is never closed swallow the rest of the file.
-        if "\n" in last and last.split("\n")[1].count(self._first.delimiter) >= max(len(columns) - 1, 1):
+        if "\n" in last and not self._ends_in_a_quote():
             raise _open_quote(last)
         yield pa.RecordBatch.from_pylist([], columns)  # so that ragged rows at the very end get their place
+
+    def _ends_in_a_quote(self) -> bool:
+        with self.file.stream() as source:
+            end = b"".join(deque(iter(lambda: source.read(_BLOCK_BYTES), b""), 2))
+        return end.rstrip(b" \r\n\x1a").endswith(b'"')
 
     def _without_filler(self, block: pa.RecordBatch) -> pa.RecordBatch:
         """Drop rows of empty cells, and the header's repeats in files that were joined."""
@@ -212,6 +198,37 @@ class CsvReader(Reader):
             else:
                 block = block.filter(pc.invert(is_filler))
         return block
+
+
+def _parsed(file: File, delimiter: str, columns: pa.Schema, skip: int, ragged: deque[Any]) -> Iterator[Any]:
+    """Arrow reads ahead on a thread of its own, which aborts the process if it touches a Python object during
+    the exit. So Arrow is made to let go of `set_aside` before this ends, or else before the exit begins."""
+
+    def set_aside(row: Any) -> str:
+        ragged.append(row)
+        return "skip"
+
+    def let_go() -> None:
+        held.clear()
+        with suppress(queue.Empty):
+            released.get(timeout=5 if watch() else 0)
+
+    released = queue.SimpleQueue[object]()
+    watch = weakref.ref(set_aside, released.put)  # not Python code, which could be stopped midway
+    held = [
+        pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True, invalid_row_handler=set_aside)
+    ]
+    del set_aside
+    reading = pyarrow.csv.ReadOptions(
+        use_threads=False, block_size=_BLOCK_BYTES, skip_rows=skip, column_names=columns.names
+    )
+    with file.stream() as source, ExitStack() as stack:
+        stack.callback(weakref.finalize(file, let_go))
+        held.append(
+            pyarrow.csv.open_csv(source, reading, held[0], pyarrow.csv.ConvertOptions(column_types=columns))
+        )
+        while (block := next(held[1], None)) is not None:
+            yield block
 
 
 def _open_quote(text: str) -> BadRequest:

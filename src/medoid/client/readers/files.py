@@ -26,6 +26,7 @@ PathLike = str | os.PathLike[str]
 
 _HEAD_BYTES = 512
 _SAMPLES, _SAMPLE_BYTES = 32, 1 << 13
+_HIDDEN_PART = re.compile(r"(?<![^/])(\.[^/]*|_[^/=]*(?=/))")
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
 _VERSION_KEYS = (
@@ -49,12 +50,13 @@ _READ_ERRORS = (
 
 @dataclass(frozen=True)
 class File:
+    """Equal however it was named. A path alone leaves out the protocol, and the host or archive."""
+
     filesystem: Any = field(repr=False)
     path: str = field(repr=False)  # only for opening it: a URL may hold credentials
-    name: str  # as the user would write it, less any credentials
+    name: str = field(compare=False)  # as the user would write it, less any credentials
     size: int
     changed: str  # differs once the file is rewritten
-    partition: tuple[tuple[str, str], ...] = ()  # from folders such as lang=en, below the path that was given
 
     @property
     def is_local(self) -> bool:
@@ -87,6 +89,12 @@ class File:
     def folder(self) -> str:
         return posixpath.dirname(self.place)
 
+    @property
+    def partition(self) -> dict[str, str]:
+        """From folders such as lang=en, anywhere in the path, as DuckDB reads them."""
+        folders = (part.partition("=") for part in re.sub(r"^\w+://[^/]*", "", self.folder).split("/"))
+        return {unquote(key): unquote(value) for key, equals, value in folders if key and equals}
+
     @cached_property
     def head(self) -> bytes:
         return self.first(_HEAD_BYTES)
@@ -105,11 +113,6 @@ class File:
                 digest.update(source.read_at(_SAMPLE_BYTES, start))
         return digest.hexdigest()
 
-    @property
-    def key(self) -> tuple[int, str]:
-        """The same for one file, however it was named. A path leaves out the protocol, host or archive."""
-        return id(self.filesystem), self.path
-
     def first(self, size: int) -> bytes:
         with reading(self.name), self.open() as source:
             return source.read(size)
@@ -121,8 +124,8 @@ class File:
         return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
 
     def stream(self) -> Any:
-        """The bytes after decompression."""
-        return pa.input_stream(self.open(), compression=self.compression)
+        """The bytes after decompression. Through a buffer they are Arrow's own, which any thread may free."""
+        return pa.input_stream(self.open(), compression=self.compression, buffer_size=1 << 12)
 
     def text(self) -> io.TextIOWrapper:
         return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
@@ -195,14 +198,13 @@ def find_files(path: PathLike) -> list[Found]:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         if filesystem.exists(root):
-            return [_found(filesystem, root, name, root)]
+            return [_found(filesystem, root, name)]
         is_web = "http" in filesystem.protocol
         if glob.has_magic(root) and not (is_web and "?" in root):
-            top = posixpath.dirname(re.split(r"[*?\[]", root)[0])
             if matches := sorted(filesystem.glob(root), key=_natural):
                 local = "local" in filesystem.protocol
                 names = [match if local else shown(filesystem.unstrip_protocol(match)) for match in matches]
-                return [_found(filesystem, *pair, top) for pair in zip(matches, names, strict=True)]
+                return [_found(filesystem, *pair) for pair in zip(matches, names, strict=True)]
         else:
             # `exists` hides the reason, such as a refused password. On the web any reason is "not found".
             with nullcontext() if is_web else suppress(FileNotFoundError):
@@ -210,34 +212,32 @@ def find_files(path: PathLike) -> list[Found]:
     raise NotFound(f"there is no file or folder {name}")
 
 
-def _found(filesystem: Any, root: str, name: str, top: str) -> Found:
+def _found(filesystem: Any, root: str, name: str) -> Found:
     def file(path: str, name: str) -> File:
         info = filesystem.info(path)
-        folders = [part.partition("=") for part in posixpath.dirname(path[len(top) :]).split("/")]
-        partition = tuple((unquote(key), unquote(value)) for key, equals, value in folders if key and equals)
-        changed = str([info.get(key) for key in _VERSION_KEYS])
-        return File(filesystem, path, name, info["size"] or 0, changed, partition)
+        return File(filesystem, path, name, info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS]))
 
     if filesystem.isfile(root) or not filesystem.isdir(root):
         return Found(name, [file(root, name)], False, [])
-    entries = sorted(_walk(filesystem, root), key=lambda entry: _natural(entry[0]))
-    names = {path: posixpath.join(name, posixpath.relpath(path, root)) for path, _ in entries}
-    files = [file(path, names[path]) for path, is_hidden in entries if not is_hidden]
-    return Found(name, files, True, [names[path] for path, is_hidden in entries if is_hidden])
-
-
-def _walk(filesystem: Any, folder: str) -> Iterator[tuple[str, bool]]:
-    """Like fsspec's `find`, but it follows links, and says what is hidden without entering it."""
-    for path in filesystem.ls(folder, detail=False):
-        name = posixpath.basename(path.rstrip("/"))
-        if path.rstrip("/") == folder.rstrip("/"):
-            continue
-        if name.startswith(".") or not filesystem.isdir(path):
-            yield path, name.startswith(".")
-        elif name.startswith("_") and "=" not in name:
-            yield path, True
+    # A store's keys are not folders: a walk would miss a//b. A disk's links are followed only by a walk.
+    paths = _walk(root) if "local" in filesystem.protocol else filesystem.find(root)
+    files, hidden = [], set()
+    for path in sorted((path for path in paths if not path.endswith("/")), key=_natural):
+        inside = path.removeprefix(root.rstrip("/") + "/")
+        if match := _HIDDEN_PART.search(inside):
+            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
         else:
-            yield from _walk(filesystem, path)
+            files.append(file(path, f"{name.rstrip('/')}/{inside}"))
+    return Found(name, files, True, sorted(hidden))
+
+
+def _walk(folder: str) -> Iterator[str]:
+    """Of a hidden folder, only one made-up entry."""
+    for entry in list(os.scandir(folder)):
+        if not entry.is_dir():
+            yield entry.path
+        else:
+            yield from [f"{entry.path}/*"] if _HIDDEN_PART.match(f"{entry.name}/") else _walk(entry.path)
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

@@ -1,84 +1,114 @@
-"""Which files of a folder are read. Every other is named as left out, or refused if it may hold rows."""
+"""Which files of a folder are the input, by the same rules for every format.
+
+A file that cannot hold rows like the others' is left out, one that may but cannot be read is refused, and so
+are several sets.
+"""
 
 import glob
 import posixpath
 import re
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 
 from medoid.client.readers.files import File, Found, reading
 from medoid.client.readers.formats import FORMATS, format_of
+from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
-from medoid.rows.batches import ID_NAMES, listed
+from medoid.rows.columns import ID_NAMES, listed
 
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
-_TABLE_LOGS = {
-    "_delta_log": "Delta",
-    ".hoodie": "Hudi",
-    "_spark_metadata": "Spark streaming",
-}
-_NO_ROWS = re.compile(
-    r"\.(md|rst|txt|log|html?|pdf|ya?ml|toml|ini|cfg|py|ipynb|sh|crc|md5|sha[0-9]*|lock|dvc"
-    r"|jpe?g|png|gif|webp|bmp|tiff?|svg|mp[34]|wav|flac|ogg|webm|tar|index|faiss)$|^[^.0-9]+$"
-)
+_TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
-_LIST_OF_NUMBERS = re.compile(rb"\[(\s*-?[0-9][0-9.eE+-]*\s*,){3}")
-_FRACTIONS = re.compile(rb"(-?[0-9]*\.[0-9][0-9eE+-]*[ \t,;]+){4}")
-_VERSION = re.compile(r"(?i)(?<![a-z])(?:epoch|layer|ckpt|checkpoint|version|v)[_-]?[0-9]+(?![a-z0-9])")
-_LIST_HEADER = re.compile(rb"'descr': '.[iubUSO].*'shape': \([0-9]+,\)")
+# No content tells a shard from a split, or from the same points at another epoch. Only the name does.
+_VARIANT = re.compile(
+    r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_-]?[0-9]+(?![a-z0-9])"
+    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?![a-z]))"
+)
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
 )
 _SHARD_CODE = re.compile(r"(?i)=[^/]*|(?<![a-z0-9])([0-9a-f-]{8,}(?![a-z0-9])|[0-9a-f]+$)")
 
 
-def data_files(folder: Found, of_ids: bool = False) -> list[File]:
-    """The files that hold rows or metadata, with tables in one format only."""
-    files = [file for file in folder.files if (of_ids and _is_id_list(file)) or _is_read(file)]
-    if of_ids and files:  # an ID that is passed over leaks, so whatever may hold some is read
-        return [file for file in files if file.stem not in ("state", "dataset_info")] or files
-    lists = [file for file in files if file.suffix != ".json" or _has_numbers(file)]
-    files = lists or files  # beside other data, a .json file without vectors is a note
-    if not files:
-        raise BadRequest(f"{folder.name} holds no file whose name ends in one of {', '.join(FORMATS)}")
-    for (_, stem, _), count in Counter((file.folder, file.stem, file.suffix) for file in files).items():
-        if count > 1:
-            raise BadRequest(f"{folder.name} holds {stem!r} both compressed and not; {_NAME_THEM}")
-    examples = {format_of(file): file.name for file in reversed(files) if format_of(file) != "arrays"}
-    if len(examples) > 1:
+def has_format(file: File) -> bool:
+    if re.fullmatch(r"cache-[0-9a-f]{16}.*", file.stem):  # what Hugging Face's `map` leaves behind
+        return False
+    is_bare = file.size and not file.stem.startswith("_") and _BARE_ENDING.fullmatch(file.suffix)
+    return file.suffix in FORMATS or bool(is_bare and format_of(file))
+
+
+def series_of(file: File, codes: bool = False) -> str:
+    """The same for files whose paths differ only in shard numbers, or in `codes` such as 0a7f."""
+    path = _base(file)
+    return _SHARD_NUMBER.sub("", _SHARD_CODE.sub("", path) if codes or file.partition else path)
+
+
+def lost_shards(left_out: Sequence[File], read: Sequence[File], dim: int) -> Iterator[File]:
+    """Those that may hold rows: by a name like the shards', or by a run of numbers as long as a vector."""
+    bases, series, endings = ({key(file) for file in read} for key in (_base, series_of, lambda f: f.suffix))
+    beside_shards = {file.suffix for file in left_out if _base(file) in bases}  # pictures, or copies
+    numbers = re.compile(rb"(?<![0-9.])(?:-?[0-9]*+\.[0-9][0-9eE+-]*+[\s,;\]]++){%d}" % min(dim, 16))
+    for file in left_out:
+        if file.suffix in beside_shards - endings or not file.size:
+            continue
+        if series_of(file) in series or posixpath.splitext(file.stem)[1] in endings - {""}:
+            yield file
+        elif file.suffix in ("", ".txt", ".json", *endings) and format_of(file) in (
+            None,
+            "text",
+            "JSON",
+            "CSV",
+        ):
+            with reading(file.name), file.stream() as source:
+                if numbers.search(source.read(1 << 16)):
+                    yield file
+
+
+def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list[Reader]:
+    """Tables join whatever their names, as their columns say what they hold. Arrays must be one series."""
+    tables = {_base(file) for file in folder.files if FORMATS.get(file.suffix, "arrays") != "arrays"}
+    codes = any(re.search("[0-9]", reader.file.stem) for reader in readers)
+    has_splits = any(file.stem == "dataset_dict" for file in folder.files)  # Hugging Face's, a folder each
+    sets: dict[object, list[Reader]] = defaultdict(list)
+    for reader in readers:
+        file, kind = reader.file, format_of(reader.file)
+        variants = _VARIANT.findall(re.sub(r"[^/]*=[^/]*/", "", file.name.removeprefix(folder.name)).lower())
+        series = kind == "arrays" and _base(file) not in tables and series_of(file, codes)
+        sets[kind, series, has_splits and file.folder, *variants].append(reader)
+    choices = [each for each in sets.values() if any(reader.rows for reader in each)]
+    if len(choices) < 2:
+        return list(readers)
+    firsts = [each[0].file for each in choices]
+    ways = zip(*((posixpath.basename(f.folder), f.unnumbered, f.stem, f.name) for f in firsts), strict=True)
+    names = next(names for names in ways if len(set(names)) == len(names))
+    if named not in names:
         raise BadRequest(
-            f"{folder.name} mixes formats, such as {listed(sorted(examples.values()))}; {_NAME_THEM}"
+            f"{folder.name} holds more than one set of vectors, as splits, versions or formats are: "
+            f"{listed(names)}. Name one with --vector-column, or give the paths of those to read"
         )
-    return files
+    return choices[names.index(named)]
 
 
-def split_folder(folder: Found, named: str | None) -> tuple[list[File], list[File]]:
-    """Its files of bare vectors, and its tables, which are their metadata if there are both."""
-    files = data_files(folder)
-    tables = [file for file in files if format_of(file) != "arrays"]
-    arrays = [file for file in files if format_of(file) == "arrays"]
-    series = _series(arrays, tables)
-    if len(series) > 1:  # beside the vectors, 1-D arrays of integers or text are IDs or labels
-        series = [files for files in series if not _LIST_HEADER.search(files[0].head[:128])] or series
-    arrays = _named_series(folder, series, named) if len(series) > 1 else [*chain(*series)]
-    if arrays and not tables:
-        lists = [file for file in folder.files if file.suffix in (".npy", ".txt", ".json")]
-        tables = [file for file in lists if file.unnumbered.lower() in ID_NAMES]
-    return arrays, tables
-
-
-def missing_shards(folder: Found) -> Iterator[str]:
-    """Names such as train-00002-of-00003 say how many files there should be."""
-    counts = Counter(
-        (posixpath.dirname(file.name), match[1], int(match[2]), file.suffix)
-        for file in folder.files
-        if (match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+).*", file.stem))
-    )
-    for (place, start, expected, _), count in counts.items():
-        if count < expected:
-            yield f"{place}/{start}* are only {count:,} of the {expected:,} files that their names count"
+def check_shards(readers: Sequence[Reader]) -> Iterator[str]:
+    """Refuse shards that were saved twice, and yield any doubts. Some names say how many there should be."""
+    copies, counted, unnamed = defaultdict(list), defaultdict(list), defaultdict[int, dict[str, str]](dict)
+    for reader in readers:
+        file = reader.file
+        copies[f"{file.folder}/{file.stem}"].append(file.name)
+        if match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+)[^/]*", file.name):
+            counted[match[1]].append((int(match[2]), file.name))
+        if reader.rows and len(file.stem) > 1 and not ID_NAMES & set(map(str.lower, reader.names)):
+            unnamed[reader.rows][series_of(file, codes=True)] = file.name
+    for start, files in counted.items():
+        if len(dict(files)) > 1 or len(files) > files[0][0]:
+            copies[start] = [*dict(files).values()] if len(dict(files)) > 1 else [name for _, name in files]
+        elif len(files) < files[0][0]:
+            yield f"{start}* are only {len(files):,} of the {files[0][0]:,} files that their names count"
+    if names := next((names for names in copies.values() if len(names) > 1), None):
+        raise BadRequest(f"the same shards were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
+    if names := next(([*each.values()] for each in unnamed.values() if len(each) > 1), None):
+        yield f"{listed(names, 4)} have equally many rows, and are read as different points, not as versions"
 
 
 def refuse_logged_table(name: str, files: Iterable[File]) -> None:
@@ -108,56 +138,6 @@ def logged_table(files: Iterable[File]) -> str | None:
     return None
 
 
-def _series(arrays: list[File], tables: list[File]) -> list[list[File]]:
-    """Files whose paths differ only in shard numbers form a series, as do all with a table of their name."""
-    twins = {(table.folder, table.stem) for table in tables}
-    has_digits = any(re.search("[0-9]", file.stem) for file in arrays)
-    series: dict[str, list[File]] = defaultdict(list)
-    for file in arrays:
-        path = posixpath.join(file.folder, file.stem)
-        versions = "".join(_VERSION.findall(path))  # these count embeddings of the same points, not shards
-        path = versions + _SHARD_NUMBER.sub(
-            "", _SHARD_CODE.sub("", path) if has_digits or file.partition else path
-        )
-        series[file.suffix if (file.folder, file.stem) in twins else path].append(file)
-    return list(series.values())
-
-
-def _named_series(folder: Found, choices: list[list[File]], named: str | None) -> list[File]:
-    by_folder = len({posixpath.basename(files[0].folder) for files in choices}) == len(choices)
-    names = [posixpath.basename(files[0].folder) if by_folder else files[0].unnumbered for files in choices]
-    if len(set(names)) < len(names):
-        names = [files[0].stem for files in choices]
-    if named is None or names.count(named) != 1:
-        raise BadRequest(
-            f"{folder.name} holds more than one set of vectors: {listed(names)}. Name one with "
-            "--vector-column, or give the paths of those to read"
-        )
-    return choices[names.index(named)]
-
-
-def _is_read(file: File) -> bool:
-    name = posixpath.basename(file.place).lower()
-    if re.fullmatch(r"cache-[0-9a-f]{16}.*\.arrow", name):  # what Hugging Face's `map` leaves behind
-        return False
-    if file.suffix in FORMATS:
-        return True
-    if not file.size or name.startswith("_"):
-        return False
-    if _BARE_ENDING.fullmatch(file.suffix) and format_of(file):
-        return True
-    if _NO_ROWS.search(name) and not (file.suffix in ("", ".txt") and _FRACTIONS.search(file.head)):
-        return False
-    raise BadRequest(
-        f"{file.name} may hold rows, but its name's ending is not one that is read; move it, or {_NAME_THEM}"
-    )
-
-
-def _is_id_list(file: File) -> bool:
-    """Text, such as ids.txt or the part-00000 that Spark writes."""
-    return file.suffix == ".txt" or (not file.suffix and re.match(r"[^_].*[0-9]", file.stem) is not None)
-
-
-def _has_numbers(file: File) -> bool:
-    with reading(file.name), file.stream() as source:
-        return _LIST_OF_NUMBERS.search(source.read(1 << 20)) is not None
+def _base(file: File) -> str:
+    """The path without any endings."""
+    return re.sub(r"(\.[a-z][a-z0-9]*)+$", "", file.place)

@@ -50,6 +50,10 @@ def format_of(file: File) -> str | None:
     )
 
 
+def foreign_format(file: File) -> str | None:
+    return _match(_OTHER_SIGNATURES, file)
+
+
 def open_reader(file: File, vector_column: str | None = None, has_vectors: bool = True) -> Reader:
     kind = format_of(file)
     try:
@@ -72,7 +76,7 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
             raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None
         if file.head.startswith(b"\x1f\x8b\x08") and not file.compression:
             raise BadRequest(f"{file.name} is compressed with gzip, so its name must end in .gz") from None
-        if actual := _match(_OTHER_SIGNATURES, file):
+        if actual := foreign_format(file):
             raise BadRequest(f"{file.name} is {actual}") from None
         if (actual := _match(_SIGNATURES, file)) not in (None, kind):
             raise BadRequest(f"{file.name} holds {actual}, which its name's ending does not say") from None

@@ -2,23 +2,23 @@
 
 import logging
 import os
+import re
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.client.readers.files import File, PathLike, find_files, is_pipe, reading
-from medoid.client.readers.folders import data_files, refuse_logged_table
-from medoid.client.readers.formats import format_of, open_reader
+from medoid.client.readers.files import File, Found, PathLike, find_files, is_pipe, reading
+from medoid.client.readers.folders import has_format, refuse_logged_table
+from medoid.client.readers.formats import foreign_format, format_of, open_reader
 from medoid.client.readers.lists import lines_of, read_list
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
-from medoid.rows.batches import find_id_column, is_frame_index, listed
+from medoid.rows.columns import find_id_column, is_frame_index, listed
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType
 
 _BLOCK_ROWS = 1 << 18
-_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+[0-9]+$"  # how numpy.savetxt writes an integer
 _log = logging.getLogger(__name__)
 
 
@@ -32,9 +32,7 @@ def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> p
             return _from_list(lines_of(piped), id_type)
     files = []
     for found in find_files(path):
-        if found.is_folder:
-            refuse_logged_table(found.name, found.files)
-        taken = data_files(found, of_ids=True) if found.is_folder else found.files
+        taken = _lists_in(found) if found.is_folder else found.files
         if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
             _log.warning(f"left out: {listed(others)}")
         files += taken
@@ -45,12 +43,23 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
     if is_text(ids.type):  # spaces may be part of a string ID, but never of a number
         ids = ids if id_type == "string" else pc.utf8_trim_whitespace(ids)
         ids = ids.filter(pc.not_equal(ids, ""))
-        if id_type == "int64" and pc.all(pc.match_substring_regex(ids, _SAVETXT)).as_py():
-            ids = ids.cast(pa.float64())
-    ids = cast_ids(ids, id_type)
-    if len(ids) > 4 and pc.all(pc.is_in(ids, pa.array([0, 1]).cast(ids.type))).as_py():
-        raise BadRequest("it holds only 0 and 1, as a mask does; list the IDs, as np.flatnonzero gives them")
-    return ids
+    return cast_ids(ids, id_type)
+
+
+def _lists_in(folder: Found) -> list[File]:
+    """An ID that is passed over leaks, so whatever may hold some is read, or refused."""
+    refuse_logged_table(folder.name, folder.files)
+    files = [
+        file
+        for file in folder.files
+        if has_format(file)
+        or file.suffix == ".txt"
+        or foreign_format(file)
+        or (re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix)
+    ]
+    if not files:
+        raise BadRequest(f"{folder.name} holds no table, .npy or .txt file")
+    return [file for file in files if file.stem not in ("state", "dataset_info")] or files
 
 
 def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
@@ -58,7 +67,7 @@ def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
     with reading(file.name):
         if kind == "arrays" and file.suffix != ".npy":
             raise BadRequest("an array of IDs must be a .npy file")
-        if kind in (None, "text", "arrays"):
+        if kind in ("text", "arrays") or not (kind or foreign_format(file)):
             return _from_list(read_list(file), id_type)
         reader = open_reader(file, has_vectors=False)
         names = [name for name in reader.names if not is_frame_index(name)]

@@ -15,12 +15,12 @@ import pyarrow as pa
 from medoid.client.readers import cells
 from medoid.client.readers.files import File
 from medoid.client.readers.json_shapes import Row, rows_in
-from medoid.client.readers.reader import FAULT, MOST_NESTED, Reader, widest
-from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
+from medoid.client.readers.reader import Reader, widest
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
-from medoid.rows.batches import SAMPLE_ROWS
+from medoid.rows.columns import MOST_NESTED
 from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType
+from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
 from medoid.rows.vector_shapes import unwrapped
 from medoid.rows.vectors import usual_length
 
@@ -43,7 +43,7 @@ class JsonReader(Reader):
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
         for block in self._blocks():
-            if not self.rows:
+            if has_vectors and not self.rows:
                 self._find_vectors(block, vector_column)
             if not has_vectors and (fault := next((row[FAULT] for row in block if FAULT in row), None)):
                 raise BadRequest(fault)
@@ -53,6 +53,7 @@ class JsonReader(Reader):
                 if self.dim is None and all(FAULT in row for row in block):
                     raise BadRequest(block[0][FAULT])
             self._infer_schema(block)
+        self.is_one_vector = self.rows == 1 and file.suffix == ".json"
         self.names = [*self._types, *sorted(self._too_wide - self._types.keys())]
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
@@ -75,9 +76,8 @@ class JsonReader(Reader):
         if not sound:
             raise BadRequest(block[0][FAULT])
         sample = {name: _sample([row.get(name) for row in sound]) for name in _names(sound)}
-        if self._has_vectors:
-            self._vectors = VectorColumns(sample, named)
-        self.vector = self._vectors.name if self._vectors else spare_vectors(sample)
+        self._vectors = VectorColumns(sample, named)
+        self.vector = self._vectors.name
 
     def _read_vectors(self, vectors: VectorColumns, block: list[Row]) -> pa.Array:
         """A row whose value is no vector gets a FAULT."""
@@ -131,8 +131,6 @@ class JsonReader(Reader):
                 line = line.removeprefix(b"\xef\xbb\xbf")
                 if not line or line.isspace():
                     continue
-                if first and b"\0" in line:
-                    raise UnicodeError
                 try:
                     value = _decode(line)
                 except json.JSONDecodeError as error:

@@ -3,11 +3,11 @@
 from collections.abc import Iterable
 from typing import Any
 
-from medoid.client.readers.reader import FAULT
-from medoid.client.readers.vector_columns import column_names
+from medoid.client.readers.reader import column_names
 from medoid.errors import BadRequest
-from medoid.rows.batches import ID_NAMES
-from medoid.rows.vector_shapes import SPARK_FIELDS, VECTOR_WORD
+from medoid.rows.columns import ID_NAMES
+from medoid.rows.vector_columns import FAULT, VECTOR_WORD
+from medoid.rows.vector_shapes import SPARK_FIELDS
 
 Row = dict[str, Any]
 

@@ -2,92 +2,173 @@
 
 import posixpath
 import re
+from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
+from concurrent.futures import Executor
 
-from medoid.client.readers.files import File, PathLike, find_files, shown
-from medoid.client.readers.folders import (
-    data_files,
-    logged_table,
-    missing_shards,
-    refuse_logged_table,
-    split_folder,
-)
-from medoid.client.readers.formats import format_of
+from medoid.client.readers import folders
+from medoid.client.readers.files import File, Found, PathLike, find_files, shown
+from medoid.client.readers.formats import FORMATS, format_of, open_reader
+from medoid.client.readers.reader import Reader
+from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
-from medoid.rows.batches import listed
+from medoid.rows.columns import ID_NAMES, listed
+from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
 _LAION_FOLDERS = ("img_emb", "text_emb")
 
 
 class Layout:
-    def __init__(self, vector_column: str | None = None) -> None:
-        self._vector_column = vector_column
-        self._seen: list[str] = []
-        self._notes: list[str] = []
+    """`shards` are in the order of `paths`. Whatever was named must be read; a folder may hold more."""
 
-    def pairs(
-        self, paths: Sequence[PathLike], metadata: Sequence[PathLike]
-    ) -> list[tuple[File, File | None]]:
-        """Each file of vectors with its metadata file, if any, in the order of `paths`."""
-        arrays, tables, any_folder = self._expand(paths)
+    def __init__(
+        self,
+        paths: Sequence[PathLike],
+        metadata: Sequence[PathLike],
+        vector_column: str | None,
+        pool: Executor,
+    ) -> None:
+        self.notes: list[str] = []
+        self._pool, self._named = pool, vector_column
+        found, given = self._find(paths), self._find(metadata)
+        self._folders = [each for each in found if each.is_folder]
+        self._by_name = {each.files[0] for each in found if not each.is_folder}
+        tables = [file for each in given for file in _metadata_in(each)]
+        files = _without([file for each in found for file in each.files], tables)
+        readable = [file for file in files if file in self._by_name or folders.has_format(file)]
+        self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
+        holders = self._holders(listed([each.name for each in found], 3))
+        readers = self._one_set([each for each in holders if format_of(each.file) == "arrays"] or holders)
+        if format_of(readers[0].file) == "arrays" and not tables:
+            tables = self._tables_for(readers, holders, files) or _siblings([each.file for each in readers])
         # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
-        if metadata:
-            vectors = arrays or tables
-            lists, tables, in_folder = self._expand(metadata, is_metadata=True)
-            tables += lists
-            taken = {table.key for table in tables}
-            arrays, spare_allowed = (
-                [file for file in vectors if file.key not in taken],
-                in_folder and not any_folder,
-            )
-        elif arrays and not tables:
-            tables, spare_allowed = _siblings(arrays), not any_folder
-        else:
-            spare_allowed = False
-        if not metadata and not (arrays and tables):
-            return [(file, None) for file in arrays or tables]
-        return list(zip(arrays, _pair(arrays, tables, spare_allowed), strict=True))
+        spare_allowed = not self._folders and any(file not in self._by_name for file in tables)
+        spare_allowed &= not given or any(each.is_folder for each in given)
+        paired = _pair([each.file for each in readers], tables, spare_allowed) if tables else []
+        self.shards = list(pool.map(Shard, readers, paired or [None] * len(readers)))
+        self._account_for(_without(files, [*(each.file for each in readers), *paired]), holders)
 
-    def _expand(
-        self, paths: Sequence[PathLike], is_metadata: bool = False
-    ) -> tuple[list[File], list[File], bool]:
-        """The files of arrays, those of tables, and whether any path is a folder."""
-        arrays: list[File] = []
-        tables: list[File] = []
-        named: list[File] = []
-        any_folder = False
+    def _find(self, paths: Sequence[PathLike]) -> list[Found]:
+        found, named = [], []
         for path in paths:
-            matches = find_files(path)
-            if [(found.name, found.is_folder) for found in matches] == [(shown(path), False)]:
+            found += (matches := find_files(path))
+            if [(each.name, each.is_folder) for each in matches] == [(shown(path), False)]:
                 named += matches[0].files
             else:
-                refuse_logged_table(shown(path), (file for found in matches for file in found.files))
-            for found in matches:
-                any_folder |= found.is_folder
-                if found.is_folder and is_metadata:
-                    files = data_files(found)
-                    tables += [file for file in files if format_of(file) != "arrays"] or files
-                    continue
-                self._seen += [*(file.name for file in found.files), *found.hidden]
-                if found.is_folder:
-                    self._notes += missing_shards(found)
-                    own_arrays, own_tables = split_folder(found, self._vector_column)
-                    arrays, tables = arrays + own_arrays, tables + own_tables
-                else:
-                    (arrays if format_of(found.files[0]) == "arrays" else tables).append(found.files[0])
-        if kind := logged_table(named):
-            self._notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
-        return _once(arrays), _once(tables), any_folder
+                folders.refuse_logged_table(shown(path), (file for each in matches for file in each.files))
+        if kind := folders.logged_table(named):
+            self.notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
+        return found
 
-    def notes(self, used: Sequence[File]) -> list[str]:
-        names = {file.name for file in used}
-        left_out = [name for name in dict.fromkeys(self._seen) if name not in names]
-        left_out.sort(key=lambda name: not re.search(r"(?i)\.(np[yz]|parquet|arrow|[ct]sv|json.?|txt)", name))
-        return self._notes + ([f"left out: {listed(left_out)}"] if left_out else [])
+    def _attempt(self, file: File) -> Reader | BadRequest:
+        try:
+            return open_reader(file, self._named)
+        except BadRequest as error:
+            return error
+
+    def _holders(self, where: str) -> list[Reader]:
+        """The files with vectors, less those whose numbers are settings or coordinates beside the rows."""
+        readers = [each for each in self._opened.values() if isinstance(each, Reader)]
+        numbers = Counter[tuple[int, bool]]()
+        for reader in readers:
+            numbers[reader.dim or 0, reader.is_one_vector] += reader.rows * (reader.dim or 0)
+        dim, are_single = max(numbers, key=numbers.__getitem__, default=(0, False))
+        main = [each for each in readers if (each.dim, each.is_one_vector) == (dim, are_single)]
+        series, columns = {folders.series_of(each.file) for each in main}, {each.vector for each in main}
+
+        def belongs(reader: Reader) -> bool:
+            if reader.file in self._by_name or not reader.dim or folders.series_of(reader.file) in series:
+                return True
+            if reader.is_one_vector or reader.file.suffix == ".json":
+                return reader.dim == dim and (reader.vector in columns - {None} or not reader.is_one_vector)
+            return reader.dim > FEW or reader.dim >= dim or reader.vector in columns - {None}
+
+        holders = list(filter(belongs, readers))
+        has_arrays = any(format_of(each.file) == "arrays" for each in holders)
+        for file, error in sorted(self._opened.items(), key=lambda item: -item[0].size):
+            if isinstance(error, Reader) or (has_arrays and format_of(file) != "arrays"):
+                continue
+            may_be_other = (
+                isinstance(error, NoVectors)
+                or file.suffix == ".json"
+                or (
+                    file.size < 1 << 16
+                    and (format_of(file) == "CSV" and all(format_of(each.file) != "CSV" for each in main))
+                )
+            )
+            if file in self._by_name or not may_be_other or not any(each.rows for each in holders):
+                raise error
+        if not holders:
+            raise BadRequest(f"{where} holds no file whose name ends in one of {', '.join(FORMATS)}")
+        return holders
+
+    def _one_set(self, readers: list[Reader]) -> list[Reader]:
+        chosen = set(self._by_name)
+        for folder in self._folders:
+            inside = set(folder.files)
+            own = folders.one_set(folder, [each for each in readers if each.file in inside], self._named)
+            self.notes += folders.check_shards(own)
+            chosen |= {each.file for each in own}
+        return [each for each in readers if each.file in chosen]
+
+    def _tables_for(self, arrays: list[Reader], holders: list[Reader], files: list[File]) -> list[File]:
+        """The tables that may be metadata; else the lists of IDs."""
+        stems, counts = {each.file.stem for each in arrays}, {each.rows for each in arrays if each.rows}
+        for table in (each for each in holders if format_of(each.file) != "arrays"):
+            is_alike = table.dim == arrays[0].dim or VECTOR_WORD.search(table.vector or "")
+            if table.rows and is_alike and table.file.stem not in stems:
+                raise BadRequest(
+                    f"{table.file.name} has vectors of its own in {table.vector!r}, so it may be more rows, "
+                    f"or the metadata of {arrays[0].file.name}; import them apart, or name it with --metadata"
+                )
+
+        def may_match(file: File) -> bool:
+            """One with a row too few must be refused, but a few lines of statistics are no metadata."""
+            if file in self._by_name or (file.stem in stems and file.suffix != ".json"):
+                return True
+            try:
+                rows = open_reader(file, has_vectors=False).rows
+            except BadRequest:
+                return file.suffix != ".json"
+            return rows in counts - {1} if file.suffix == ".json" else 2 * rows >= min(counts, default=0)
+
+        tables = [file for file in self._opened if format_of(file) != "arrays"]
+        tables = [file for file, may in zip(tables, self._pool.map(may_match, tables), strict=True) if may]
+        lists = [
+            f for f in files if f.suffix in (".npy", ".txt", ".json") and f.unnumbered.lower() in ID_NAMES
+        ]
+        return [file for file in tables if file.suffix != ".json"] or lists or tables
+
+    def _account_for(self, left_out: list[File], holders: list[Reader]) -> None:
+        vectors = [shard.vectors for shard in self.shards]
+        unread = _without(left_out, [each.file for each in holders])
+        dim = max(each.dim or 1 for each in vectors)
+        for file in folders.lost_shards(unread, [each.file for each in vectors], dim):
+            if isinstance(error := self._opened.get(file), BadRequest):
+                raise error
+            if error is None:
+                raise BadRequest(
+                    f"{file.name} may hold rows, but its ending is not read; move it, or use a pattern"
+                )
+        left_out.sort(key=lambda file: file.suffix not in FORMATS)
+        if names := [file.name for file in left_out] + [
+            name for each in self._folders for name in each.hidden
+        ]:
+            self.notes.append(f"left out: {listed(names)}")
 
 
-def _once(files: list[File]) -> list[File]:
-    return list({file.key: file for file in files}.values())
+def _without(files: list[File], others: list[File]) -> list[File]:
+    unwanted = set(others)
+    return [file for file in dict.fromkeys(files) if file not in unwanted]
+
+
+def _metadata_in(found: Found) -> list[File]:
+    if not found.is_folder:
+        return found.files
+    for kinds in ({"Parquet", "Arrow", "CSV"}, {"JSON"}, {"arrays"}):
+        if files := [file for file in found.files if folders.has_format(file) and format_of(file) in kinds]:
+            return files
+    raise BadRequest(f"{found.name} holds no file whose name ends in one of {', '.join(FORMATS)}")
 
 
 def _siblings(arrays: list[File]) -> list[File]:
@@ -135,7 +216,7 @@ def _pair(arrays: list[File], tables: list[File], spare_allowed: bool) -> list[F
             if first.setdefault(key(file), file) is not file:
                 raise BadRequest(
                     f"{first[key(file)].name} and {file.name} cannot be told apart by shard number, "
-                    "so vectors cannot be paired with metadata"
+                    "so vectors cannot be paired with metadata; name the files, or the tables with --metadata"
                 )
     partners = {key(table): table for table in tables}
     for file in arrays:

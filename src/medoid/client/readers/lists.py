@@ -1,5 +1,6 @@
 """Columns that come without a table: a list of IDs or labels, and the values in a file's folders' names."""
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
@@ -15,18 +16,21 @@ from medoid.errors import BadRequest
 from medoid.rows.ids import as_id_column, integers_in_text
 from medoid.rows.schema import AttributeType
 
+_SAVETXT = re.compile(r"-?[0-9]\.[0-9]{18}e[+-][0-9]+")  # how numpy.savetxt writes even an integer
+
 
 class ListReader(Reader):
-    """Metadata that is one line or array entry for each row. These are IDs, unless some repeat."""
+    """Metadata that is one line or array entry for each row. Distinct integers or texts are IDs."""
 
     is_text = True
 
     def __init__(self, file: File) -> None:
         super().__init__(file)
         values = read_list(file).cast(pa.large_string())
-        name = "id" if pc.count_distinct(values).as_py() == len(values) else file.unnumbered
-        self.rows, self.names = len(values), [name]
-        self.kinds[name] = cells.kind_of(values) or "string"
+        kind = cells.kind_of(values) or "string"
+        are_ids = kind in ("int64", "string") and pc.count_distinct(values).as_py() == len(values)
+        name = "id" if are_ids else file.unnumbered
+        self.rows, self.names, self.kinds = len(values), [name], {name: kind}
         self.not_integers |= {name} if integers_in_text(values).null_count else set()
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
@@ -42,17 +46,23 @@ class PartitionReader(Reader):
     def __init__(self, file: File, rows: int, taken: Iterable[str]) -> None:
         super().__init__(file)
         self._values = {
-            name: pa.array([value.replace("__HIVE_DEFAULT_PARTITION__", "")])
-            for name, value in file.partition
+            name: value.replace("__HIVE_DEFAULT_PARTITION__", "")
+            for name, value in file.partition.items()
             if name not in taken
         }
+        kinds = {name: cells.kind_of(self._cell(name, "int64")) for name in self._values}
         self.rows, self.names = rows, list(self._values)
-        self.kinds = {name: cells.kind_of(value) or "string" for name, value in self._values.items()}
-        self.all_null = {name for name, value in self._values.items() if cells.kind_of(value) is None}
+        self.kinds = {name: kind or "string" for name, kind in kinds.items()}
+        self.all_null = {name for name, kind in kinds.items() if kind is None}
+
+    def _cell(self, name: str, kind: AttributeType) -> pa.Array:
+        """Folders are padded so that they sort, and month=09 is the number 9."""
+        value = self._values[name]
+        return pa.array([value if kind == "string" else re.sub(r"^0+(?=[0-9]+$)", "", value)])
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         row = pa.table(
-            {name: cells.convert(name, self._values[name], kind) for name, kind in columns.items()}
+            {name: cells.convert(name, self._cell(name, kind), kind) for name, kind in columns.items()}
         )
         for start in range(0, self.rows, rows):
             yield row.take(np.zeros(min(rows, self.rows - start), int))
@@ -78,6 +88,6 @@ def lines_of(text: Iterable[str]) -> pa.Array:
     lines = [line.rstrip("\r\n") for line in text]
     while lines and not lines[-1]:
         lines.pop()
-    if any("\0" in line for line in lines[:1]):
-        raise UnicodeError
+    if lines and all(map(_SAVETXT.fullmatch, lines)):
+        return pa.array(map(float, lines))
     return pa.array(lines, pa.large_string())

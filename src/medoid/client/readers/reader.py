@@ -1,5 +1,6 @@
 """What each file format provides."""
 
+import string
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -10,17 +11,13 @@ from medoid.client.readers.files import File
 from medoid.errors import BadRequest
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
-# An optional text column: why the reader could make no vector of this row.
-FAULT = "$fault"
-MOST_NESTED = 64  # an object with more keys than this does not become attributes
-
 
 class Reader(ABC):
     """One file. Making a reader infers its schema; it holds nothing open."""
 
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
-    is_one_vector = False
+    is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
 
     def __init__(self, file: File) -> None:
@@ -32,7 +29,7 @@ class Reader(ABC):
         self.all_null: set[str] = set()
         self.not_integers: set[str] = set()  # of numbers that must stay text as IDs, such as +7 or 1.5
         self.not_ids: dict[str, str] = {}  # why a column cannot be the ID
-        self.vector: str | None = None  # the column's name; in metadata, of one that looks like vectors
+        self.vector: str | None = None  # the column's name
         self.origins: dict[str, Origin] = {}  # of columns that medoid had stored before
         self.dim: int | None = None
         self.vector_type: VectorType = "float32"
@@ -87,3 +84,8 @@ def widest(kinds: Iterable[AttributeType]) -> AttributeType:
     if distinct == {"int64", "float64"}:
         return "float64"
     return "timestamp" if distinct == {"date", "timestamp"} else "string"
+
+
+def column_names(count: int) -> list[str]:
+    """For columns that have none. Numbers would make them look like the values of a vector."""
+    return [f"column_{string.ascii_lowercase[n % 26] * (n // 26 + 1)}" for n in range(count)]

@@ -15,8 +15,8 @@ _OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represen
 
 
 class Shard:
-    def __init__(self, file: File, metadata: File | None, vector_column: str | None) -> None:
-        self.vectors = open_reader(file, vector_column)
+    def __init__(self, vectors: Reader, metadata: File | None) -> None:
+        self.vectors, file = vectors, vectors.file
         self.readers = [self.vectors]
         self.name, self.rows = file.name, self.vectors.rows
         self.metadata = None if metadata is None else open_reader(metadata, has_vectors=False)
@@ -24,7 +24,7 @@ class Shard:
             self._check_metadata(self.metadata)
             self.readers.append(self.metadata)
         self.columns = {name: reader for reader in self.readers for name in reader.names}
-        if file.partition:
+        if file.partition and not vectors.stamp:  # an export must read back to its digest
             self.readers.append(PartitionReader(file, self.rows, taken=self.columns))
             self.columns |= dict.fromkeys(self.readers[-1].names, self.readers[-1])
 

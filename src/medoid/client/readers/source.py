@@ -16,15 +16,15 @@ import xxhash
 
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.client.readers import account, common_schema
-from medoid.client.readers.files import File, PathLike, reading, shown
+from medoid.client.readers.files import PathLike, reading, shown
 from medoid.client.readers.layout import Layout
-from medoid.client.readers.reader import FAULT, Reader
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
-from medoid.rows.batches import is_frame_index, listed
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
+from medoid.rows.columns import is_frame_index, listed
 from medoid.rows.origins import joined, labelled
 from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema, to_matrix
+from medoid.rows.vector_columns import FAULT
 from medoid.rows.vector_shapes import doubts
 
 BATCH_BYTES = 1 << 24
@@ -56,14 +56,11 @@ def open_source(
 ) -> "Source":
     """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
     options = options or ReadOptions()
-    layout = Layout(options.vector_column)
-    pairs = layout.pairs(_many(paths), _many(options.metadata or []))
     with ThreadPoolExecutor(_THREADS) as pool:
-        shards = list(pool.map(lambda pair: Shard(pair[0], pair[1], options.vector_column), pairs))
-    source = Source(shards, options, into)
+        layout = Layout(_many(paths), _many(options.metadata or []), options.vector_column, pool)
+    source = Source(layout.shards, options, into)
     _log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
-    used = [reader.file for shard in shards for reader in shard.readers]
-    for note in layout.notes(used) + source.notes:
+    for note in layout.notes + source.notes:
         _log.warning(note)
     return source
 
@@ -79,14 +76,11 @@ class Source:
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
-        if len(files) == 1 and shards[0].vectors.is_one_vector:
+        if len(files) == 1 and shards[0].vectors.is_one_vector and not shards[0].vectors.is_text:
             raise BadRequest(
                 f"{shards[0].name}: vectors must be a 2-D array, a row each, but it holds a 1-D one"
             )
         common_schema.common_vector_column(shards)
-        for shard in shards:
-            if shard.metadata and shard.metadata.vector and not options.metadata:
-                self._check_twins(shard.vectors.file, shard.metadata)
         self.id_column, id_type = self._ids(shards)
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
@@ -200,13 +194,6 @@ class Source:
         return pc.binary_join_element_wise(
             self.options.id_from_path, stem, pa.array(rows).cast("string"), "/"
         )
-
-    def _check_twins(self, vectors: File, table: Reader) -> None:
-        if vectors.stem != table.file.stem:
-            raise BadRequest(
-                f"{table.file.name} has vectors of its own in {table.vector!r}, so it may hold more rows, "
-                f"or the metadata of {vectors.name}; import the two apart, or name it with --metadata"
-            )
 
     def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
         if self.options.id_from_path is not None:

@@ -4,19 +4,20 @@ from abc import abstractmethod
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from medoid.api.export import stamp_in
 from medoid.client.readers.files import File, reading
-from medoid.client.readers.reader import MOST_NESTED, Reader
-from medoid.client.readers.vector_columns import VectorColumns, spare_vectors
+from medoid.client.readers.reader import Reader
+from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
-from medoid.rows.batches import SAMPLE_ROWS, check_distinct
+from medoid.rows.columns import check_distinct, flattened, named_ranges
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
 from medoid.rows.schema import AttributeType, IdType
-from medoid.rows.vector_shapes import is_spark_vector
+from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
 from medoid.rows.vectors import usual_length, vector_type_of
 
 _SCAN_ROWS = 1 << 16
@@ -29,11 +30,10 @@ class _TypedReader(Reader):
         self._schema = self._infer_schema()
         empty = pa.Table.from_batches([], self._schema)
         self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
-        empty = _flattened(empty)
+        self._ranges = named_ranges(self._schema, self.rows)
+        empty = self._whole(empty, 0)
         check_distinct(empty.column_names)
-        if not has_vectors:
-            self.vector = spare_vectors({name: empty[name] for name in empty.column_names})
-        elif self.rows or self.stamp:
+        if has_vectors and (self.rows or self.stamp):
             self._find_vectors(empty, vector_column or (self.stamp.vector_column if self.stamp else None))
         for field in empty.schema:
             if self._vectors is None or field.name not in self._vectors.columns:
@@ -73,9 +73,19 @@ class _TypedReader(Reader):
             yield pa.table(own | (self._vectors.read(table) if self._vectors else {}))
 
     def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
-        for batch in self._batches(columns, rows):
+        start = 0
+        for batch in self._batches([name for name in columns if name not in self._ranges], rows):
             batch.validate(full=True)  # Arrow trusts a file's offsets, and that its text is UTF-8
-            yield _flattened(pa.Table.from_batches([batch])).select(columns)
+            yield self._whole(pa.Table.from_batches([batch]), start).select(columns)
+            start += len(batch)
+
+    def _whole(self, table: pa.Table, start: int) -> pa.Table:
+        parts = {name: each[start : start + len(table)] for name, each in self._ranges.items()}
+        table = flattened(table)
+        for name, part in parts.items():
+            numbers = pa.array(np.arange(part.start, part.stop, part.step))
+            table = table.append_column(name, numbers) if table.num_columns else pa.table({name: numbers})
+        return table
 
     def _find_vectors(self, empty: pa.Table, named: str | None) -> None:
         # Columns of bytes may be whole images, and their values decide nothing.
@@ -130,6 +140,8 @@ class ArrowReader(_TypedReader):
             reader = self._opened(source)
             is_stream = isinstance(reader, pa.RecordBatchReader)
             yield from reader if is_stream else map(reader.get_batch, range(reader.num_record_batches))
+            if is_stream and source.read(1):
+                raise BadRequest("more follows the end of its stream; save each table in a file of its own")
 
     def _opened(self, source: Any) -> Any:
         return (pa.ipc.open_file if self.file.head.startswith(b"ARROW1") else pa.ipc.open_stream)(source)
@@ -143,21 +155,3 @@ def _open(source: Any) -> pq.ParquetFile:
         page_checksum_verification=True,
         coerce_int96_timestamp_unit="us",  # as nanoseconds, Spark's 9999-12-31 wraps round to 1816
     )
-
-
-def _flattened(table: pa.Table) -> pa.Table:
-    """A struct's fields as columns, named like "metadata.lang"."""
-    names: list[str] = []
-    columns: list[pa.ChunkedArray] = []
-    for name, column in zip(table.column_names, table.columns, strict=True):
-        if (
-            pa.types.is_struct(column.type)
-            and column.type.num_fields <= MOST_NESTED
-            and not is_spark_vector(column.type)
-        ):
-            fields = _flattened(pa.table({name: column}).flatten())
-            names, columns = names + fields.column_names, columns + fields.columns
-        else:
-            names.append(name)
-            columns.append(column)
-    return pa.table(columns, names)

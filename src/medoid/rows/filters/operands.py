@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
-from medoid.rows.batches import listed
+from medoid.rows.columns import listed
 from medoid.rows.filters.syntax import unquote
 from medoid.rows.schema import ID, Origin, Schema
 from medoid.rows.times import ISO_TIME, OFFSET, times_in_text
@@ -61,10 +61,10 @@ class Operand(NamedTuple):
 
 def read_operand(node: Any, rows: pa.Table, schema: Schema) -> Operand:
     match node.data, node.children:
-        case "column", [name]:
-            return _column(str(name), rows, schema)
-        case "quoted_column", [name]:
-            return _column(unquote(name), rows, schema, ". Text goes in single quotes")
+        case "column", parts:  # a nested field is stored as "metadata.lang"
+            return _column(
+                ".".join(unquote(part) if part[0] == '"' else part for part in parts), rows, schema
+            )
         case "cast", [column, target]:
             return _cast(read_operand(column, rows, schema), target.lower())
         case "number", [digits]:
@@ -117,11 +117,12 @@ def moment_in(text: str) -> datetime | None:
     return moment if moment.tzinfo else moment.replace(tzinfo=UTC)
 
 
-def _column(name: str, rows: pa.Table, schema: Schema, hint: str = "") -> Operand:
+def _column(name: str, rows: pa.Table, schema: Schema) -> Operand:
     columns = {"id": ID} | {name: name for name in schema.attributes}
     if name not in columns:
         raise BadRequest(
-            f"the filter names an unknown column {name[:100]!r}; the columns are {listed([*columns])}{hint}"
+            f"the filter names an unknown column {name[:100]!r}; the columns are {listed([*columns])}. "
+            "Text goes in single quotes"
         )
     values, origin = rows[columns[name]], schema.origin(name)
     stored = attribute_type(values.type)

@@ -30,8 +30,7 @@ _GRAMMAR = r"""
 ?operand: name
         | name "::" NAME -> cast
         | literal
-?name: NAME -> column
-     | QUOTED_NAME -> quoted_column
+name: (NAME | QUOTED_NAME) ("." (NAME | QUOTED_NAME))* -> column
 ?literal: NUMBER -> number
         | TEXT -> text
         | NAME TEXT -> typed_text
@@ -69,12 +68,32 @@ def parse(text: str) -> "Tree[Token]":
             raise BadRequest("the filter ends before its last condition is complete") from None
         start = error.pos_in_stream or 0
         date = _BARE_DATE.match(text, max(start - 4, 0))
-        hint = f"; a date goes in single quotes: '{date[0]}'" if date else ""
+        hint = f"a date goes in single quotes: '{date[0]}'" if date else _hint(text[:start], text[start:])
         raise BadRequest(
-            f"the filter cannot be read from character {start + 1}: {text[start : start + 30]!r}{hint}"
+            f"the filter cannot be read from character {start + 1}: {text[start : start + 30]!r}; {hint}"
         ) from None
     _check_size(tree)
     return tree
+
+
+def _hint(read: str, rest: str) -> str:
+    """Why the filter may have stopped making sense between these two pieces."""
+    quotes = (
+        'a name with spaces or punctuation, or one that is a keyword, goes in double quotes: "image size"'
+    )
+    if re.match(r"[-+*/%^]|\|\|", rest):
+        return f"there is no arithmetic, and {quotes}"
+    if re.match(r"[&|!~]", rest):
+        return "conditions are joined by `and`, `or` and `not`"
+    if rest[:1] in "([" and re.search(r"(?i)\bin\s*$", read):
+        return "`in` takes a list in round brackets"
+    if rest[:1] == "(" and re.search(r"\w\s*$", read):
+        return f"there are no functions, and {quotes}"
+    if rest[:1] in "'\"" and rest.count(rest[:1]) % 2:
+        return "a quote is never closed"
+    if re.search(r"(?i)[<>=]\s*\w+\s*$", read) and not re.match("[<>=!]", rest):
+        return "text goes in single quotes, and conditions are joined by `and` or `or`"
+    return f"each condition is a comparison, `in`, `between`, `like` or `is`, and {quotes}"
 
 
 def all_of(filters: str | Sequence[str] | None) -> str | None:

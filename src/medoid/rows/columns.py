@@ -1,0 +1,83 @@
+"""The columns of a user's table: their names, the one with the IDs, and those that are hidden in others."""
+
+import json
+import re
+from collections import Counter
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from medoid.errors import BadRequest
+from medoid.rows.schema import ID
+from medoid.rows.vector_shapes import is_spark_vector
+
+ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
+MOST_NESTED = 64  # an object with more keys than this does not become attributes
+
+
+def find_id_column(names: Sequence[str], named: str | None) -> str | None:
+    """The named column, else the only one with a usual name for IDs. None if there is no such column."""
+    if named is not None:
+        return existing(named, names)
+    for usual in ({ID}, {"id"}, ID_NAMES):
+        choices = [name for name in names if name.lower() in usual]
+        if len(choices) > 1:
+            raise BadRequest(f"the IDs could be in {listed(choices)}; name the ID column (--id-column)")
+        if choices:
+            return choices[0]
+    return None
+
+
+def is_frame_index(name: str) -> bool:
+    """pandas saves an unnamed index as a column, which the user never made."""
+    return re.fullmatch(r"__index_level_[0-9]+__|Unnamed: [0-9.]+|", name) is not None
+
+
+def check_distinct(names: Sequence[str]) -> None:
+    repeated = [name for name, count in Counter(names).items() if count > 1]
+    if repeated:
+        raise BadRequest(f"more than one column is named {listed(repeated)}")
+
+
+def listed(names: Sequence[str], most: int = 20) -> str:
+    """Names for a message."""
+    shown = ", ".join(repr(name[:200]) for name in names[:most]) or "none"
+    return shown if len(names) <= most else f"{shown} and {len(names) - most:,} more"
+
+
+def existing(name: str, names: Sequence[str], refusal: type[BadRequest] = BadRequest) -> str:
+    if name not in names:
+        raise refusal(f"there is no column {name!r}; the columns are {listed(names)}")
+    return name
+
+
+def flattened(table: pa.Table) -> pa.Table:
+    """A struct's fields as columns, named like "metadata.lang"."""
+    fields: list[pa.Field] = []
+    columns: list[pa.ChunkedArray] = []
+    for field, column in zip(table.schema, table.columns, strict=True):
+        if (
+            pa.types.is_struct(column.type)
+            and column.type.num_fields <= MOST_NESTED
+            and not is_spark_vector(column.type)
+        ):
+            inner = flattened(pa.table({field.name: column}).flatten())
+            fields, columns = [*fields, *inner.schema], columns + inner.columns
+        else:
+            fields.append(field)
+            columns.append(column)
+    return pa.Table.from_arrays(columns, schema=pa.schema(fields))
+
+
+def named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:
+    """pandas stores an index such as 1, 2, 3 only in the metadata. If it has a name, it is a column."""
+    try:
+        ranges = {
+            index["name"]: range(index["start"], index["stop"], index["step"])
+            for index in json.loads((schema.metadata or {})[b"pandas"])["index_columns"]
+            if isinstance(index, dict) and isinstance(index["name"], str)
+        }
+        # The metadata outlives a filter, and then pandas ignores it too.
+        return {name: each for name, each in ranges.items() if len(each) == rows and name not in schema.names}
+    except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
+        return {}

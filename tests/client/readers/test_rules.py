@@ -1,0 +1,391 @@
+"""One plausible reading is taken, several are refused by name, and what holds no rows is left out.
+
+Each rule is tried on every format, and on Python's tables.
+"""
+
+import io
+import json
+import logging
+import pickle
+import threading
+import weakref
+from pathlib import Path
+
+import fsspec
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from medoid.client.readers import ReadOptions, open_source, read_ids
+from medoid.errors import BadRequest
+from medoid.rows.ipc import encode_table
+from medoid.rows.schema import ID, VECTOR
+from tests.client.readers.saving import (
+    IDS,
+    NAMES,
+    NUMBERS,
+    PAIRS,
+    ROWS,
+    X,
+    arrow,
+    jsonl,
+    made,
+    npy,
+    parquet,
+    raw,
+    table,
+    text,
+)
+
+TABLES = ["parquet", "arrow", "jsonl", "csv"]
+FORMATS = [*TABLES, "npy", "npz"]
+PLACES = [[10.5 + n, 50.5] for n in NUMBERS]
+INDICES = [list(range(n, n + 6)) for n in NUMBERS]
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch, caplog):
+    monkeypatch.chdir(tmp_path)
+    caplog.set_level(logging.INFO)
+
+
+def read(path="d", **options):
+    return open_source(path, ReadOptions(row_numbers=True, **options)).read_all()[0].to_pydict()
+
+
+def save(path, **columns):
+    rows = list(zip(*columns.values(), strict=True))
+    {
+        ".parquet": lambda: parquet(path, **columns),
+        ".arrow": lambda: arrow(path, **columns),
+        ".jsonl": lambda: jsonl(path, *(dict(zip(columns, row, strict=True)) for row in rows)),
+        ".csv": lambda: table(made(path), [list(columns), *rows]),
+        ".npy": lambda: npy(path, columns["emb"]),
+        ".npz": lambda: np.savez(made(path), **columns),
+    }[Path(path).suffix]()
+
+
+CLUTTER = {
+    "config.json": lambda path: jsonl(path, {"id": "m", "input_shape": [1, 3, 224, 224]}),
+    "preprocessor.json": lambda path: jsonl(
+        path, {"mean": [0.48, 0.45, 0.4], "std": [0.26, 0.26, 0.27]}, indent=2
+    ),
+    "history.json": lambda path: jsonl(
+        path, {"loss": [0.9, 0.5, 0.4, 0.3, 0.2], "acc": [0.1, 0.5, 0.6, 0.7, 0.8]}
+    ),
+    "tokenizer.json": lambda path: jsonl(path, {"vocab": {f"w{n}": n for n in range(2000)}}),
+    "classes.json": lambda path: jsonl(path, list("abcdefghij")),
+    "settings.json": lambda path: text(path, ["// a comment", "{}"]),
+    "log.jsonl": lambda path: jsonl(path, {"step": 1, "loss": 0.5}, {"step": 2, "loss": 0.4}),
+    "stats.csv": lambda path: table(path, [("name", "count"), ("a", 5)]),
+    "boxes.csv": lambda path: table(path, [("x1", "x2"), (0.5, 1.5), (2.5, 3.5)]),
+    "summary.parquet": lambda path: parquet(path, name=["a"], count=[5]),
+    "mean.npy": lambda path: npy(path, X.mean(0)),
+    "labels.npy": lambda path: npy(path, np.arange(12) % 3),
+    "scores.npy": lambda path: npy(path, np.linspace(0, 1, 12)),
+    "umap.npy": lambda path: npy(path, PLACES),
+    "images.npy": lambda path: npy(path, np.ones((12, 4, 4, 3), "u1")),
+    "pca.pkl": lambda path: raw(path, pickle.dumps(X)),
+    "model.pt": lambda path: raw(path, b"PK"),
+    "index.ann": lambda path: raw(path, b"\0" * 9),
+    "notes.docx": lambda path: raw(path, b"PK"),
+    "LICENSE-2.0": lambda path: text(path, ["Apache"]),
+    "part-0.tar": lambda path: raw(path, b"x"),
+    "part-0.parquet.bak": lambda path: parquet(path, emb=ROWS),
+}
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("name", CLUTTER)
+def test_a_file_that_holds_no_rows_is_named_and_passed_over(ending, name, caplog):
+    save(f"d/part-0.{ending}", emb=ROWS[:7])
+    save(f"d/part-1.{ending}", emb=ROWS[7:])
+    CLUTTER[name](f"d/{name}")
+    assert read() == {ID: NUMBERS, VECTOR: ROWS}
+    assert f"left out: 'd/{name}'" in caplog.text
+
+
+def test_metadata_is_found_among_other_files():
+    npy("d/emb.npy", X)
+    parquet("d/metadata.parquet", id=IDS, location=PLACES)
+    for name, write in CLUTTER.items():
+        write(f"d/{name}")
+    assert read() == {ID: IDS, VECTOR: ROWS}
+
+
+@pytest.mark.parametrize("ending", ["json", "npy"])
+def test_a_file_for_each_point_beside_settings(ending):
+    for n, row in enumerate(ROWS):
+        jsonl(f"d/{n}.json", {"emb": row}) if ending == "json" else npy(f"d/{n}.npy", row)
+    jsonl("d/config.json", {"mean": [0.48, 0.45, 0.4]})
+    assert read()[VECTOR] == ROWS
+
+
+@pytest.mark.parametrize("ending", TABLES)
+def test_a_shard_that_lacks_its_vectors_is_refused(ending):
+    save(f"d/part-0.{ending}", id=IDS[:6], emb=ROWS[:6])
+    save(f"d/part-1.{ending}", id=IDS[6:])
+    with pytest.raises(BadRequest, match=r"part-1.*no column holds"):
+        read()
+
+
+def test_rows_that_are_cut_short_are_not_taken_for_settings():
+    save("d/a.jsonl", emb=ROWS)
+    raw("d/more.json", json.dumps([{"emb": row} for row in ROWS]).encode()[:-9])
+    with pytest.raises(BadRequest, match=r"more\.json"):
+        read()
+
+
+SETS = [
+    ("epoch1", "epoch2"),
+    ("emb", "emb_v2"),
+    ("layer_6/a", "layer_12/a"),
+    ("train/a", "validation/a"),
+    ("train-00000-of-00001", "test-00000-of-00001"),
+]
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("stems", SETS)
+def test_splits_and_versions_are_refused_by_name(ending, stems):
+    for stem, rows in zip(stems, (ROWS[:7], ROWS[7:]), strict=True):
+        save(f"d/{stem}.{ending}", emb=rows)
+    with pytest.raises(BadRequest, match="more than one set") as refused:
+        read()
+    assert all(stem[:4] in str(refused.value) for stem in stems)
+    assert read([f"d/{stem}.{ending}" for stem in stems])[VECTOR] == ROWS
+
+
+def test_a_data_sets_splits_may_have_any_names():
+    for split in "ab":
+        arrow(f"d/{split}/data-00000-of-00001.arrow", emb=ROWS)
+    jsonl("d/dataset_dict.json", {"splits": ["a", "b"]})
+    with pytest.raises(BadRequest, match=r"splits.*'a', 'b'"):
+        read()
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("stems", [("0-of-2", "1-of-2", "0-of-1"), ("0-of-1-0a1b2c3d", "0-of-1-4e5f6a7b")])
+def test_shards_that_were_saved_twice_are_refused(ending, stems):
+    for stem in stems:
+        save(f"d/data-{stem}.{ending}", emb=ROWS)
+    with pytest.raises(BadRequest, match=f"{stems[-1]}"):
+        read()
+
+
+@pytest.mark.parametrize("ending", TABLES)
+@pytest.mark.parametrize("stems", [("books", "web"), ("split=test/a", "split=train/a")])
+def test_tables_with_other_names_are_one_set(ending, stems, caplog):
+    for stem, rows in zip(stems, (ROWS[:6], ROWS[6:]), strict=True):
+        save(f"d/{stem}.{ending}", emb=rows)
+    assert read()[VECTOR] == ROWS
+    assert ("equally many rows" in caplog.text) == ("web" in stems)
+
+
+def in_python(make):
+    return lambda **columns: medoid.Points(make(columns))
+
+
+def from_file(ending):
+    def points(**columns):
+        save(f"a.{ending}", **columns)
+        return medoid.Points.read(f"a.{ending}")
+
+    return points
+
+
+WAYS = {ending: from_file(ending) for ending in TABLES} | {
+    make.__module__: in_python(make) for make in (dict, pa.table, pd.DataFrame, pl.DataFrame)
+}
+WIDE = {f"e{n}": X[:, n].tolist() for n in range(6)}
+PRINTED = list(map(json.dumps, ROWS))
+ONE_READING = {
+    "a place beside text": {"location": PLACES, "embedding_json": PRINTED},
+    "a place beside text of any name": {"location": PLACES, "clip": PRINTED},
+    "a place beside lists": {"location": PLACES, "x": ROWS},
+    "a place beside numbered columns": {"location": PLACES, **WIDE},
+    "boxes": {"x1": IDS, "y1": IDS, "x2": IDS, "y2": IDS, "embedding": PRINTED},
+    "one-hot labels": {"v": ROWS, **{f"label{n}": [n % 2] * 12 for n in range(9)}},
+    "tags": {"v": ROWS, "tags": [[1, 1, 2, 3, 5, 8, 13]] * 12},
+    "the model's name": {"v": ROWS, "embedding_model": ["m"] * 12},
+    "a sparse vector too": {"dense": ROWS, "indices": [[1, 9]] * 12, "values": PLACES},
+    "numbered columns": WIDE,
+}
+SEVERAL = {
+    "'scores'.*'e\\*'|'e\\*'.*'scores'": {"scores": [[0.1, 0.2, 0.3, 0.4, 0.5]] * 12, **WIDE},
+    "'location', 'embedding_b64'": {"location": PLACES, "embedding_b64": ["AACxPg=="] * 12},
+    "sparse": {"idx": INDICES, "weights": ROWS},
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("columns", ONE_READING.values(), ids=ONE_READING)
+def test_the_one_plausible_column_is_taken(way, columns):
+    result, expected = WAYS[way](id=IDS, **columns).select(3), medoid.select(X, 3, ids=IDS)
+    assert (result.ids, result.value) == (expected.ids, expected.value)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("cause", SEVERAL)
+def test_doubtful_columns_are_refused_by_name(way, cause):
+    with pytest.raises(BadRequest, match=cause):
+        WAYS[way](id=IDS, **SEVERAL[cause])
+
+
+def test_sparse_arrays_are_refused():
+    save("d/a.npz", indices=INDICES, values=ROWS)
+    with pytest.raises(BadRequest, match="sparse"):
+        read()
+
+
+@pytest.mark.parametrize("way", [way for way in WAYS if way != "csv"])
+def test_nested_fields(way):
+    points = WAYS[way](emb=ROWS, metadata=[{"lang": "ef"[n % 2]} for n in NUMBERS])
+    for where in "metadata.lang = 'e'", """"metadata"."lang" = 'e'""", """"metadata.lang" = 'e'""":
+        assert points.select(1, where=where).points == 6
+    with pytest.raises(BadRequest, match="sparse"):
+        WAYS[way](vector=[{"indices": at, "values": row} for at, row in zip(INDICES, ROWS, strict=True)])
+
+
+def test_a_cluster_takes_the_same_tables(client, name):
+    collection = client.create_collection(name, 6, partitions=1)
+    collection.insert(pd.DataFrame(X[:4], pd.RangeIndex(100, 128, 7, name="id")))
+    collection.insert({"id": IDS[4:8], "v": PRINTED[4:8]})
+    collection.send_rows(pa.table({"id": IDS, **WIDE})[8:], {})
+    assert collection.snapshot().digest == medoid.select(X, 1, ids=IDS).snapshot_digest
+    with pytest.raises(BadRequest, match=r"row 1.*'x', not a number"):
+        collection.insert({"id": [1, 2], "v": [PRINTED[0], "[1, 2, x, 4, 5, 6]"]})
+
+
+@pytest.mark.parametrize("index", [pd.RangeIndex(100, 184, 7), pd.Index(IDS)], ids=["range", "values"])
+@pytest.mark.parametrize("way", ["parquet", "feather", "metadata", "python"])
+def test_an_index_with_a_name_is_a_column(index, way):
+    frame = pd.DataFrame({"emb": ROWS}, index.rename("id"))
+    if way == "python":
+        assert sorted(medoid.select(frame, 12).ids) == IDS
+        return
+    if way == "metadata":
+        npy("d/a.npy", X)
+        frame = frame.assign(emb=1)
+    frame.to_feather(made("d/a.feather"), chunksize=5) if way == "feather" else frame.to_parquet(
+        made("d/a.pq")
+    )
+    assert read()[ID] == read_ids(next(Path("d").glob("a.[fp]*")), "int64").to_pylist() == IDS
+
+
+@pytest.mark.parametrize(
+    "take",
+    [lambda frame: frame, lambda frame: frame[0].to_frame().assign(v=ROWS)["v"]],
+    ids=["frame", "series"],
+)
+def test_loc_never_finds_other_rows(take):
+    expected = medoid.select(X, 3).ids
+    assert medoid.select(take(pd.DataFrame(X, NUMBERS)), 3).ids == expected
+    assert medoid.select(take(pd.DataFrame(X, NAMES)), 3).ids == medoid.select(X, 3, ids=NAMES).ids
+    for index in NUMBERS[::-1], range(1, 13), [*range(6)] * 2, pd.Index(IDS, name="sku"), ["a"] * 12:
+        with pytest.raises(BadRequest, match=r"loc.*reset_index\(names='id'\).*iloc"):
+            medoid.select(take(pd.DataFrame(X, index)), 3)
+    assert sorted(medoid.select(pd.DataFrame(X, IDS).reset_index(names="id"), 12).ids) == IDS
+
+
+@pytest.mark.parametrize("write", [npy, np.savetxt, text])
+def test_scores_are_no_ids(write):
+    npy("d/a.npy", X)
+    write(path := "scores.npy" if write is npy else "scores.txt", np.arange(12) / 8)
+    assert read(metadata=path) == {ID: NUMBERS, VECTOR: ROWS, "scores": [n / 8 for n in NUMBERS]}
+
+
+@pytest.mark.parametrize("kind", [int, bool, float])
+@pytest.mark.parametrize(
+    "way", [lambda mask: mask, list, pd.Series, lambda mask: (parquet("m.pq", m=mask), "m.pq")[1]]
+)
+def test_a_mask_is_no_list_of_ids(kind, way):
+    for option in "exclude", "given":
+        with pytest.raises(BadRequest, match="mask"):
+            medoid.select(X, 3, **{option: way((np.arange(12) < 5).astype(kind))})
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("path", ["d", "d/month=09", "d/month=09/*", "d/month=09/a.{}"])
+def test_a_folder_names_an_attribute_however_it_is_reached(ending, path):
+    save(f"d/month=09/a.{ending}", emb=ROWS)
+    assert read(path.format(ending))["month"] == [9] * 12
+
+
+def test_a_key_with_two_slashes_is_read(tmp_path):
+    for key, part in ("/a.parquet", slice(6)), ("//b.parquet", slice(6, 12)):
+        parquet("a", id=IDS[part], emb=ROWS[part])
+        fsspec.filesystem("memory").pipe(f"{tmp_path}{key}", Path("a").read_bytes())
+    assert sorted(read(f"memory://{tmp_path}")[ID]) == IDS
+
+
+def test_arrow_streams_that_were_joined_are_refused():
+    raw("d/a.arrow", encode_table(pa.table({"emb": ROWS})).to_pybytes() * 2)
+    with pytest.raises(BadRequest, match="more follows"):
+        read()
+
+
+@pytest.mark.parametrize(
+    "letter", ["Dear all,\nthanks, as ever, for this.", 'a\n"b", c, d, "e"', "a,b,c\n1,2,3\n"]
+)
+def test_csv_may_end_in_a_text_of_several_lines(letter):
+    table(made("d/a.csv"), [("id", "emb", "text"), *((n, row, letter) for n, row in PAIRS)])
+    assert read() == {ID: IDS, VECTOR: ROWS, "text": [letter] * 12}
+
+
+@pytest.mark.parametrize(
+    ("where", "cause"),
+    [
+        ("image size > 9", "double quotes"),
+        ("image-size > 9", "double quotes"),
+        ("`image size` > 9", "double quotes"),
+        ("width * width > 99", "arithmetic"),
+        ("width -1 > 99", "arithmetic"),
+        ("abs(width) > 9", "functions"),
+        ("width > 1 && width < 9", "`and`"),
+        ("width in [1, 2]", "round brackets"),
+        ("name = 'web", "never closed"),
+        ("name = new york", "single quotes"),
+        ("name = web", "single quotes"),
+    ],
+)
+def test_a_filter_is_refused_with_its_cause(where, cause):
+    with pytest.raises(BadRequest, match=cause):
+        medoid.select(X, 1, attributes={"width": IDS, "image size": IDS, "name": NAMES}, where=where)
+
+
+def test_arrow_holds_no_python_object_once_a_csv_file_is_refused(monkeypatch):
+    """Its thread may be the last to let go, and aborts the process if the exit has begun by then."""
+    handlers, open_csv = [], pyarrow.csv.open_csv
+
+    def on_busy_cores(source, reading, parsing, converting):
+        handlers.append(weakref.ref(parsing.invalid_row_handler))
+        threading.Timer(0.2, lambda _: None, [parsing]).start()
+        return open_csv(source, reading, parsing, converting)
+
+    monkeypatch.setattr(pyarrow.csv, "open_csv", on_busy_cores)
+    text("a.csv", ["title", "id,v"])
+    with pytest.raises(BadRequest):
+        read("a.csv")
+    assert [handler() for handler in handlers] == [None]
+
+
+def test_a_result_is_read_without_arrows_threads():
+    """They would free Python's bytes, perhaps during the exit."""
+    threads = set()
+
+    class Watched(io.FileIO):
+        def read(self, *size):
+            threads.add(threading.get_ident())
+            return super().read(*size)
+
+    medoid.select(X, 3).write("r.parquet")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("medoid.client.result.open", lambda path, _: Watched(path), raising=False)
+        assert medoid.Result.read("r.parquet").ids == pq.read_table("r.parquet")["id"].to_pylist()
+    assert threads == {threading.get_ident()}
