@@ -29,6 +29,14 @@ class Stepper:
             self._cluster.kill("coordinator")
             self._cluster.up()
 
+    def hand_back(self):
+        async def resign():
+            async with self._cluster.etcd() as store:
+                await store.txn((), [steward.STEWARD.delete("")])
+
+        self._cluster.kill("coordinator")
+        asyncio.run(resign())
+
     @contextlib.asynccontextmanager
     async def steward(self):
         with mock.patch.object(garbage, "_GRACE", 0), mock.patch.object(steward, "_rest_since", lambda *_: 0):

@@ -12,6 +12,7 @@ from medoid.api.collections import Write
 from medoid.api.operations import MakeBackup
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS
+from medoid.catalog.purges import UNHELD
 from medoid.coordinator.backups import Backups
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.schema import ID
@@ -143,6 +144,7 @@ def test_a_kept_result_stays_unless_it_picked_a_purged_row(cluster, steward):
     with pytest.raises(BadRequest, match=crowd.name):  # it quotes an ID
         refused.wait()
     ordinary.wait()
+    assert not holders(cluster, [crowd.names[0][:-3].encode()], "logs/")
     purged = list({shown, crowd.names[0]})
     state = crowd.purge(purged)
     steward.until()
@@ -369,6 +371,31 @@ def test_a_backup_whose_partitions_share_files_is_mended_wave_by_wave(
     crowd.restore(file)
     assert crowd.ids() == {*crowd.names, *more} - set(purged)
     assert crowd.points.snapshot().digest == digest
+
+
+def test_a_backup_that_an_earlier_release_gave_up_is_not_listed_as_whole(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    backup = back_up(cluster, tmp_path / "backup.json")
+
+    async def give_up():
+        async with cluster.etcd() as store:
+            await store.txn((), [UNHELD.put(f"{backup}/{crowd.points.info.uid}", True)])
+
+    asyncio.run(give_up())
+    assert [each["whole"] for each in cluster.json("catalog", "list")["backups"]] == [False]
+
+
+def test_the_backup_of_a_collection_that_is_dropped_during_its_purge_loses_the_rows(
+    cluster, steward, tmp_path
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1])
+    crowd.points.drop()
+    steward.until()
+    assert not crowd.left_of(crowd.names[:1])
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
 
 
 def own_files(cluster, make):

@@ -16,10 +16,11 @@ from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup, Restored,
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import BLOBS, COLLECTIONS, File
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, backup_id, encode_hold
 from medoid.catalog.mends import Mend, mend_kind, mend_name
+from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, identify, whereabouts
@@ -53,9 +54,11 @@ class Backups:
         # A backup of the empty catalog would look like a good one, to whatever rotates the files.
         if others := await self._other_catalogs():
             raise Conflict(f"no backup was made. {foreign.warning(min(others))}")
+        unsealed = {batch.key.partition("/")[0] for batch in await BATCHES.scan(self._etcd)}
         for stored in await COLLECTIONS.scan(self._etcd):
-            with contextlib.suppress(NotFound):
-                await self._data.sealer.seal(stored.record)
+            if stored.record.uid in unsealed:
+                with contextlib.suppress(NotFound):
+                    await self._data.sealer.seal(stored.record)
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held())])
@@ -79,7 +82,11 @@ class Backups:
         raise Unavailable("the cluster is too slow just now to make a backup")
 
     async def held(self) -> HeldBackups:
-        return HeldBackups(catalog=await self._catalog(), backups=await self._holds.held())
+        given_up = {stored.key.partition("/")[0] for stored in await UNHELD.scan(self._etcd)}
+        held = [
+            replace(each, whole=False) if each.id in given_up else each for each in await self._holds.held()
+        ]
+        return HeldBackups(catalog=await self._catalog(), backups=held)
 
     async def mark_saved(self, backup: str) -> HeldBackups:
         return HeldBackups(catalog=await self._catalog(), backups=await self._holds.mark_saved(backup))

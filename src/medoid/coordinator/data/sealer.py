@@ -117,15 +117,13 @@ class Sealer:
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
         if waiting := next_epoch(collection, batches[len(sealed) :]):
-            asked = [
-                COLLECTIONS.read(collection.name),
-                IMPORTS.read_under(uid + "/"),
-                PURGES.read_under(uid + "/"),
-            ]
-            reads = (await self._etcd.txn((), asked)).reads
+            asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
+            (*_, reads), unfinished = await asyncio.gather(
+                self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
+            )
             latest = COLLECTIONS.one(reads[0])
             imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
-            purges = {purge.created: purge for purge in map(PURGES.decode, reads[2])}
+            purges = {purge.created: purge for purge in unfinished}
             # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
             waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
             if (

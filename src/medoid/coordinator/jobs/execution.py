@@ -19,7 +19,7 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.sites import Sites
 from medoid.coordinator.jobs.state import Attempt, World
-from medoid.errors import Busy, Error, NotFound, Unavailable, from_status
+from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.lines import BEAT
@@ -214,7 +214,7 @@ class Execution:
         """See whether the nodes that another could not reach answer this coordinator."""
         if isinstance(news, Failed):
             self._end(attempt, error := from_status(news.status, news.error))
-            if not isinstance(error, Busy):
+            if not isinstance(error, Busy | BadRequest):  # the latter may quote a row
                 where = f"{attempt.stage} task {attempt.task.index}"
                 log.info("%s failed: %s", where, error, extra={"job": self._work.id})
                 await self._peers.probe(attempt.node.url)

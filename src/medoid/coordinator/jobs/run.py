@@ -20,7 +20,7 @@ from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests
-from medoid.errors import Cancelled, Error, NotFound, Unavailable
+from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job
@@ -114,7 +114,9 @@ class Run:
         except Exception as fault:
             log.exception("the driver failed", extra={"job": record.info.job})
             error = Error(f"internal error: {fault!r}")
-        log.info("job ended: %s", error or "done", extra={"job": record.info.job})
+        # A refusal may quote a row, and no purge reaches the logs.
+        told = "refused" if isinstance(error, BadRequest) else error or "done"
+        log.info("job ended: %s", told, extra={"job": record.info.job})
         if error:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
                 await end_job(self._catalog, self._data, record, error)

@@ -130,7 +130,7 @@ class Look:
             for each in own:
                 try:
                     reach.backups.append(await self._in_backup(each, places))
-                except Error as error:
+                except (Error, ValueError, pa.ArrowException) as error:  # its only copy may be another file
                     log.warning("backup %s cannot be searched for a purge: %s", each.backup, error)
                     reach.unsearched.append(each.backup)
         return reach
@@ -208,10 +208,9 @@ class Look:
 
 
 def _layout_of(held: Held, content: memoryview) -> Layout:
-    try:
-        layout = records.decode(bytes(content), Layout)
-        if {each.file.name for each, _ in layout.stored()} == {n for n in held.files if "-segment-" in n}:
-            return layout
-    except ValueError:
-        pass
-    raise Unavailable("another file has taken the place of its layout")
+    layout = records.decode(bytes(content), Layout)
+    if {each.file.name for each, _ in layout.stored()} != {
+        name for name in held.files if "-segment-" in name
+    }:
+        raise Unavailable("another file has taken the place of its layout")
+    return layout

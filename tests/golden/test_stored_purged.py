@@ -1,0 +1,48 @@
+"""What a purge has stored still opens, and a purge mends the backups of an earlier release."""
+
+import json
+
+from tests.data.helpers import copies
+from tests.data.stepping import Stepper
+from tests.golden import folder, kept, purged
+from tests.golden.test_stored_data import holds, reopen, rows
+from tests.operations.test_backups import lose_catalog
+
+
+def assert_result_stays(cluster, stored, fields):
+    recorded = json.loads((stored / "result.json").read_text())
+    job = cluster.client().job(recorded["job"])
+    assert (job.info.kept, job.info.repeatable) == (True, False)
+    assert holds(json.loads(job.wait().to_json()), {name: recorded[name] for name in fields or recorded})
+
+
+def test_the_backup_restores_without_the_purged_row(start_cluster):
+    cluster = start_cluster(nodes=folder.NODES, coordinators=1)
+    folder.load_files(cluster, purged.FOLDER)
+    cluster.up().run("catalog", "restore", purged.FOLDER / "backup.json")
+    assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED}
+    assert_result_stays(cluster, purged.FOLDER, None)
+
+
+def test_the_second_purge_ends_and_mends_the_backup_again(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), purged.FOLDER)
+    steward = Stepper(cluster)
+    steward.take_over()
+    steward.until()
+    assert not any(purged.note(purged.BEGUN).encode() in path.read_bytes() for path in copies(cluster))
+    assert_result_stays(cluster, purged.FOLDER, None)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", purged.FOLDER / "backup.json")
+    assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED, purged.BEGUN}
+
+
+def test_a_backup_of_format_2_loses_only_the_purged_row(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), kept.FOLDER)
+    steward, message = Stepper(cluster), {"ids": [0], "purge": True}
+    steward.take_over()
+    cluster.transport().call("POST", "/v1/collections/cited/deletes", message=message)
+    steward.until()
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", kept.FOLDER / "backup.json")
+    assert rows(cluster, "cited").keys() == set(range(1, kept.ROWS))
+    assert_result_stays(cluster, kept.FOLDER, ("ids", "gains", "value"))
