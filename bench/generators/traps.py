@@ -206,6 +206,7 @@ class Trap(Planted):
         given = self.starts[self.is_given()]
         options = {"weight": "weight"} if (weight != 1).any() else {}
         options |= {} if kept.all() and self.recipe.filter == "where" else {self.recipe.filter: "kept = 1"}
+        options |= {"candidates": "true"} if "represent" in options else {}
         options |= {"balance": "part"} if self.recipe.balance else {}
         return self.objective | options | ({"given": given} if len(given) else {})
 

@@ -22,13 +22,13 @@ VECTORS = VECTORS.astype(np.float32)
 ROW, WEIGHT = np.arange(900), RANDOM.lognormal(0, 1, 900) * (RANDOM.random(900) > 0.1)
 ATTRIBUTES = {"label": pa.array(LABELS, pa.string()), "row": ROW, "w": WEIGHT}
 FILTERS = {None: ROW >= 0, "row < 200": ROW < 200, "row >= 150": ROW >= 150, "row < 800": ROW < 800}
-FILTERS["row >= 200"] = ROW >= 200
+FILTERS |= {"row >= 200": ROW >= 200, "true": ROW >= 0}
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 0.7}, {"objective": "coverage", "threshold": 0.6}]
 TARGET = {"represent": "row < 200", "candidates": "row >= 150"}
 REQUESTS = [
     {"balance": "label"},
     {"stratify": "label"},
-    {"represent": "row < 200"},
+    {"represent": "row < 200", "candidates": "true"},
     {"candidates": "row >= 150"},
     TARGET,
     TARGET | {"balance": "label"},
@@ -150,16 +150,18 @@ def test_each_group_is_as_good_as_a_job_of_its_own(rows, k):
     assert result.value - floor >= 0.98 * (sum(each.value for each in apart) - floor)
 
 
+@pytest.mark.parametrize("most_held", [0, 60])
 @pytest.mark.parametrize("seed", range(50))
-def test_quotas_add_up_and_are_fair(seed):
+def test_quotas_add_up_and_are_fair(seed, most_held):
     random = np.random.default_rng(seed)
-    claims, room = random.integers(0, 4, 30) ** 9, random.integers(0, 9, 30) ** 2
-    given = apportion.quotas(k := int(random.integers(1, 900)), claims, room)
-    assert given.sum() == min(k, room.sum()) and (given <= room).all()
+    claims, room = random.integers(0, 4, 30) ** (9 if seed % 2 else 1), random.integers(0, 9, 30) ** 2
+    held = random.integers(0, most_held + 1, 30)
+    picks = apportion.quotas(k := int(random.integers(1, 900)), claims, room, held)
+    assert picks.sum() == min(k, room.sum()) and (picks >= 0).all() and (picks <= room).all()
     # No group with room left would still be below another's rate after taking a pick from it.
-    wanting = (given < room) & (claims > 0)
-    assert ((given[wanting, None] + 1) * claims >= (given - 1) * claims[wanting, None]).all()
-    assert not (wanting.any() and given[claims == 0].any())
+    wanting, total = (picks < room) & (claims > 0), picks + held
+    assert ((total[wanting, None] + 1) * claims >= (total - 1) * claims[wanting, None])[:, picks > 0].all()
+    assert not (wanting.any() and picks[claims == 0].any())
 
 
 @pytest.mark.parametrize("k", [5, 40, 199, 400])
@@ -246,14 +248,14 @@ def test_a_default_is_tried_on_the_whole_list(options, extras):
     ("options", "message"),
     [
         ({"balance": "label", "stratify": "label"}, "only one of them"),
-        ({"balance": "w"}, "'w' is float64"),
+        ({"balance": "w"}, "by lot to values of 'w'"),
         ({"stratify": ""}, "unknown column ''"),
         ({"balance": "row"}, "more than 899 values"),
         ({"balance": "label", "where": "row < 0"}, "'row < 0' matches no row"),
-        ({"represent": "row < 0"}, "'row < 0' matches no row"),
+        ({"represent": "row < 0", "candidates": "true"}, "'row < 0' matches no row"),
         (
             {"candidates": "row < 5", "where": "row > 5", "given": [1]},
-            "together with 'row < 5' matches no row",
+            "together with the filter 'row < 5' matches no row",
         ),
         ({"candidates": "colour = 1"}, "colour"),
         ({"represent": ""}, "filter"),

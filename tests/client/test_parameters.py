@@ -56,11 +56,11 @@ def test_auto_suits_any_scale_and_reaches_greedy(vectors, options):
     assert medoid.select(vectors, **msgspec.to_builtins(result.request)).ids == result.ids
 
 
-def test_auto_follows_from_the_snapshot_and_k_alone():
+def test_auto_follows_the_number_of_picks_and_not_the_seed():
     points = medoid.Points(NORMAL)
     gammas = [points.select(k, **AUTO[0]).request.gamma for k in (1, 10, 100, 800)]
     assert gammas == sorted(set(gammas))
-    assert points.select(10, seed=5, where="id < 400", given=[1], **AUTO[0]).request.gamma == gammas[1]
+    assert points.select(10, seed=5, **AUTO[0]).request.gamma == gammas[1]
     assert points.score(range(10), **AUTO[0]).request.gamma == gammas[1]
 
 
@@ -73,8 +73,8 @@ def test_data_with_nothing_to_measure_is_not_refused(vectors, options):
 @pytest.mark.parametrize(("vectors", "objective", "name", "fault"), MISFITS)
 def test_a_meaningless_default_is_refused_with_what_auto_would_use(vectors, objective, name, fault):
     points = medoid.Points(vectors, attributes={"w": 1e-3}, partitions=3)
-    number = getattr(points.select(10, objective=objective, **{name: "auto"}).request, name)
     for options in {}, {"weight": "w"}, {"given": [0]}, {"min_gain": 2}:
+        number = getattr(points.select(10, objective=objective, **{name: "auto"}, **options).request, name)
         with pytest.raises(medoid.BadRequest, match=f"{fault}.*--{name} auto.* {re.escape(repr(number))},"):
             points.select(10, objective=objective, **options)
     asked_for = {"gamma": 1.0, "threshold": 0.9}[name]
@@ -163,8 +163,9 @@ def test_every_interface_gives_the_same(cluster, client, name, tmp_path, auto):
 
     http = cluster.transport()
     job = http.call("POST", "/v1/jobs", message={"collection": name, "k": 100, "recompute": True, **options})
-    assert job["request"] == msgspec.json.decode(msgspec.json.encode(expected.request))
-    assert client.job(job["job"]).wait().ids == expected.ids
+    result = client.job(job["job"]).wait()
+    assert (result.request, result.ids) == (expected.request, expected.ids)
+    assert {"spacing": 0, "spacing.end": 0}.items() <= {(stage.name, stage.round) for stage in result.trace}
     assert "min_gain" in http.call("GET", "/openapi.json")["components"]["schemas"]["Submit"]["properties"]
 
     (_, objective), (parameter, _) = auto.items()

@@ -31,11 +31,14 @@ def check_result(shape, rows, op):
     yield from _check_figures(rows, op, eligible, given, picks)
 
 
-def _passing(rows, request, also):
+def _passing(rows, request, role):
     marks = ~np.isin(rows.numbers, request.get("exclude", []))
-    for name in request.keys() & {"where", also}:
-        marks &= model.FILTERS[request[name]](rows)
-    return marks
+    for name in request.keys() & {"where", role}:
+        if request[name] == "@rest":
+            marks &= ~_passing(rows, request, "represent")
+        elif request[name] != "true":
+            marks &= model.FILTERS[request[name]](rows)
+    return marks & np.isin(rows.numbers, request.get(f"{role}_ids", rows.numbers))
 
 
 def _groups(rows, request):
@@ -44,19 +47,24 @@ def _groups(rows, request):
 
 
 def _check_quotas(rows, request, eligible, candidates, picks, most):
-    """Each group is within one pick of its due: one rate for all, as far as their candidates go.
+    """Each group is within one pick of its due: one rate for all, less its given points, as far as its
+    candidates go.
 
     A least gain may leave it fewer.
     """
     group = _groups(rows, request)
-    points, room, got = (
-        np.bincount(group[x], minlength=group.max() + 1) for x in (eligible, candidates, picks)
+    given = np.isin(rows.numbers, request.get("given", []))
+    weighty = eligible & (rows.clicks > 0) if "weight" in request else eligible
+    points, weighty, room, held, got = (
+        np.bincount(group[x], minlength=group.max() + 1)
+        for x in (eligible, weighty, candidates, given, picks)
     )
-    claims, low, high = points if "stratify" in request else np.sign(points), 0.0, float(most)
+    claims = np.sign(weighty) * (points if "stratify" in request else 1)
+    low, high = 0.0, float(most + held.sum())
     for _ in range(60):
         rate = (low + high) / 2
-        low, high = (rate, high) if np.minimum(rate * claims, room).sum() < most else (low, rate)
-    excess = got - np.minimum(high * claims, room)
+        low, high = (rate, high) if np.clip(rate * claims - held, 0, room).sum() < most else (low, rate)
+    excess = got - np.clip(high * claims - held, 0, room)
     error = excess if "min_gain" in request else np.abs(excess)
     if len(wrong := np.flatnonzero((error >= 1 - TOLERANCE) & (claims > 0))):
         yield "3", f"the groups {wrong} got {got[wrong]} picks, which are not their quotas"
@@ -76,7 +84,8 @@ def _check_picks(rows, op, eligible, picks):
         )
     if request.keys() & {"balance", "stratify"}:
         yield from _check_quotas(rows, request, eligible, candidates, picks, most)
-    if "columns" in request and op["columns"] != {"version": rows.versions[picks].tolist()}:
+    stored = {"version": rows.versions, "vector": rows.vectors}
+    if op["columns"] != {name: stored[name][picks].tolist() for name in request.get("columns", ())}:
         yield "3", "its columns are not those of the snapshot's rows"
     if op["rounds"] not in (2, 3) or any(stage[1] > op["rounds"] for stage in op["stages"]):
         yield "rounds", f"{op['rounds']} rounds, with the stages {op['stages']}"

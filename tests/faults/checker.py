@@ -30,7 +30,7 @@ _CALLS = (
 _NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished", "logs")
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
-    "merge_capacity",
+    *("merge_capacity", "candidates_ids", "represent_ids"),
 )
 
 
@@ -258,7 +258,8 @@ def tally(ops):
         counts.update(kind for kind in ("backup", "seat_change") if op["kind"] == kind)
         if "request" in op:
             counts.update(name for name in _OPTIONS if name in op["request"])
-            counts.update(value for value in op["request"].values() if value == "auto")
+            counts.update(value for value in op["request"].values() if value in ("auto", "@rest"))
+            counts.update(name for name in op["request"].get("columns", ()) if name == "vector")
         if "partitions" in op:
             partitions.setdefault(op["collection"], set()).add(op["partitions"])
     counts["split"] = sum(len(seen) - 1 for seen in partitions.values())

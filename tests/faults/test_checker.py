@@ -164,14 +164,18 @@ def test_a_least_gain_or_an_auto_that_is_not_honoured_is_caught(good):
         ("stratify", "day", "recomputing gives"),
         ("candidates", "day < 15", "candidates"),
         ("represent", "day < 15", "it counted"),
+        ("candidates_ids", list(range(100)), "candidates"),
+        ("represent_ids", list(range(100)), "it counted"),
+        ("columns", ["vector"], "its columns"),
     ],
 )
 def test_a_quota_or_a_target_that_is_not_honoured_is_caught(option, value, complaint):
     shape = model.shapes("any")[3]
     rows, request = shape.make(range(shape.rows), 1), {"objective": "cosine", "k": 30}
+    request |= {"candidates": "true"} if "represent" in option else {}
 
     def complaints(obeyed):
-        result = msgspec.to_builtins(in_process(shape, rows, 3)(obeyed))
+        result = msgspec.json.decode(in_process(shape, rows, 3)(obeyed).to_json())
         op = result | {"kind": "select", "request": request | {option: value}, "stages": []}
         return " ".join(text for _, text in check_result(shape, rows, op))
 

@@ -123,6 +123,7 @@ class _Collection:
         rows = self.taken[snapshot]
         result = run(self._points(rows), **options)
         narrowing = {"given", "exclude", "where", "candidates", "represent", "balance", "stratify"}
+        narrowing |= {"candidates_ids", "represent_ids"}
         if "routing" in options and not options.keys() & narrowing:
             self._spoil(result, rows, options)
         result.snapshot = result.snapshot_digest = snapshot

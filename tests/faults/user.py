@@ -20,7 +20,7 @@ from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
     *("snapshot", "snapshot_digest", "partitions", "k", "points", "rounds", "value", "given_value"),
-    *("ids", "gains", "represents", "columns", "certified_share", "algorithm"),
+    *("ids", "gains", "represents", "certified_share", "algorithm"),
 )
 
 
@@ -238,6 +238,7 @@ def _record_result(reply, job, progress=None):
     reply["job"] = job.id
     result = _outcome(job, progress)
     reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
+    reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
 
@@ -273,7 +274,11 @@ def _once_idle(call):
 
 
 def as_options(shape, request):
-    lists = {name: shape.ids(request[name]) for name in ("ids", "given", "exclude") if name in request}
+    lists = {
+        name: shape.ids(request[name])
+        for name in ("ids", "given", "exclude", "candidates_ids", "represent_ids")
+        if name in request
+    }
     # Lists to exclude are drawn blindly. One with a permanent row must pass without the option.
     may_miss = "exclude" in request and min(request["exclude"]) >= PERMANENT
     return request | lists | ({"allow_unmatched_exclude": True} if may_miss else {})

@@ -81,11 +81,11 @@ def test_users_text_stays_text(show):
         (DATA[:1], {"k": 1}),
         (np.ones((40, 3)), {"k": 30}),
         (DATA[:3], {"k": 2, "given": [0, 1, 2]}),
-        (DATA[:99], {"k": 9, "attributes": {"w": 0.0}, "weight": "w"}),
+        (DATA[:99], {"k": 9, "attributes": {"w": np.eye(99)[0]}, "weight": "w", "given": [0]}),
         (DATA[:99], {"k": 9, "attributes": {"w": 1e-7}, "weight": "w"}),
         (DATA[:99], {"k": 9, "objective": "coverage", "threshold": 0.999}),
     ],
-    ids=["one point", "copies", "no picks", "no weight", "tiny weights", "coverage"],
+    ids=["one point", "copies", "no picks", "no gain", "tiny weights", "coverage"],
 )
 @pytest.mark.filterwarnings("error")
 def test_odd_results_still_draw(show, vectors, options):

@@ -1,5 +1,6 @@
 """The report's pictures and groups, in a real browser, from every interface."""
 
+import datetime
 import functools
 import http.server
 import threading
@@ -103,7 +104,14 @@ def test_a_job_is_reported_with_columns_that_it_did_not_ask_for(page, site, clus
     monkeypatch.setenv("MEDOID_DIR", str(cluster.dir))
     urls, requests = site
     images = cluster.client().create_collection("images", 16, partitions=40)
-    images.insert(range(len(DATA)), DATA, url=urls, kind=KINDS, size=0.5)
+    images.insert(
+        range(len(DATA)),
+        DATA,
+        url=urls,
+        kind=KINDS,
+        size=0.5,
+        seen=[datetime.datetime(2024, 1, 1)] * len(DATA),
+    )
     job = images.submit(4)
     ids, out = job.wait().ids, tmp_path / "report.html"
     images.insert([ids[0]], DATA[:1], url="a later picture")
@@ -116,7 +124,8 @@ def test_a_job_is_reported_with_columns_that_it_did_not_ask_for(page, site, clus
     for option, column, cause in [
         ("--image-column", "link", "unknown column 'link'"),
         ("--image-column", "size", "must hold text"),
-        ("--group-column", "size", "no groups of 'size'"),
+        ("--text-column", "size", "must hold text"),
+        ("--group-column", "seen", "no groups of 'seen'"),
     ]:
         assert cause in refusal("report", job.id, option, column, "--out", out)
 
@@ -180,6 +189,86 @@ def test_examples_and_groups_agree_with_the_assignments(options):
         str(value): (count, in_subset[value]) for value, count in in_data.items()
     }
     assert ("many" in result.groups) == (len(set(many[list(by_id)])) <= groups.MAX_GROUPS)
+
+
+@pytest.mark.parametrize("starts", ["data", ".", "out/deep"])
+def test_relative_paths_load_wherever_the_page_is_written(page, cluster, tmp_path, monkeypatch, starts):
+    monkeypatch.setenv("MEDOID_DIR", str(cluster.dir))
+    monkeypatch.chdir(tmp_path)
+    for folder in "data", "out/deep", f"{starts}/a #b":
+        (tmp_path / folder).mkdir(parents=True)
+    paths = [draw(tmp_path / starts, f"a #b/{row}:&é.svg", row) for row in range(len(DATA))]
+    rows, out = write_parquet(tmp_path / "data/rows.parquet", DATA, file=paths), "out/deep/page.html"
+    shown, name = ("--image-column", "file"), f"paths-{len(starts)}"
+    commands = [
+        ("select", "--from", "data/rows.parquet", "-k", 4, "--out", "data/picks.parquet", *shown, "--report"),
+        ("report", "data/picks.parquet", *shown, "--out"),
+    ]
+    if starts != "data":  # a cluster does not know where its rows came from
+        cli("import", name, rows)
+        job = cli_json("select", name, "-k", 4)["job"]
+        commands += [("report", job, *shown, "--out"), ("jobs", "result", job, *shown, "--report")]
+    for command in commands:
+        assert "no picture" not in cli(*command, out).err
+        page.goto((tmp_path / out).as_uri())
+        assert len(strips(page, "#pictures")) == 4
+        (tmp_path / out).unlink()
+    monkeypatch.chdir(tmp_path / "out")
+    assert ("no picture was found" in cli("report", "../data/picks.parquet", *shown).err) == (
+        starts != "data"
+    )
+
+
+def test_texts_are_shown_as_pictures_are_and_stay_text(page, cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("MEDOID_DIR", str(cluster.dir))
+    texts = [f"{row} {HOSTILE} \u202e{'é' * [0, 500, 5000][row % 3]}" for row in range(len(DATA))]
+    rows, out = write_parquet(tmp_path / "rows.parquet", DATA, text=texts), tmp_path / "page.html"
+    cli("import", "texts", rows)
+    result = cluster.client().collection("texts").select(4)
+    saved, shown = tmp_path / "picks.parquet", ("--text-column", "text")
+    served = f"/v1/jobs/{result.job}/report?text_column=text"
+    assert cli("select", "texts", "-k", 4, *shown, "--report", out).out.split() == list(map(str, result.ids))
+    for write in (
+        lambda: None,
+        lambda: cli("select", "--from", rows, "-k", 4, *shown, "--report", out, "--out", saved),
+        lambda: cli("report", saved, *shown, "--out", out),
+        lambda: cli("report", result.job, *shown, "--out", out),
+        lambda: cluster.client().job(result.job).write_report(out, text_column="text"),
+        lambda: out.write_bytes(cluster.transport().request("GET", served).data),
+    ):
+        write()
+        page.goto(out.as_uri())
+        out.unlink()
+        assert page.title() != "run" and page.locator("script, img, a, [onerror]").count() == 0
+        picks, worst = (
+            page.eval_on_selector_all(
+                f"{section} .texts", "all => all.map(t => [...t.children].map(c => c.textContent.trim()))"
+            )
+            for section in ("#pictures", "#worst")
+        )
+        numbers = [[int(text.split()[0]) for text in card] for card in picks + worst]
+        assert [card[0] for card in numbers[:5]] == [*result.ids, ODD]
+        assert all(len(card) == 1 + examples.MEMBERS and len({*LABELS[card]}) == 1 for card in numbers[:4])
+        for text in (text for card in picks + worst for text in card):
+            whole = texts[int(text.split()[0])]
+            assert text in (whole, whole[: examples.SHOWN_LETTERS] + "…") and len(text) < 500
+    for width in (1280, 375):
+        page.set_viewport_size({"width": width, "height": 800})
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+    assert "only with --report" in refusal("select", "texts", "-k", 4, *shown)
+
+
+def test_every_group_with_no_pick_is_named(page, tmp_path):
+    labels = [f"class {row % 100}" for row in range(len(DATA))]
+    result = medoid.select(DATA, 40, attributes={"label": labels}, balance="label")
+    result.write_report(tmp_path / "page.html")
+    page.goto((tmp_path / "page.html").as_uri())
+    assert {*page.locator(".unpicked bdi").all_inner_texts()} == {*labels} - {
+        labels[row] for row in result.ids
+    }
+    assert "60 groups have no pick" in page.inner_text(".groups")
+    assert "60 of the groups" in page.inner_text(".warning")
+    assert "already match" not in page.inner_text("#value")
 
 
 def test_a_file_that_is_not_a_whole_result_is_refused(tmp_path):

@@ -6,7 +6,7 @@ GET    /v1/jobs/{job}?wait=&after= -> JobInfo; waits up to `wait` seconds for `s
 DELETE /v1/jobs/{job}              -> JobInfo; cancels it
 POST   /v1/jobs/{job}/keep         -> JobInfo
 POST   /v1/jobs/{job}/delete       -> null
-GET    /v1/jobs/{job}/result       -> Result; with "Accept: ARROW", the result table with the Result (less
+GET    /v1/jobs/{job}/result?columns= -> Result; with "Accept: ARROW", the result table with the Result (less
                                       its lists) as JSON in the schema's metadata, under RESULT_KEY
 GET    /v1/jobs/{job}/assignments  -> an Arrow stream, or JSON lines
 """
@@ -43,6 +43,10 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     ids: Ids | None = None
     given: Ids | None = None
     exclude: Ids | None = None
+    candidates_ids: Ids | None = None
+    """Only these rows can be picked."""
+    represent_ids: Ids | None = None
+    """Only these rows count in the value."""
     recompute: bool = False
     timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
     """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""
@@ -93,6 +97,8 @@ class JobInfo(msgspec.Struct, kw_only=True):
     collection: str
     snapshot: str
     request: Request
+    lists: dict[str, str] = {}
+    """The size and digest of the request's lists of IDs."""
     state: State
     submitted: float
     """Unix time."""
@@ -125,6 +131,10 @@ class Result(msgspec.Struct, kw_only=True):
     """Rows of the snapshot that the list `exclude` names."""
     given_points: int = 0
     """Rows of the snapshot that the list `given` names; 0 in results of algorithm 1."""
+    matched: dict[str, int] = {}
+    """Rows of the snapshot that the lists `candidates_ids` and `represent_ids` name."""
+    groups_left_out: int = 0
+    """Under quotas: groups with neither a pick nor a given point."""
     rounds: int
     seconds: float
     value: float
@@ -141,7 +151,10 @@ class Result(msgspec.Struct, kw_only=True):
     examples: Examples = Examples()
     groups: dict[str, list[Group]] = {}
     """For each of `columns` that has few values, how many points and picks have each."""
+    warnings: list[str] = []
+    """What the figures alone would not make plain, such as picks that gain nothing."""
     ids: Ids = []
     gains: list[float] = []
     represents: list[int | float] = []
-    columns: dict[str, list[Any]] = {}
+    columns: dict[str, Any] = {}
+    """A list of values for each of the request's columns. In Python the vectors are one 2-D array."""

@@ -5,18 +5,21 @@ JSON in its schema's metadata.
 """
 
 import hashlib
-from collections.abc import Mapping, Sequence
-from typing import TypeVar
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.api.jobs import RESULT_KEY, Result, StageTrace
-from medoid.jobs.request import with_default_parameter
+from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
+from medoid.errors import BadRequest
+from medoid.jobs.least_gain import is_prefix
+from medoid.jobs.request import PARAMETERS, has_target, quota_column, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
-from medoid.jobs.tasks import Job
+from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import as_list
+from medoid.rows.schema import to_matrix
 
 R = TypeVar("R", bound=Result)
 
@@ -36,6 +39,11 @@ def result_table(
     trace: Sequence[StageTrace],
 ) -> pa.Table:
     """From the table and the report of a job's last task. `lists` holds each list's `list_digest`."""
+    if job.kind == "select" and len(picks) and not summary.value:
+        raise BadRequest(
+            "the picks score 0, so they would be arbitrary: the rows that count have no weight, or no "
+            "candidate was found near enough to one of them, in its own group if there are quotas"
+        )
     result = Result(
         job=job_id,
         collection=collection,
@@ -54,23 +62,40 @@ def result_table(
     return with_public_names(picks).replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
 
 
-def reissued(
-    table: pa.Table, *, job: str, snapshot: str, seconds: float, trace: Sequence[StageTrace]
-) -> pa.Table:
-    """A stored result table as the answer to a later job."""
-    stored = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
-    result = msgspec.structs.replace(stored, job=job, snapshot=snapshot, seconds=seconds, trace=list(trace))
+def outline_of(table: pa.Table) -> Result:
+    """The Result in a result table, without its lists."""
+    return msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
+
+
+def reissued(table: pa.Table, **fields: Any) -> pa.Table:
+    """A result table as the answer to a later job."""
+    result = msgspec.structs.replace(outline_of(table), **fields)
     return table.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
 
 
 def picks_alone(table: pa.Table) -> pa.Table:
     """A result table that says nothing of any row but its picks, for when a purge retires its snapshot."""
-    stored = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
-    result = msgspec.structs.replace(
-        stored, repeatable=False, map=MapPoints(), examples=Examples(), groups={}
-    )
     copy = table.take(pa.array(range(table.num_rows), pa.int64()))  # a slice is padded with other rows' bytes
-    return copy.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+    return reissued(copy, repeatable=False, map=MapPoints(), examples=Examples(), groups={})
+
+
+def rescored(table: pa.Table, scored: Output) -> pa.Table:
+    """A result table with the columns of a job that has scored its picks, and their groups and examples."""
+    summary, own = msgspec.msgpack.decode(scored.report, type=Summary), len(RESULT_COLUMNS)
+    columns, named = scored.table.column_names[own:], with_public_names(scored.table)
+    return reissued(
+        pa.table(
+            table.columns[:own] + named.columns[own:], named.column_names, metadata=table.schema.metadata
+        ),
+        request=msgspec.structs.replace(outline_of(table).request, columns=tuple(columns)),
+        groups=summary.groups,
+        examples=summary.examples,
+    )
+
+
+def to_json(value: object) -> bytes:
+    """Of a Result, or of some of its fields."""
+    return msgspec.json.encode(value, enc_hook=lambda vectors: vectors.tolist())
 
 
 def read_result(table: pa.Table, kind: type[R]) -> R:
@@ -78,8 +103,42 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
     result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
     own = len(RESULT_COLUMNS)
     result.ids, result.gains, result.represents = (as_list(column) for column in table.columns[:own])
-    result.columns = {name: as_list(table[name]) for name in table.column_names[own:]}
+    result.columns = {
+        name: (to_matrix if pa.types.is_nested(table[name].type) else as_list)(table[name])
+        for name in table.column_names[own:]
+    }
+    result.warnings = list(_warnings(result))
     return result
+
+
+def _warnings(result: Result) -> Iterator[str]:
+    request, picks = result.request, len(result.ids)
+    if not result.repeatable:
+        yield UNREPEATABLE
+    for option, rows in result.matched.items():
+        if rows < (listed := list_size(result.lists[option])):
+            yield f"--{option.replace('_', '-')} matched only {rows:,} of its {listed:,} IDs"
+    if not request.k:
+        return
+    if result.groups_left_out:
+        yield (
+            f"{result.groups_left_out:,} of the groups of {quota_column(request)!r} got no pick: "
+            "k is too small for them, or they have no candidate, or no row that counts"
+        )
+    if is_prefix(result.finalist):
+        yield "--min-gain ended the list before its first pick that gains less; later ones may gain enough"
+    chosen, name = picks + result.given_points, PARAMETERS.get(request.objective)
+    if idle := result.gains.count(0):
+        yield (
+            f"{idle:,} of the {picks:,} picks gain nothing, so other rows would do as well: the picks before "
+            "them and any given points already cover what they can reach. --min-gain leaves such picks out"
+        )
+    elif (
+        name
+        and not (request.weight or has_target(request))
+        and result.value < 1.1 * chosen < result.points / 2
+    ):
+        yield f"each pick covers little but itself, so other rows would do as well; try --{name} auto"
 
 
 def with_public_names(table: pa.Table) -> pa.Table:

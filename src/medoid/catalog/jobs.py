@@ -45,7 +45,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     recompute: bool
     timeout: float | None
     digest: str
-    """Of all that the result depends on."""
+    """Of all that the picks depend on, then "-" and that of the columns."""
     request_in_file: bool = False
     """`info` has only an outline of the request, which is long."""
 
@@ -295,10 +295,14 @@ class JobCatalog:
         return {job: Running(team, urls.get(job)) for job, team in teams.items()}
 
     async def answered(self, digest: str) -> JobRecord | None:
-        """A finished job with this digest."""
-        entry = await self._etcd.get(f"results/{digest}")
+        """A finished job with this digest, or else one with the same picks and other columns."""
+        reads = [etcd.read(f"results/{digest}"), etcd.read(f"results/{digest.partition('-')[0]}-", True, 1)]
+        entry = next((entry for read in (await self._etcd.txn((), reads)).reads for entry in read), None)
         record = await self.get(records.decode(entry.value, str)) if entry else None
-        return record if record and record.digest == digest and record.info.state == "done" else None
+        is_same = record and entry and entry.key == f"results/{record.digest}"
+        return (
+            record if record and is_same and record.info.state == "done" and record.info.repeatable else None
+        )
 
     async def newest(self, limit: int, team: str | None, kept: bool = False) -> list[JobRecord]:
         prefix = _KEPT * kept + ("history/" if team is None else f"teams/{team}/")

@@ -1,21 +1,28 @@
 """`medoid jobs` and `medoid report`."""
 
 import os
+import shlex
+import zlib
 from typing import Any
 
 import click
 import msgspec
 
+from medoid.api.jobs import JobInfo
+from medoid.api.results import list_size
 from medoid.cli import options
 from medoid.cli.display import RoundProgress, clock, harmless, print_json, print_table
-from medoid.cli.results import Destinations
+from medoid.cli.results import Destinations, listing
 from medoid.client import writers
 from medoid.client.client import Client
 from medoid.client.job import Job
 from medoid.client.result import Result
 from medoid.errors import BadRequest
+from medoid.jobs.request import DEFAULT_CAPACITY, DEFAULT_ROUTING, Request
 
 _JOB = click.argument("job_id", metavar="JOB")
+_USUAL = msgspec.to_builtins(Request(routing=DEFAULT_ROUTING, merge_capacity=DEFAULT_CAPACITY))
+_LONGEST_OPTION = 60
 
 
 @click.group()
@@ -32,7 +39,7 @@ def list_jobs(kept: bool, as_json: bool) -> None:
     if as_json:
         return print_json(infos)
     print_table(
-        ("job", "state", "kind", "snapshot", "k", "team", "submitted", "seconds"),
+        ("job", "state", "kind", "snapshot", "k", "team", "submitted", "seconds", "options"),
         (
             (
                 info.job,
@@ -43,10 +50,24 @@ def list_jobs(kept: bool, as_json: bool) -> None:
                 info.team,
                 clock(info.submitted),
                 f"{info.seconds:.1f}",
+                _options(info) or None,
             )
             for info in infos
         ),
     )
+
+
+def _options(info: JobInfo) -> str:
+    """Those that are not the defaults. A digest tells long values, and lists of one size, apart."""
+    words = []
+    for name, value in msgspec.to_builtins(info.request).items():
+        if name != "k" and value is not None and value != _USUAL.get(name):
+            text = shlex.quote(",".join(value) if name == "columns" else str(value))
+            if len(text) > _LONGEST_OPTION:
+                text = f"{text[:_LONGEST_OPTION]}...#{zlib.crc32(text.encode()):08x}"
+            words.append(f"{name}={text}")
+    words += [f"{name}={list_size(digest)}#{digest[-6:]}" for name, digest in info.lists.items()]
+    return " ".join(words)
 
 
 @jobs.command()
@@ -73,6 +94,7 @@ def show(job_id: str, as_json: bool) -> None:
         "seconds": f"{info.seconds:.2f}",
         **msgspec.to_builtins(info.request),
         "columns": ", ".join(info.request.columns) or None,
+        **info.lists,
     }
     for name, value in facts.items():
         if value is not None and value is not False:
@@ -112,20 +134,27 @@ def delete(job_id: str) -> None:
 
 @jobs.command()
 @_JOB
+@click.option(
+    "--columns", metavar="A,B", callback=options.names, help="Other attributes than the job's, or `vector`."
+)
 @options.results
-def result(job_id: str, **values: Any) -> None:
+def result(job_id: str, columns: list[str] | None, **values: Any) -> None:
     """Wait for a job, then print or write its result as `select` does."""
     destinations = Destinations.take_from(values)
     job = Client().job(job_id)
-    destinations.deliver(_wait(job), job.assignments, list_picks=job.info.kind == "select")
+    own = list(job.info.request.columns)
+    wanted = destinations.columns(own if columns is None else columns)
+    found = _wait(job, None if wanted == own else wanted)
+    destinations.deliver(
+        found, job.assignments, listing(own if columns is None else columns, job.info.kind == "select")
+    )
 
 
 @click.command()
 @click.argument("source", metavar="JOB|FILE.parquet")
 @click.option("--out", metavar="FILE", help="Default: JOB.html or FILE.html.")
-@click.option("--image-column", metavar="C", help="Show pictures, whose URLs or paths are in this column.")
-@click.option("--group-column", metavar="C", help="Show its groups' shares. Default: the job's --columns.")
-def report(source: str, out: str | None, **columns: str | None) -> None:
+@options.report
+def report(source: str, out: str | None, **columns: Any) -> None:
     """Write a result as one HTML page, and print its path.
 
     A file that `select --out FILE.parquet` wrote needs no cluster, but has only the job's --columns.
@@ -137,7 +166,7 @@ def report(source: str, out: str | None, **columns: str | None) -> None:
         raise BadRequest(f"{out} is also the input, which writing it would destroy")
     writers.check_writable(out)
     if is_file:
-        Result.read(source).write_report(out, **columns)
+        Result.read(source).write_report(out, **columns, near=[source])
     else:
         job = Client().job(source)
         result = _wait(job)
@@ -145,6 +174,6 @@ def report(source: str, out: str | None, **columns: str | None) -> None:
     click.echo(out)
 
 
-def _wait(job: Job) -> Result:
+def _wait(job: Job, columns: list[str] | None = None) -> Result:
     with RoundProgress() as progress:
-        return job.wait(progress=progress.show_job if job.info.state == "running" else None)
+        return job.wait(progress=progress.show_job if job.info.state == "running" else None, columns=columns)

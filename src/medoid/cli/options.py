@@ -18,7 +18,7 @@ def together(*options: Callable[[Any], Any]) -> Callable[[F], F]:
     return decorate
 
 
-def _names(context: click.Context, option: click.Parameter, text: str | None) -> list[str] | None:
+def names(context: click.Context, option: click.Parameter, text: str | None) -> list[str] | None:
     return None if text is None else [name.strip() for name in text.split(",") if name.strip()]
 
 
@@ -34,7 +34,7 @@ as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 reading = together(
     click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
     click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
-    click.option("--attributes", metavar="A,B", callback=_names, help="Keep only these other columns."),
+    click.option("--attributes", metavar="A,B", callback=names, help="Keep only these other columns."),
     click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
     click.option(
         "--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."
@@ -74,8 +74,12 @@ request = together(
         multiple=True,
         help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
     ),
-    click.option("--candidates", metavar="EXPR", help="Only these rows can be picked."),
-    click.option("--represent", metavar="EXPR", help="Only these rows count in the value."),
+    click.option(
+        "--candidates", metavar="EXPR", help="Only these rows can be picked. @rest: all but the target's."
+    ),
+    click.option("--represent", metavar="EXPR", help="Only these rows, the target, count in the value."),
+    click.option("--candidates-ids", metavar="FILE", multiple=True, help="The candidates, as a list of IDs."),
+    click.option("--represent-ids", metavar="FILE", multiple=True, help="The target, as a list of IDs."),
     click.option("--balance", metavar="COLUMN", help="Give each of its values an equal part of k."),
     click.option(
         "--stratify", metavar="COLUMN", help="Give each of its values a part in proportion to its rows."
@@ -96,7 +100,7 @@ request = together(
     click.option("--allow-unmatched-exclude", is_flag=True, help="Go ahead if --exclude names no point."),
     click.option("--allow-missing-given", is_flag=True, help="Go ahead if some --given points are gone."),
     click.option("--min-gain", type=float, metavar="G", help="Leave out picks that gain less."),
-    click.option("--columns", metavar="A,B", callback=_names, help="Attributes to return with the picks."),
+    click.option("--columns", metavar="A,B", callback=names, help="Attributes to return, or `vector`."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
     click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
@@ -110,10 +114,21 @@ request = together(
     click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
 )
 
+report = together(
+    click.option(
+        "--image-column", metavar="C", help="Report pictures, whose URLs or paths are in this column."
+    ),
+    click.option("--text-column", metavar="C", help="Report the texts in this column."),
+    click.option(
+        "--group-column", metavar="C", help="Report its groups' shares. Default: the job's --columns."
+    ),
+)
+
 results = together(
     click.option("--out", metavar="FILE", help="Write the picks: .parquet, .csv, .jsonl; .txt, .npy (IDs)."),
     click.option("--assignments", metavar="FILE", help="Write each point's representative and similarity."),
     click.option("--report", metavar="FILE", help="Write the result as one HTML page."),
+    report,
     as_json,
 )
 

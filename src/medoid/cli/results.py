@@ -2,20 +2,18 @@
 
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Self
 
 import click
 import pyarrow as pa
 
-from medoid.api.jobs import UNREPEATABLE
 from medoid.api.results import list_size
 from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
 from medoid.client.result import Result
 from medoid.errors import BadRequest
-from medoid.jobs.least_gain import is_prefix
 from medoid.jobs.request import PARAMETERS
 
 
@@ -24,6 +22,9 @@ class Destinations:
     out: str | None
     assignments: str | None
     report: str | None
+    image_column: str | None
+    text_column: str | None
+    group_column: str | None
     as_json: bool
 
     @classmethod
@@ -34,6 +35,8 @@ class Destinations:
             raise BadRequest("--out, --assignments and --report must name different files")
         if self.assignments and self.assignments.lower().endswith((".txt", ".npy")):
             raise BadRequest(".txt and .npy hold only IDs; write the assignments as .parquet, .csv or .jsonl")
+        if self._shown and not self.report:
+            raise BadRequest(f"--{next(iter(self._shown)).replace('_', '-')} applies only with --report")
         read = {os.path.realpath(path) for path in inputs}
         for path in self.files:
             if os.path.realpath(path) in read:
@@ -45,36 +48,52 @@ class Destinations:
     def files(self) -> list[str]:
         return [path for path in (self.out, self.assignments, self.report) if path is not None]
 
+    @property
+    def _shown(self) -> dict[str, str]:
+        names = ("image_column", "text_column", "group_column")
+        return {name: getattr(self, name) for name in names if getattr(self, name) is not None}
+
+    def columns(self, asked: Sequence[str], attributes: Collection[str] = ()) -> list[str]:
+        """Those that the user asked for, and then the report's."""
+        return list(
+            dict.fromkeys(
+                [*asked, *(name for name in self._shown.values() if name != "id" or name in attributes)]
+            )
+        )
+
     def deliver(
-        self, result: Result, assignments: Callable[[], Iterable[pa.Table]], list_picks: bool
+        self,
+        result: Result,
+        assignments: Callable[[], Iterable[pa.Table]],
+        listed_as: str | None,
+        near: Sequence[str] = (),
     ) -> None:
         """Stdout gets JSON if asked for; else the picks, if they go to no file; else a summary."""
-        if not result.repeatable:
-            note(UNREPEATABLE)
         if "exclude" in result.lists:
             listed = counted(list_size(result.lists["exclude"]), "ID")
             note(f"--exclude matched {result.excluded:,} of its {listed}")
         if "given" in result.lists and result.request.allow_missing_given:
             listed = counted(list_size(result.lists["given"]), "ID")
             note(f"--given matched {result.given_points:,} of its {listed}")
-        if is_prefix(result.finalist):
-            note(
-                "--min-gain ended the list before its first pick that gains less; later ones may gain enough"
-            )
         if self.out:
             result.write(self.out)
         if self.report:
-            result.write_report(self.report)
+            result.write_report(self.report, **self._shown, near=near)
         if self.assignments:
             writers.write_tables(self.assignments, assignments())
         if self.as_json:
             click.echo(result.to_json().encode())
-        elif list_picks and not self.out:
-            writers.write_to(sys.stdout.buffer, ".csv" if result.columns else ".txt", [result.to_arrow()])
+        elif listed_as and not self.out:
+            writers.write_to(sys.stdout.buffer, listed_as, [result.to_arrow()])
             sys.stdout.flush()
             note(_summary(result))
         else:
             click.echo(_summary(result))
+
+
+def listing(columns: Sequence[str], is_select: bool) -> str | None:
+    """The format in which stdout gets the picks."""
+    return None if not is_select else ".csv" if columns else ".txt"
 
 
 def _summary(result: Result) -> str:

@@ -7,7 +7,7 @@ import click
 
 from medoid.cli import options
 from medoid.cli.display import RoundProgress, list_skipped, note, print_json
-from medoid.cli.results import Destinations
+from medoid.cli.results import Destinations, listing
 from medoid.errors import Error
 
 _FILE_OPTIONS = (
@@ -20,12 +20,19 @@ _FILE_OPTIONS = (
     "partitions",
     "expected_rows",
     "placement_key",
+    "threads",
 )
-_ID_LISTS = ("given", "exclude")
 _PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain")
 _TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
-_FROM = click.option(
-    "--from", "paths", multiple=True, metavar="PATH...", help="Read these files or folders; needs no cluster."
+_FROM = options.together(
+    click.option(
+        "--from",
+        "paths",
+        multiple=True,
+        metavar="PATH...",
+        help="Read these files or folders; needs no cluster.",
+    ),
+    click.option("--threads", type=click.IntRange(1), metavar="N", help="Default: one for each core."),
 )
 
 
@@ -65,10 +72,12 @@ def score(**values: Any) -> None:
 def _run(values: dict[str, Any]) -> None:
     target, paths = values.pop("target"), values.pop("paths")
     from medoid.client.options import IdFile
+    from medoid.jobs.request import ID_LISTS
 
-    lists = [*filter(None, (values.get("ids"), values["metadata"])), *values["given"], *values["exclude"]]
+    lists = [*filter(None, (values.get("ids"), values["metadata"]))]
+    lists += [path for name in ID_LISTS for path in values[name]]
     destinations = Destinations.take_from(values, inputs=[*paths, *target, *lists])
-    for name in _ID_LISTS:
+    for name in ID_LISTS:
         values[name] = tuple(map(IdFile, values[name]))
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
     request = options.chosen(values)
@@ -102,21 +111,25 @@ def _run_here(
 ) -> None:
     from medoid.client.local import Points
     from medoid.client.options import union_of_ids
+    from medoid.jobs.request import ID_LISTS
 
     if request.pop("detach", False):
         raise click.UsageError("--detach needs a cluster, so it does not go with --from")
     for without_effect in ("recompute", "partial"):  # nothing is cached here, and nothing is half imported
         request.pop(without_effect, None)
-    points = Points.read(paths, **reading)
+    with RoundProgress("prepare  read"):
+        points = Points.read(paths, **reading)
     list_skipped(points.skipped)
-    for name in request.keys() & _ID_LISTS:  # read once: a pipe would be empty for the assignments
+    for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
         request[name] = union_of_ids(request[name], points.schema.id_type, points.id_column)
+    listed_as = listing(request.get("columns", ()), "k" in request)
+    request["columns"] = destinations.columns(request.get("columns", ()), points.schema.attributes)
     with RoundProgress() as progress:
         run = points.select if "k" in request else points.score
         result = run(**request, progress=progress.show_stages)
     same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout")}
     same |= {"gamma": result.request.gamma, "threshold": result.request.threshold}  # in place of "auto"
-    destinations.deliver(result, lambda: [points.assignments(result, **same)], list_picks="k" in request)
+    destinations.deliver(result, lambda: [points.assignments(result, **same)], listed_as, near=paths)
 
 
 def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinations) -> None:
@@ -127,8 +140,11 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
         raise click.UsageError("--detach writes no file; give such options to `medoid jobs result` later")
     name, snapshot = options.split_target(target)
     collection = Client().collection(name)
+    listed_as = listing(request.get("columns", ()), "k" in request)
+    request["columns"] = destinations.columns(request.get("columns", ()), collection.schema.attributes)
     submit = collection.submit if "k" in request else collection.submit_score
-    job = submit(**request, snapshot=snapshot)
+    with RoundProgress("prepare  snapshot"):
+        job = submit(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if destinations.as_json else click.echo(job.id)
     try:
@@ -139,7 +155,7 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
             interrupt.add_note(f"job {job.id} is {job.cancel().state}")
         raise
     try:
-        destinations.deliver(result, job.assignments, list_picks="k" in request)
+        destinations.deliver(result, job.assignments, listed_as)
     except Error as error:
         error.add_note(f"the result is kept: see `medoid jobs result {job.id}`")
         raise

@@ -2,15 +2,16 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import pyarrow as pa
 
 from medoid.api.jobs import ARROW, JobInfo
+from medoid.client.pages import write_page
 from medoid.client.result import Result
 from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
-from medoid.client.writers import PathLike, write_tables, write_text
+from medoid.client.writers import PathLike, write_tables
 from medoid.errors import Cancelled, Unavailable, from_status
 from medoid.rows.ipc import decode_table
 
@@ -53,25 +54,37 @@ class Job:
         """Remove a job that has ended, kept or not, with its result."""
         self._transport.call("POST", path_of("jobs", self.id, "delete"), expect=_POLL)
 
-    def wait(self, timeout: float | None = None, progress: Callable[[JobInfo], None] | None = None) -> Result:
-        """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on."""
+    def wait(
+        self,
+        timeout: float | None = None,
+        progress: Callable[[JobInfo], None] | None = None,
+        *,
+        columns: Sequence[str] | None = None,
+    ) -> Result:
+        """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on.
+
+        With `columns`, it has those in place of the job's own.
+        """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while self.info.state == "running":
             if progress:
                 progress(self.info)
-            self._look(min(_POLL, max(deadline - time.monotonic(), 0.0)), each_step=bool(progress))
+            self._look(min(_POLL / 2, max(deadline - time.monotonic(), 0.0)), each_step=bool(progress))
             if self.info.state == "running" and time.monotonic() >= deadline:
                 raise Unavailable(f"job {self.id} is still running")
         if self.info.failure is not None:
             raise from_status(self.info.failure.status, self.info.failure.error)
         if self.info.state == "cancelled":
             raise Cancelled(f"job {self.id} was cancelled")
-        reply = self._transport.request("GET", path_of("jobs", self.id, "result"), headers={"Accept": ARROW})
+        query = {"columns": columns if isinstance(columns, str | None) else ",".join(columns)}
+        reply = self._transport.request(
+            "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}
+        )
         result = Result.from_arrow(decode_table(reply.data))
         self.info.trace = result.trace  # a finished job keeps its trace only in its result
         if progress:
             progress(self.info)
-        return result
+        return result.announced()
 
     result = wait
 
@@ -84,11 +97,16 @@ class Job:
         write_tables(path, self.assignments())
 
     def write_report(
-        self, path: PathLike, *, image_column: str | None = None, group_column: str | None = None
+        self,
+        path: PathLike,
+        *,
+        image_column: str | None = None,
+        text_column: str | None = None,
+        group_column: str | None = None,
     ) -> None:
         """Save one HTML page about the finished job. The columns may be any that its snapshot has."""
-        query = {"image_column": image_column, "group_column": group_column}
-        write_text(
+        query = {"image_column": image_column, "text_column": text_column, "group_column": group_column}
+        write_page(
             path,
             self._transport.request("GET", path_of("jobs", self.id, "report"), query=query).data.decode(),
         )

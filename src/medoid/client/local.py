@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
@@ -10,9 +11,10 @@ from typing import Any, Self, Unpack
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.jobs import StageTrace
-from medoid.api.results import list_digest, result_table, with_public_names
+from medoid.api.results import list_digest, reissued, rescored, result_table, with_public_names
 from medoid.client.options import (
     FileOptions,
     IdList,
@@ -24,10 +26,11 @@ from medoid.client.options import (
     with_subject,
 )
 from medoid.client.result import Result
+from medoid.client.ticking import ticking
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import local, parameter
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import Kind, filters, resolve
+from medoid.jobs.request import Kind, accept, filters
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
 from medoid.rows.attributes import attribute_type
@@ -79,6 +82,8 @@ class Points:
         self.threads = threads
         self.id_column = id_column
         self.skipped: list[BadRow] = []
+        self._last: tuple[object, Result] | None = None
+        """The latest result, and all that its picks depend on."""
         schema = infer_schema(batch)
         self.partitions = check_partitions(
             default_partitions(len(batch)) if partitions is None else partitions
@@ -133,48 +138,61 @@ class Points:
 
     def assignments(self, ids: IdList, **options: Unpack[Options]) -> pa.Table:
         """Each point's representative among `ids`, and their similarity. The options are their job's."""
-        _, _, output = self._run("assign", with_subject(options, ids=ids), _Trace(None, None))
+        _, output = self._run(*self._job("assign", with_subject(options, ids=ids)), _Trace(None, None))
         return with_public_names(output.table).replace_schema_metadata(None)
 
     def _result(self, kind: Kind, options: Mapping[str, Any], trace: "_Trace") -> Result:
-        job, lists, output = self._run(kind, options, trace)
-        trace.end_stage()
-        table = result_table(
-            job,
-            output.table,
-            msgspec.msgpack.decode(output.report, type=Summary),
-            job_id=f"local-{secrets.token_hex(6)}",
-            collection=self.name,
-            snapshot="local",
-            snapshot_digest=self._digest,
-            algorithm=ALGORITHM_VERSION,
-            lists={name: list_digest(ids) for name, ids in lists.items()},
-            seconds=time.monotonic() - trace.began,
-            trace=trace.stages,
-        )
-        return Result.from_arrow(table)
+        (job, lists), last, name = self._job(kind, options), self._last, f"local-{secrets.token_hex(6)}"
+        digests, columns = {name: list_digest(ids) for name, ids in lists.items()}, job.request.columns
+        question = replace(job.request, columns=()), digests
+        if kind == "select" and last and last[0] == question and last[1].request.columns != columns:
+            job = replace(job, kind="score", request=replace(last[1].request, columns=columns))
+            picks = last[1].to_arrow()
+            table = rescored(picks, self._run(job, lists | {"ids": picks["id"]}, trace)[1])
+            table = reissued(table, job=name, seconds=time.monotonic() - trace.began, trace=trace.stages)
+        else:
+            job, output = self._run(job, lists, trace)
+            table = result_table(
+                job,
+                output.table,
+                msgspec.msgpack.decode(output.report, type=Summary),
+                job_id=name,
+                collection=self.name,
+                snapshot="local",
+                snapshot_digest=self._digest,
+                algorithm=ALGORITHM_VERSION,
+                lists=digests,
+                seconds=time.monotonic() - trace.began,
+                trace=trace.stages,
+            )
+        self._last = question, (result := Result.from_arrow(table))
+        return result.announced()
 
-    def _run(
-        self, kind: Kind, options: Mapping[str, Any], trace: "_Trace"
-    ) -> tuple[Job, dict[str, pa.Array], Output]:
+    def _job(self, kind: Kind, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
         request, lists = split_options(options, self.schema.id_type, self.id_column)
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)
-        rows = tuple(np.diff(self._offsets).tolist())
-        job = Job(kind=kind, request=resolve(request, kind, self.schema), schema=self.schema, rows=rows)
+        request, rows = accept(request, kind, self.schema, lists), tuple(np.diff(self._offsets).tolist())
+        return Job(kind=kind, request=request, schema=self.schema, rows=rows), lists
+
+    def _run(self, job: Job, lists: Mapping[str, pa.Array], trace: "_Trace") -> tuple[Job, Output]:
+        """The job, with a number in place of `auto`, and its output."""
 
         def share(partition: int) -> pa.Table:
             trace.check_time()
-            return self._rows.slice(self._offsets[partition], rows[partition])
+            return self._rows.slice(self._offsets[partition], job.rows[partition])
 
-        attachments = {name: pa.table({ID: ids}) for name, ids in lists.items()}
-        if parameter.is_auto(job.request):
-            frame = local.frame_of(job, share, self.threads, trace.begin_stage)
-            job = msgspec.structs.replace(
-                job, request=parameter.without_auto(job.request, lists.get("ids"), frame)
-            )
-            attachments["frame"] = frame
-        return job, lists, local.run(job, share, attachments, self.threads, trace.begin_stage)
+        def run(job: Job) -> Output:
+            attachments = {name: pa.table({ID: ids}) for name, ids in lists.items()}
+            return local.run(job, share, attachments, self.threads, trace.begin_stage, trace.end_task)
+
+        with ticking(trace.show):
+            if parameter.is_auto(job.request):
+                found = run(replace(job, kind="spacing"))
+                job = replace(job, request=parameter.with_number(job.request, found.report))
+            output = run(job)
+            trace.end_stage()
+        return job, output
 
     @cached_property
     def _digest(self) -> str:
@@ -206,20 +224,37 @@ class _Trace:
         self._cpu = time.process_time()
         self._progress = progress or (lambda stages: None)
         self._timeout = timeout
+        self._lock = threading.RLock()
 
     def begin_stage(self, stage: Stage) -> None:
-        self.end_stage()
-        self.stages.append(StageTrace.of(stage))
-        self._progress(self.stages)
+        with self._lock:
+            self.end_stage()
+            self.stages.append(StageTrace.of(stage))
+            self._progress(self.stages)
+
+    def end_task(self) -> None:
+        with self._lock:  # a stage is shown as done only once it has ended
+            self.stages[-1].done = min(self.stages[-1].done + 1, self.stages[-1].tasks - 1)
+
+    def show(self) -> None:
+        with self._lock:
+            if self.stages and self.stages[-1].done < self.stages[-1].tasks:
+                self.stages[-1].seconds = time.monotonic() - self._stage_began
+                self._progress(self.stages)
 
     def end_stage(self) -> None:
         self.check_time()
-        now, cpu = time.monotonic(), time.process_time()
-        if self.stages:
-            last = self.stages[-1]
-            last.done, last.seconds, last.cpu_seconds = last.tasks, now - self._stage_began, cpu - self._cpu
-            self._progress(self.stages)
-        self._stage_began, self._cpu = now, cpu
+        with self._lock:
+            now, cpu = time.monotonic(), time.process_time()
+            if self.stages:
+                last = self.stages[-1]
+                last.done, last.seconds, last.cpu_seconds = (
+                    last.tasks,
+                    now - self._stage_began,
+                    cpu - self._cpu,
+                )
+                self._progress(self.stages)
+            self._stage_began, self._cpu = now, cpu
 
     def check_time(self) -> None:
         if self._timeout is not None and time.monotonic() - self.began > self._timeout:

@@ -11,7 +11,7 @@ from medoid.client.readers import ReadOptions, Source, open_source, read_ids
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
-from medoid.jobs.request import ObjectiveName, Request, Routing
+from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import cast_ids
@@ -51,6 +51,8 @@ class Options(TypedDict, total=False):
     min_gain: float | None
     candidates: str | None
     represent: str | None
+    candidates_ids: IdLists | None
+    represent_ids: IdLists | None
     balance: str | None
     stratify: str | None
 
@@ -122,7 +124,7 @@ def split_options(
     fields["where"] = all_of(fields.get("where"))
     lists = {
         name: (as_ids if name == "ids" else union_of_ids)(options[name], id_type, id_column)
-        for name in ("ids", "given", "exclude")
+        for name in ("ids", *ID_LISTS)
         if options.get(name) is not None
     }
     return Request(**fields), lists

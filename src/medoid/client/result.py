@@ -1,16 +1,21 @@
 """What `select` and `score` return."""
 
+import logging
 import math
 import os
+from collections.abc import Iterable
 from typing import Any, Self
 
 import msgspec
 import pyarrow as pa
 
 from medoid.api import jobs
-from medoid.api.results import read_result
-from medoid.client.writers import PathLike, write_tables, write_text
+from medoid.api.results import read_result, to_json
+from medoid.client.pages import write_page
+from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
+
+_log = logging.getLogger(__name__)
 
 
 class Result(jobs.Result, dict=True):
@@ -51,6 +56,12 @@ class Result(jobs.Result, dict=True):
             raise BadRequest(f"{path} was changed after medoid wrote it, so its figures no longer hold")
         return result
 
+    def announced(self) -> Self:
+        """Log its warnings, as a job does when it ends."""
+        for warning in self.warnings:
+            _log.warning(warning)
+        return self
+
     def to_arrow(self) -> pa.Table:
         """The columns id, gain and represents, then those asked for. The metadata holds the rest."""
         return vars(self)["table"]
@@ -59,19 +70,28 @@ class Result(jobs.Result, dict=True):
         """What `--json` prints: everything but the report's map and examples."""
         fields = msgspec.structs.asdict(self)
         del fields["map"], fields["examples"]
-        return msgspec.json.encode(fields).decode()
+        return to_json(fields).decode()
 
     def write(self, path: PathLike) -> None:
         """Save the table as .parquet, .csv, or .jsonl, or only the IDs as .txt or .npy."""
         write_tables(path, [self.to_arrow()])
 
     def write_report(
-        self, path: PathLike, *, image_column: str | None = None, group_column: str | None = None
+        self,
+        path: PathLike,
+        *,
+        image_column: str | None = None,
+        text_column: str | None = None,
+        group_column: str | None = None,
+        near: Iterable[PathLike] = (),
     ) -> None:
-        """Save one HTML page about the result. The two columns must be among the job's `columns`."""
+        """Save one HTML page about the result. The columns must be among the job's `columns`.
+
+        Pictures' relative paths may start at the page, in the current folder, or at one of `near`.
+        """
         from medoid.report.page import render
 
-        write_text(path, render(self, image_column, group_column))
+        write_page(path, render(self, image_column, text_column, group_column), near)
 
     def __repr__(self) -> str:
         return (

@@ -13,11 +13,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.api.results import json_lines
+from medoid.api.results import json_lines, to_json
 from medoid.client.readers.datacomp import to_subset
 from medoid.client.readers.spreadsheet import escape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
+from medoid.rows.schema import to_matrix
 
 PathLike = str | os.PathLike[str]
 
@@ -105,7 +106,7 @@ def _csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     changed: dict[str, str] = {}
     for index, table in enumerate(tables):
         names = escape_text(pa.array(table.column_names, pa.large_string())).to_pylist()
-        columns = [escape_text(column) if is_text(column.type) else column for column in table.columns]
+        columns = list(map(_cells, table.columns))
         options = pyarrow.csv.WriteOptions(include_header=index == 0)
         pyarrow.csv.write_csv(pa.table(columns, names), file, options)
         for name, given, written in zip(table.column_names, table.columns, columns, strict=True):
@@ -116,6 +117,13 @@ def _csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
             f"in column {name!r}, text that a spreadsheet would run as a formula got a ' in front, as in "
             f"{example[:40]!r}. Other programs will read it so; .parquet and .jsonl hold the exact text"
         )
+
+
+def _cells(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """A vector becomes a JSON list."""
+    if pa.types.is_nested(column.type):
+        return pa.array((to_json(row).decode() for row in to_matrix(column)), pa.large_string())
+    return escape_text(column) if is_text(column.type) else column
 
 
 def _jsonl(file: BinaryIO, tables: Iterator[pa.Table]) -> None:

@@ -56,6 +56,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         number=3,
         thinned=thins and not found.sampled,
         points=found.points,
+        left_out=found.left_out,
     )
     return round, Pull("root", (0, len(found.seconds)))
 
@@ -64,7 +65,6 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if stage := census.next_stage(job, reports):
         return stage
     found, costs = census.taken(reports), Costs(job.schema.dim, job.attachments.get("given", 0))
-    eligible.check_matched(job, found.points, found.allowed)
     frame = ("frame",) if found.sampled else ()
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
@@ -166,9 +166,10 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     # The groups take turns, so that the head of the list keeps the proportions.
     order = np.argsort(of_picks := np.concatenate(numbers), kind="stable")
     table, of_picks = pa.concat_tables(tables).take(order), of_picks[order]
-    turn = np.arange(len(order)) - of_picks.searchsorted(of_picks) + 0.5
+    held = groups["given"].to_numpy()[of_picks]
+    turn = held + strata.ranks(of_picks) + 0.5
     table = table.append_column(GROUP, groups[GROUP].take(of_picks))
-    table = table.append_column(RANK[0], [turn if job.request.balance else turn / quota[of_picks]])
+    table = table.append_column(RANK[0], [turn if job.request.balance else turn / (held + quota[of_picks])])
     parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
     if job.request.min_gain:
         points = pa.table({VECTOR: from_matrix(rows.vectors), GROUP: groups[GROUP].take(number)})

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.errors import TooLarge
+from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import eligible
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of, quota_column
@@ -15,12 +15,16 @@ from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.jobs.two_levels import flat_sizes
+from medoid.kernels.codes import scramble
 from medoid.tree import apportion, few
 from medoid.tree.costs import Costs
 
 MAX_GROUPS = 100_000
 
-_SUMS = ("points", "allowed", "candidates", "rows")
+_SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows")
+_MOST_SINGLES = (
+    0.75  # of the rows: with more that are alone in their groups, the column is an ID or a measure
+)
 _TASK_SECONDS = 0.1  # less is not worth a task
 _USUAL_TASKS = 32  # every partition pulls from each, so there are more only if memory calls for them
 _TASK_NUMBERS = 1 << 28
@@ -30,6 +34,7 @@ class Group(NamedTuple):
     """A row of the last task's table, which lists the groups that get picks, largest first."""
 
     picks: int
+    given: int
     rows: int
     """Candidates, and points that are not given."""
     largest: int
@@ -43,14 +48,15 @@ class Census(msgspec.Struct, frozen=True):
     """The report of the last task."""
 
     points: int
-    allowed: int
     candidates: int
     picks: int
     groups: int
     served: int
     """Groups that get picks."""
+    left_out: int
+    """Groups with neither a pick nor a given point."""
     sampled: int
-    """Those of them that travel as core-sets."""
+    """Groups that travel as core-sets."""
     seconds: list[float]
     """For each task of the root."""
 
@@ -76,14 +82,15 @@ def taken(reports: Reports) -> Census:
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
-    counted, allowed, is_open = (
+    counted, allowed, given = (
         eligible.counted(job, inputs),
         eligible.allowed(job, inputs),
-        ~eligible.given(inputs),
+        eligible.given(inputs),
     )
-    marks = (counted, allowed, allowed & is_open, (counted | allowed) & is_open)
+    weighty = eligible.weighty(job, inputs) if job.request.weight else counted
+    marks = (counted, weighty, allowed, allowed & ~given, given, (counted | allowed) & ~given)
     table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
-    counts = _by_group(table.filter(counted | allowed), dict.fromkeys(_SUMS, "sum"))
+    counts = _by_group(table.filter(counted | allowed | given), dict.fromkeys(_SUMS, "sum"))
     _check_count(job, counts)
     return {"counts": counts.append_column("largest", counts["rows"])}
 
@@ -96,9 +103,7 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 def _by_group(table: pa.Table, functions: dict[str, str]) -> pa.Table:
     found = table.group_by(GROUP, use_threads=False).aggregate(list(functions.items()))
     columns = {name: found[f"{name}_{function}"] for name, function in functions.items()}
-    return pa.table({GROUP: found[GROUP], **columns}).sort_by(
-        [("points", "descending"), (GROUP, "ascending")]
-    )
+    return pa.table({GROUP: found[GROUP], **columns}).sort_by(GROUP)
 
 
 def _check_count(job: Job, counts: pa.Table) -> None:
@@ -109,11 +114,37 @@ def _check_count(job: Job, counts: pa.Table) -> None:
         )
 
 
+def _quotas(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
+    """Each group's picks, and how many groups are left out. Refuses a job whose picks would be arbitrary."""
+    request, column = job.request, quota_column(job.request)
+    points, weighty, allowed, candidates, given, rows = (counts[name].to_numpy() for name in _SUMS)
+    eligible.check_matched(job, points.sum(), allowed.sum())
+    claims = (weighty > 0) * (1 if request.balance else points)
+    picks = apportion.quotas(request.k, claims, candidates, given)
+    if (most := candidates[points > 0].sum()) < request.k < candidates.sum():
+        advice = f"Lower k to {most}, or run" if most else "Run"
+        raise BadRequest(
+            f"a pick serves only its own group, and the groups of {column!r} with rows that count have "
+            f"{most:,} candidates, so other picks would be arbitrary. {advice} a job for each group, "
+            "with that group as --candidates and the earlier picks as --given"
+        )
+    left_out = np.count_nonzero((rows > 0) & (picks + given == 0))
+    is_single = rows + given == 1
+    if left_out and 2 * picks[is_single].sum() > request.k and is_single.sum() > _MOST_SINGLES * rows.sum():
+        raise BadRequest(
+            f"most picks would go by lot to values of {column!r} that only one row has; "
+            "quotas need a column whose values repeat"
+        )
+    return picks, int(left_out)
+
+
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     counts, dim = replies["counts"], job.schema.dim
     _check_count(job, counts)
-    points, allowed, candidates = (counts[name].to_numpy() for name in _SUMS[:3])
-    picks = apportion.quotas(job.request.k, points > 0 if job.request.balance else points, candidates)
+    # Among groups of one size the seed decides, not their names.
+    lots = scramble(scramble(np.array([job.request.seed])) + np.arange(len(counts), dtype=np.uint64))
+    counts = counts.take(np.lexsort([lots, -counts["points"].to_numpy()]))
+    picks, left_out = _quotas(job, counts)
     served = counts.append_column("picks", pa.array(picks)).filter(picks > 0)
 
     is_whole, sent, seconds, costs = [], 0, np.empty(len(served)), Costs(dim, 0)
@@ -138,12 +169,12 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     task_of = apportion.dealt(seconds, tasks)
     served = served.append_column("is_whole", pa.array(is_whole, pa.bool_())).append_column("task", [task_of])
     report = Census(
-        points=int(points.sum()),
-        allowed=int(allowed.sum()),
-        candidates=int(candidates.sum()),
+        points=int(counts["points"].to_numpy().sum()),
+        candidates=int(counts["candidates"].to_numpy().sum()),
         picks=int(picks.sum()),
         groups=len(counts),
         served=len(served),
+        left_out=left_out,
         sampled=is_whole.count(False),
         seconds=np.bincount(task_of, seconds, tasks).tolist(),
     )

@@ -6,6 +6,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.jobs import strata
+from medoid.jobs.request import ID_LISTS, REST
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.filters import filter_mask
 from medoid.rows.schema import HASH, ID, VECTOR
@@ -16,38 +17,54 @@ MAX_WEIGHT = 1e100
 
 def id_lists(job: Job) -> tuple[str, ...]:
     """The attachments that the functions here read."""
-    return tuple(name for name in ("given", "exclude") if name in job.attachments)
+    return tuple(name for name in ID_LISTS if name in job.attachments)
 
 
 def counted(job: Job, inputs: Inputs) -> np.ndarray:
     """Marks the rows that count in the value."""
-    return _passing(job, inputs, job.request.represent or None)
+    return _eligible(job, inputs) & _in_role(job, inputs, "represent")
 
 
 def allowed(job: Job, inputs: Inputs) -> np.ndarray:
     """Marks the rows that can be picked, unless they are given."""
-    return _passing(job, inputs, job.request.candidates or None)
+    return _eligible(job, inputs) & _in_role(job, inputs, "candidates")
 
 
-def _passing(job: Job, inputs: Inputs, also: str | None) -> np.ndarray:
+def weighty(job: Job, inputs: Inputs) -> np.ndarray:
+    """Marks the rows that count, and have some weight."""
     assert inputs.share is not None
-    keep = ~excluded(inputs)
-    for expression in filter(None, (job.request.where, also)):
-        keep &= filter_mask(expression, inputs.share, job.schema)
+    keep = counted(job, inputs)
+    if (values := weights(job, inputs.share, keep)) is not None:
+        keep[np.flatnonzero(keep)] = values > 0
     return keep
 
 
+def _eligible(job: Job, inputs: Inputs) -> np.ndarray:
+    return ~listed(inputs, "exclude") & _passing(job, inputs, job.request.where)
+
+
+def _in_role(job: Job, inputs: Inputs, role: str) -> np.ndarray:
+    expression = getattr(job.request, role)
+    marks = ~_in_role(job, inputs, "represent") if expression == REST else _passing(job, inputs, expression)
+    return marks & listed(inputs, f"{role}_ids") if f"{role}_ids" in job.attachments else marks
+
+
+def _passing(job: Job, inputs: Inputs, expression: str | None) -> np.ndarray:
+    assert inputs.share is not None
+    return (
+        filter_mask(expression, inputs.share, job.schema) if expression else np.ones(len(inputs.share), bool)
+    )
+
+
 def check_matched(job: Job, points: int, allowed: int | None = None) -> None:
-    """Refuses filters that leave no row to count, or none to pick."""
-    request = job.request
-    for count, also in ((points, request.represent), (allowed, request.candidates)):
-        if count == 0 and (filters := [repr(each) for each in (request.where, also) if each]):
+    """Refuses filters and lists that leave no row to count, or none to pick."""
+    for count, role in ((points, "represent"), (allowed, "candidates")):
+        filters = [each for each in (job.request.where, getattr(job.request, role)) if each]
+        causes = [f"the filter {each!r}" for each in filters if each != "true"]
+        causes += [f"the list --{role}-ids"] * (f"{role}_ids" in job.attachments)
+        if count == 0 and causes:
             besides = " that is not excluded" if job.attachments.get("exclude") else ""
-            raise BadRequest(f"the filter {' together with '.join(filters)} matches no row{besides}")
-
-
-def excluded(inputs: Inputs) -> np.ndarray:
-    return _listed(inputs, "exclude")
+            raise BadRequest(f"{' together with '.join(causes)} matches no row{besides}")
 
 
 def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> None:
@@ -62,7 +79,7 @@ def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> 
 
 def given(inputs: Inputs) -> np.ndarray:
     """Marks the rows that are already chosen."""
-    return _listed(inputs, "given")
+    return listed(inputs, "given")
 
 
 def points(share: pa.Table, keep: np.ndarray) -> pa.Table:
@@ -99,7 +116,8 @@ def has_id(share: pa.Table, ids: pa.ChunkedArray) -> np.ndarray:
     return marks
 
 
-def _listed(inputs: Inputs, attachment: str) -> np.ndarray:
+def listed(inputs: Inputs, attachment: str) -> np.ndarray:
+    """Marks the rows that a list names."""
     assert inputs.share is not None
     ids = inputs.attachments.get(attachment)
     return np.zeros(len(inputs.share), bool) if ids is None else has_id(inputs.share, ids.column(0))

@@ -75,24 +75,42 @@ class Sample:
         )
 
 
-def random_value(request: Request, drawn: Sample, given: np.ndarray, picks: int, threads: int) -> float:
-    """Draws random subsets, and scales up their scores on some of the other points."""
-    size = len(drawn.vectors)
-    if size == 0:
-        return drawn.given_weight
-    draws = _draws(picks + len(given))
-    drawn_weight = probe_weight = probe_value = 0.0
-    for draw in range(draws):
+def random_value(
+    request: Request,
+    drawn: Sample,
+    parts: Parts,
+    given: pa.Table,
+    given_value: float,
+    picks: int,
+    threads: int,
+) -> float:
+    """The given points' exact value, and the part of the rest that random picks earn on a sample."""
+    left = max(drawn.given_weight + drawn.open_weight - given_value, 0)
+    if is_plain(request):
+        earned, at_stake = _earned(request, drawn, to_matrix(given[VECTOR]), picks, threads)
+    else:
+        earned, at_stake = _earned_apart(request, parts, given, picks, threads)
+    return given_value + left * min(earned / at_stake, 1) if at_stake > 0 else given_value
+
+
+def _earned(
+    request: Request, drawn: Sample, given: np.ndarray, picks: int, threads: int
+) -> tuple[float, float]:
+    """What random subsets add, and what the given points leave, scaled up from the probes."""
+    objective, size, draws = objective_of(request), len(drawn.vectors), _draws(picks + len(given))
+    earned = at_stake = 0.0
+    for draw in range(draws if size else 0):
         rows = (np.arange(min(size, picks + PROBES // draws)) + draw * size // draws) % size
         subset, probes = rows[:picks], rows[picks:]
         centres, weights = np.concatenate([given, drawn.vectors[subset]]), drawn.weights[probes]
-        drawn_weight += _total(drawn.weights[subset]) / draws  # these points cover themselves
-        probe_weight += _total(weights)
-        probe_value += _total(
-            cover(objective_of(request), drawn.vectors[probes], centres, weights, threads).gains
-        )
-    others = max(drawn.open_weight - drawn_weight, 0) * (probe_value / probe_weight if probe_weight else 0)
-    return drawn.given_weight + drawn_weight + others
+        gains = cover(objective, drawn.vectors[probes], centres, weights, threads).gains
+        stake = _total(weights) - _total(gains[: len(given)])
+        # The picks cover themselves. The probes tell how much of them the given points had left.
+        own = _total(drawn.weights[subset]) * (stake / _total(weights) if weights.any() else 1)
+        times = (drawn.candidates - len(subset)) / max(len(probes), 1)
+        earned += own + times * _total(gains[len(given) :])
+        at_stake += own + times * stake
+    return earned, at_stake
 
 
 def is_plain(request: Request) -> bool:
@@ -108,18 +126,20 @@ def random_picks(share: pa.Table, candidates: np.ndarray, picks: int, in_all: in
     return strata.columns(share, HASH, VECTOR).take(rows)
 
 
-def random_value_apart(
-    request: Request, drawn: Sample, parts: Parts, given: pa.Table, picks: int, threads: int
-) -> float:
-    """As `random_value`, from the `random_picks` of every share."""
+def _earned_apart(
+    request: Request, parts: Parts, given: pa.Table, picks: int, threads: int
+) -> tuple[float, float]:
+    """As `_earned`, from the `random_picks` of every share."""
     probes, pool = (parts[name].take(_shuffled(parts[name])) for name in ("sample", "random"))
-    probes, picks, draws = probes[:PROBES], min(picks, len(pool)), _draws(picks)
-    weights, value = probes["weight"].to_numpy(), 0.0
+    probes, picks, draws = probes[:PROBES], min(picks, len(pool)), _draws(picks + len(given))
+    weights, earned, at_stake = probes["weight"].to_numpy(), 0.0, 0.0
     for draw in range(draws):
         subset = pool.take((np.arange(picks) + draw * len(pool) // draws) % max(len(pool), 1))
         centres = pa.concat_tables(strata.columns(each, VECTOR) for each in (given, subset))
-        value += _total(strata.cover(objective_of(request), probes, centres, weights, threads).gains) / draws
-    return drawn.given_weight + drawn.open_weight * value / (_total(weights) or 1)
+        gains = strata.cover(objective_of(request), probes, centres, weights, threads).gains
+        earned += _total(gains[len(given) :])
+        at_stake += _total(weights) - _total(gains[: len(given)])
+    return earned, at_stake
 
 
 def certified_share(

@@ -18,7 +18,11 @@ TOP_PICKS = 24
 MEMBERS = 8
 WORST = 24
 
-# Longer text is no picture's address, and would only swell the result.
+CUT = "…"
+"""Ends a text that was cut short, and so is no picture's address."""
+SHOWN_LETTERS = 400
+
+# Longer text would only swell the result.
 _LONGEST_ADDRESS = 4096
 _LONGEST_INLINE_PICTURE = 32_768
 _HEAD = 4096
@@ -39,7 +43,7 @@ def of_share(
     return pa.table(
         {ID: table[ID], HASH: table[HASH]}
         | {name: values[rows] for name, values in figures.items()}
-        | {name: _addresses(table[name]) for name in texts}
+        | {name: _shortened(table[name]) for name in texts}
     )
 
 
@@ -72,15 +76,18 @@ def _members(pick: np.ndarray, most: int = MEMBERS + 1) -> np.ndarray:
 
 
 def _worst(closeness: np.ndarray) -> np.ndarray:
-    """Worst first. Ties go to the earlier row, which argpartition would leave to the CPU."""
+    """Worst first, of those that have a pick. Ties go to the earlier row, which argpartition would not do."""
+    closeness = np.where(closeness > -np.inf, closeness, np.inf)
     bound = np.partition(closeness, WORST)[WORST] if len(closeness) > WORST else np.inf
-    rows = np.flatnonzero(closeness <= bound)
+    rows = np.flatnonzero((closeness <= bound) & (closeness < np.inf))
     return rows[np.argsort(closeness[rows], kind="stable")[:WORST]]
 
 
-def _addresses(texts: pa.ChunkedArray) -> pa.ChunkedArray:
+def _shortened(texts: pa.ChunkedArray) -> pa.ChunkedArray:
     longest = pc.if_else(pc.starts_with(texts, "data:image/"), _LONGEST_INLINE_PICTURE, _LONGEST_ADDRESS)
-    return pc.if_else(pc.less_equal(pc.binary_length(texts), longest), texts, None)
+    head, marks = pc.utf8_slice_codeunits(texts, 0, SHOWN_LETTERS), pa.array([CUT, ""], texts.type)
+    cut = pc.binary_join_element_wise(head, *marks)
+    return pc.if_else(pc.less_equal(pc.binary_length(texts), longest), texts, cut)
 
 
 def _listed(table: pa.Table) -> list[Example]:
@@ -92,5 +99,4 @@ def _listed(table: pa.Table) -> list[Example]:
             texts={name: text for name, text in row.items() if text and not name.startswith("$")},
         )
         for row in table.to_pylist()
-        if row[_CLOSENESS] > -np.inf  # with no pick at all, nothing is represented
     ]

@@ -4,7 +4,6 @@ import msgspec
 import pyarrow as pa
 from xxhash import xxh3_128_digest
 
-from medoid.jobs import parameter
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
@@ -45,4 +44,4 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         )
     sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
     frame = fit_frame(sample, cell_count(sum(job.rows), job.schema.dim), inputs.threads)
-    return Output(parameter.with_spacing(frame, sample, inputs.threads))
+    return Output(frame)

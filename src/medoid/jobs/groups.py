@@ -18,12 +18,18 @@ _TOO_MANY = -1  # as a count
 
 
 def can_group(kind: str) -> bool:
-    return kind not in ("float64", "timestamp")
+    """Floats too: pandas makes them of any column of integers that has a gap."""
+    return kind != "timestamp"
+
+
+def labels(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow would hash -0.0 apart from 0.0."""
+    return pc.add(column, 0.0) if pa.types.is_floating(column.type) else column
 
 
 def of_share(column: pa.ChunkedArray, keep: np.ndarray) -> pa.Table:
     """The values of the rows that `keep` marks, with their counts."""
-    column = column if keep.all() else column.filter(keep)
+    column = labels(column if keep.all() else column.filter(keep))
     if len(column[:_GLANCE].unique()) > MAX_GROUPS:  # spares a column of URLs the full count
         return _too_many(column.type)
     return _bounded(*pc.value_counts(column).flatten())
@@ -50,6 +56,8 @@ def listed(table: pa.Table, of_picks: Sequence[object]) -> list[Group] | None:
 
 
 def _name(value: object) -> str:
+    if isinstance(value, float):
+        return str(value).removesuffix(".0")
     return str(value).lower() if isinstance(value, bool) else str(value)[:_LONGEST_NAME]
 
 

@@ -27,11 +27,13 @@ def run(
     attachments: Mapping[str, pa.Table] | None = None,
     threads: int | None = None,
     on_stage: Callable[[Stage], None] | None = None,
+    on_task: Callable[[], None] = lambda: None,
 ) -> Output:
     """The job's result; for "assign", the tables of all partitions in one.
 
     The request is resolved, `job.attachments` is filled in, and a job without a "frame" attachment makes its
-    own if a task needs one. `on_stage` is called as each stage starts. `shares` is called from any thread.
+    own if a task needs one. `on_stage` is called as each stage starts. `shares`, and `on_task` as each task
+    ends, are called from any thread.
     """
     threads = threads or _usable_cores()
     tables = dict(attachments or {})
@@ -60,7 +62,9 @@ def run(
             attachments={name: tables[name] for name in task.attachments},
             threads=_threads_for(task.index, len(stage.tasks), *sharing),
         )
-        return plan.run_task(job, stage.name, task, inputs)
+        output = plan.run_task(job, stage.name, task, inputs)
+        on_task()
+        return output
 
     while (stage := plan.next_stage(job, reports)) is not None:
         if "frame" not in tables and any("frame" in task.attachments for task in stage.tasks):

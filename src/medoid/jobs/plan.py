@@ -7,6 +7,7 @@ select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, resco
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
+spacing    spacing ... spacing.end
 """
 
 from dataclasses import replace
@@ -21,6 +22,7 @@ from medoid.jobs import (
     for_target,
     framing,
     lookup,
+    parameter,
     picking,
     score,
     strata,
@@ -36,7 +38,8 @@ CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
 _SWEEPS = {
-    sweep.name: sweep for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP, census.SWEEP)
+    sweep.name: sweep
+    for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP, census.SWEEP, parameter.SWEEP)
 }
 
 
@@ -71,6 +74,8 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
         return framing.next_stage(job, reports)
     if job.kind == "describe":
         return describe.next_stage(job, reports)
+    if job.kind == "spacing":
+        return parameter.next_stage(job, reports)
     if job.kind == "select":
         return _select(job, reports)
     if "ids" not in job.attachments:

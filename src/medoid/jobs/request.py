@@ -1,6 +1,7 @@
 """What a user asks for, and the checks and defaults that complete it."""
 
 import math
+from collections.abc import Collection
 from typing import Any, Final, Literal
 
 import msgspec
@@ -12,7 +13,7 @@ from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
 
-Kind = Literal["frame", "frame-input", "select", "score", "assign", "describe"]
+Kind = Literal["frame", "frame-input", "spacing", "select", "score", "assign", "describe"]
 ObjectiveName = Literal["cosine", "rbf", "coverage"]
 Routing = Literal["hash", "region"]
 
@@ -22,6 +23,12 @@ PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}
 DEFAULTS: dict[str, Any] = {"gamma": 1.0, "threshold": 0.9}
 DEFAULT_ROUTING: Routing = "region"
 DEFAULT_CAPACITY = 1_000_000
+ID_LISTS = ("given", "exclude", "candidates_ids", "represent_ids")
+"""The lists of IDs that may come with a request."""
+REST = "@rest"
+"""In place of the filter for candidates: every row that is not in the target."""
+VECTOR_COLUMN = "vector"
+"""Among `columns`: the stored vector, unless an attribute has that name."""
 _UNSET_IF_UNUSED = ("allow_missing_given", "candidates", "represent", "balance", "stratify")
 
 
@@ -41,7 +48,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     merge_capacity: int | None = None
     allow_unmatched_exclude: bool = False
     """Go ahead although no ID of the list "exclude" is in the snapshot."""
-    # The first release refuses a request with a field that it does not know. So later fields are UNSET unless
+    # The last release refuses a request with a field that it does not know. So later fields are UNSET unless
     # they are used, which leaves them out of every record and reply.
     allow_missing_given: bool | UnsetType = UNSET
     """Go ahead although some IDs of the list "given" are not in the snapshot."""
@@ -57,10 +64,19 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """A column, each of whose values gets a part of k in proportion to its rows."""
 
 
-def later_options(request: Request) -> list[str]:
-    """Those of a resolved request that the first release does not know."""
-    later = (field.name for field in msgspec.structs.fields(Request) if field.default is UNSET)
-    return [name for name in later if getattr(request, name) is not UNSET]
+def later_options(request: Request, schema: Schema, lists: Collection[str]) -> list[str]:
+    """Those of a job that the last release does not know."""
+    uses = {name: name in lists for name in ID_LISTS[2:]}
+    uses |= {REST: request.candidates == REST, "its vectors": wants_vectors(request, schema)}
+    return [name for name, is_used in uses.items() if is_used]
+
+
+def wants_vectors(request: Request, schema: Schema) -> bool:
+    return VECTOR_COLUMN in request.columns and VECTOR_COLUMN not in schema.attributes
+
+
+def attribute_columns(request: Request, schema: Schema) -> list[str]:
+    return [name for name in request.columns if name != VECTOR_COLUMN or name in schema.attributes]
 
 
 def has_target(request: Request) -> bool:
@@ -73,7 +89,24 @@ def quota_column(request: Request) -> str | None:
 
 
 def filters(request: Request) -> list[str]:
-    return [each for each in (request.where, request.candidates, request.represent) if isinstance(each, str)]
+    candidates = None if request.candidates == REST else request.candidates
+    return [each for each in (request.where, candidates, request.represent) if isinstance(each, str)]
+
+
+def accept(request: Request, kind: Kind, schema: Schema, lists: Collection[str]) -> Request:
+    """A new job's request, resolved. A role that only a list narrows gets the filter `true`."""
+    request = resolve(request, kind, schema)
+    listed = [role for role in ("candidates", "represent") if f"{role}_ids" in lists]
+    request = msgspec.structs.replace(request, **{role: getattr(request, role) or "true" for role in listed})
+    if request.candidates == REST and not request.represent:
+        raise BadRequest(f"--candidates {REST} means the rows outside a target, so it needs --represent")
+    if kind == "select" and request.represent and not request.candidates:
+        rest = REST if listed else f'"not ({request.represent})"'
+        raise BadRequest(
+            "--represent needs --candidates, or the target's own rows would be picked. To leave them out, "
+            f"add --candidates {rest}. To allow them, add --candidates true"
+        )
+    return request
 
 
 def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
@@ -87,7 +120,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     for expression in filters(request):
         check_filter(expression, schema)
     _check_quotas(request, schema)
-    for column in request.columns:
+    for column in attribute_columns(request, schema):
         _check_attribute(column, schema)
     if request.weight is not None:
         _check_attribute(request.weight, schema)
@@ -101,6 +134,8 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
         columns=tuple(dict.fromkeys(request.columns)),
         **{name: getattr(request, name) or UNSET for name in _UNSET_IF_UNUSED},
     )
+    if kind == "spacing":  # it prepares a select or a score, and keeps that job's request
+        return request
     if kind == "select":
         return _resolve_picking(request)
     return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, min_gain=UNSET)
@@ -157,7 +192,7 @@ def _check_quotas(request: Request, schema: Schema) -> None:
         _check_attribute(column, schema)
         if not can_group(found := schema.attributes[column]):
             raise BadRequest(
-                f"quotas need a column of text, integers, dates or booleans, but {column!r} is {found}"
+                f"quotas need a column of text, numbers, dates or booleans, but {column!r} is {found}"
             )
 
 

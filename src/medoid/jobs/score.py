@@ -17,7 +17,7 @@ import pyarrow as pa
 from medoid.jobs import eligible, estimates, examples, groups, least_gain, lookup, parameter, strata
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
-from medoid.jobs.request import has_target, objective_of, quota_column
+from medoid.jobs.request import ID_LISTS, attribute_columns, has_target, objective_of, quota_column
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -43,6 +43,8 @@ class Round(msgspec.Struct, frozen=True):
     """The whole list has been scored."""
     points: int = 0
     """Rows that count, if the job has a target."""
+    left_out: int = 0
+    """Groups with neither a pick nor a given point."""
 
     def counted(self, job: Job) -> int:
         return self.points if has_target(job.request) else self.candidates
@@ -68,7 +70,9 @@ def _next_stage(
 ) -> Stage | None:
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
-    sample = estimates.sample_size(round.picks) + len(job.rows)
+    sample = (
+        estimates.sample_size(round.picks) + len(job.rows) + parameter.SAMPLE * _tries_default(job, round)
+    )
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
@@ -95,7 +99,6 @@ def _next_stage(
     last_task = Task(
         index=0,
         pulls=pulls,
-        attachments=("frame",) if _tries_default(job, round) else (),
         params=params,
         memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * lists_summed,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
@@ -175,17 +178,18 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     if not estimates.is_plain(job.request):
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
         reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
-    reply["excluded"] = pa.table({"rows": [eligible.excluded(inputs).sum()]})
-    objective = objective_of(job.request)
+    reply["sums.$lists"] = pa.table({name: [eligible.listed(inputs, name).sum()] for name in ID_LISTS[1:]})
+    objective, columns = objective_of(job.request), attribute_columns(job.request, job.schema)
 
     def note(name: str, result: Cover) -> None:
         reply[f"sums.{name}"] = _sums(result, len(given))
-        reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), job.request.columns)
+        reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), columns)
 
     for place, (name, picks) in enumerate(finalists.items()):
         chosen = _after(given, picks)
         note(name, whole := strata.cover(objective, points, chosen, weights, inputs.threads))
         if place == 0 and _tries_default(job, round):
+            reply |= parameter.sample_share(job, task, inputs)
             covered = parameter.covered_points(job.request, whole)
             own, first_gain = eligible.has_id(points, chosen[ID]).sum(), whole.gains[:1].sum()
             reply["sums.$default"] = pa.table(
@@ -198,14 +202,16 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
                 note(least_gain.name_of(name, length), part)
     for column in _grouped(job):
         reply[f"groups.{column}"] = groups.of_share(share[column], keep)
-    if job.request.columns:
+    if columns:
         ids = pa.concat_tables(finalists.values())[ID]
-        reply["columns"] = lookup.rows_with_ids(share.select([ID, *job.request.columns]), ids)
+        reply["columns"] = lookup.rows_with_ids(share.select([ID, *columns]), ids)
     return reply
 
 
 def _grouped(job: Job) -> list[str]:
-    columns = dict.fromkeys(filter(None, (*job.request.columns, quota_column(job.request))))
+    columns = dict.fromkeys(
+        filter(None, (*attribute_columns(job.request, job.schema), quota_column(job.request)))
+    )
     return [column for column in columns if groups.can_group(job.schema.attributes[column])]
 
 
@@ -240,7 +246,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         (tried,) = replies["sums.$default"].to_pylist()
         parameter.check_default(
             request,
-            inputs.attachments["frame"],
+            replies,
             points=drawn.points,
             chosen=drawn.points - drawn.candidates + len(unthinned),
             own=tried["own"],
@@ -265,32 +271,34 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         return Output(pack({winner: picks.filter(enough)}), msgspec.msgpack.encode(_Verdict(again)))
 
     table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
-    if request.columns:
-        attributes = replies["columns"].take(lookup.positions(picks[ID], replies["columns"]))
-        for column in request.columns:
-            table = table.append_column(column, attributes[column])
-
-    excluded = sum(replies["excluded"]["rows"].to_pylist())
-    eligible.check_exclude_matched(job, excluded, picks[ID])
-    given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
-    if estimates.is_plain(request):
-        random_value = estimates.random_value(request, drawn, given_vectors, len(picks), inputs.threads)
-    else:
-        random_value = estimates.random_value_apart(
-            request, drawn, replies, given, len(picks), inputs.threads
+    for column in request.columns:
+        source = (
+            replies["columns"] if column in job.schema.attributes else picks.rename_columns({VECTOR: column})
         )
+        table = table.append_column(column, source[column].take(lookup.positions(picks[ID], source)))
+
+    (matched,) = replies["sums.$lists"].to_pylist()
+    eligible.check_exclude_matched(job, excluded := matched.pop("exclude"), picks[ID])
+    given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
+    value, given_value = values[winner], sums["gain"][0].as_py()
+    share = estimates.certified_share(request, drawn, value, given_vectors, pick_vectors, inputs.threads)
+    random_value = estimates.random_value(
+        request, drawn, replies, given, given_value, len(picks), inputs.threads
+    )
+    if job.kind == "select" and len(picks) == round.candidates:  # there is no other subset
+        random_value, share = value, 1.0
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
         given_points=len(given),
-        value=values[winner],
-        given_value=sums["gain"][0].as_py(),
+        matched={name: rows for name, rows in matched.items() if name in job.attachments},
+        groups_left_out=round.left_out,
+        value=value,
+        given_value=given_value,
         rounds=round.number,
-        certified_share=estimates.certified_share(
-            request, drawn, values[winner], given_vectors, pick_vectors, inputs.threads
-        ),
-        random_value_estimate=random_value,
+        certified_share=share,
+        random_value_estimate=min(random_value, value / share) if share else random_value,
         finalist=winner,
         map=draw_map(drawn.vectors, pick_vectors, on_sphere=objective_of(request).unit),
         examples=examples.choose(replies[f"examples.{winner}"], _after(given, picks)[ID]),

@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.jobs.groups import labels
 from medoid.jobs.request import Request, quota_column
 from medoid.kernels import exact
 from medoid.kernels.exact import Cover
@@ -23,7 +24,7 @@ RANK = ("$turn", "$number")
 
 def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
     column = quota_column(request)
-    return share if share is None or column is None else share.append_column(GROUP, share[column])
+    return share if share is None or column is None else share.append_column(GROUP, labels(share[column]))
 
 
 def columns(table: pa.Table, *names: str) -> pa.Table:
@@ -46,6 +47,13 @@ def members(numbers: np.ndarray, count: int) -> Iterator[np.ndarray]:
     """The rows of each number below `count`, in order."""
     order, ends = sort_by_cell(numbers, count), np.bincount(numbers, minlength=count).cumsum().tolist()
     return (order[start:stop] for start, stop in zip([0, *ends], ends[:count], strict=False))
+
+
+def ranks(numbers: np.ndarray) -> np.ndarray:
+    """For each row, how many earlier rows have its number."""
+    order, found = np.argsort(numbers, kind="stable"), np.empty(len(numbers), np.int64)
+    found[order] = np.arange(len(order)) - numbers[order].searchsorted(numbers[order])
+    return found
 
 
 def cover(

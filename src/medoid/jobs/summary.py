@@ -19,7 +19,7 @@ class Example(msgspec.Struct, frozen=True, kw_only=True):
     """Its representative's place among the picks, from 0; null for a given point."""
     similarity: float
     texts: dict[str, str] = {}
-    """Its values in the requested columns of text, unless they are very long."""
+    """Its values in the requested columns of text, cut short if they are very long."""
 
 
 class Examples(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,6 +42,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Rows of the snapshot that the list "exclude" names, whatever the filter says."""
     given_points: int = 0
     """Rows of the snapshot that the list "given" names."""
+    matched: dict[str, int] = {}
+    """The same for the lists of candidates and of the target."""
+    groups_left_out: int = 0
     value: float
     given_value: float = 0.0
     rounds: int

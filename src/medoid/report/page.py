@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from medoid.api.jobs import Result
+from medoid.jobs.request import quota_column
 from medoid.report import charts
 from medoid.report.pictures import group_tables, pictures
 
@@ -23,17 +24,24 @@ class Milestone(NamedTuple):
     """The mean gain of the picks since the milestone before."""
 
 
-def render(result: Result, image_column: str | None = None, group_column: str | None = None) -> str:
+def render(
+    result: Result,
+    image_column: str | None = None,
+    text_column: str | None = None,
+    group_column: str | None = None,
+) -> str:
     """The page. It has no script and loads nothing but the pictures, and the user's text in it stays text."""
     figures = _pick_figures(result) if result.ids else {}
-    if image_column is not None:
-        figures |= pictures(result, image_column)
+    if (image_column, text_column) != (None, None):
+        figures |= pictures(result, image_column, text_column)
     if result.map.sample:
         figures["sample_dots"], figures["pick_dots"] = charts.scatter(result.map.sample, result.map.picks)
     return _template().render(
         result=result,
         frame=charts,
-        groups=group_tables(result, group_column, image_column),
+        columns={name: values for name, values in result.columns.items() if isinstance(values, list)},
+        quota=quota_column(result.request),
+        groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=msgspec.to_builtins(result.request) | result.lists,
         **figures,
@@ -50,7 +58,6 @@ def _pick_figures(result: Result) -> dict[str, Any]:
     largest_first = np.argsort(-sizes, kind="stable")
     return {
         "value_chart": charts.by_rank(values, "picks", "value", low - margin, high + margin, log=False),
-        "picks_to_match_random": int(np.searchsorted(values, random)) + 1 if values[-1] >= random else None,
         "milestones": _milestones(values, result.given_value),
         "size_chart": charts.by_rank(
             sizes[largest_first],

@@ -1,4 +1,4 @@
-"""The parts of the page that show the data itself: pictures of points, and the shares of groups."""
+"""The parts of the page that show the data itself: points as pictures or texts, and the shares of groups."""
 
 import re
 from typing import Any, NamedTuple
@@ -6,7 +6,7 @@ from urllib.parse import quote
 
 from medoid.api.jobs import Result
 from medoid.errors import BadRequest
-from medoid.jobs.examples import TOP_PICKS
+from medoid.jobs.examples import CUT, SHOWN_LETTERS, TOP_PICKS
 from medoid.jobs.summary import Example, Group
 from medoid.rows.batches import listed
 
@@ -17,22 +17,33 @@ class Picture(NamedTuple):
     id: int | str
     source: str | None
     """None if there is nothing that a browser could load."""
-    similarity: float | None = None
+    text: str | None
+    similarity: float | None
 
 
-def pictures(result: Result, column: str) -> dict[str, Any]:
+def pictures(result: Result, image_column: str | None, text_column: str | None) -> dict[str, Any]:
     """The top picks, each with some of its points; and the worst represented points, each with its pick."""
-    addresses = _of_picks(result, column)
-    by_id = addresses is result.ids
+    columns = [None if name is None else _of_picks(result, name) for name in (image_column, text_column)]
+
+    def picture(id: int | str, address: Any, text: Any, similarity: float | None = None) -> Picture:
+        is_long = text is not None and len(text) > SHOWN_LETTERS
+        return Picture(id, _source(address), text[:SHOWN_LETTERS] + CUT if is_long else text, similarity)
 
     def of_pick(rank: int) -> Picture:
-        return Picture(result.ids[rank], _source(addresses[rank]))
+        address, text = (values and values[rank] for values in columns)
+        return picture(result.ids[rank], address, text)
 
     def of_point(point: Example) -> Picture:
-        return Picture(point.id, _source(point.id if by_id else point.texts.get(column)), point.similarity)
+        address, text = (
+            point.id if values is result.ids else point.texts.get(name or "")
+            for name, values in zip((image_column, text_column), columns, strict=True)
+        )
+        return picture(point.id, address, text, point.similarity)
 
     members = result.examples.members
     return {
+        "has_images": image_column is not None,
+        "has_texts": text_column is not None,
         "top_picks": [
             (of_pick(rank), [of_point(point) for point in members if point.pick == rank])
             for rank in range(min(TOP_PICKS, len(result.ids)))
@@ -55,23 +66,23 @@ class Shares(NamedTuple):
 class GroupTable(NamedTuple):
     rows: list[Shares]
     rest: Shares | None
-    """The groups that are not listed, together; its name is their number."""
+    """The other groups with picks, together; its name is their number."""
     longest: float
-    unpicked: int
+    unpicked: list[Shares]
+    """The groups with no pick that have no row of their own."""
 
 
-def group_tables(result: Result, column: str | None, image_column: str | None) -> dict[str, GroupTable]:
+def group_tables(result: Result, column: str | None, *shown: str | None) -> dict[str, GroupTable]:
     """Of the named column, else of each one whose values repeat."""
     if column is not None and column not in result.groups:
         raise BadRequest(
-            f"the result has no groups of {column!r}: that takes a column of text, integers, dates or "
+            f"the result has no groups of {column!r}: that takes a column of text, numbers, dates or "
             "booleans with few values, which the job returned (--columns)"
         )
     return {
         name: _group_table(groups, result)
         for name, groups in result.groups.items()
-        if name == column
-        or (column is None and name != image_column and 1 < len(groups) <= result.points / 2)
+        if name == column or (column is None and name not in shown and 1 < len(groups) <= result.points / 2)
     }
 
 
@@ -84,9 +95,10 @@ def _group_table(groups: list[Group], result: Result) -> GroupTable:
         (shares(g.value, g.points, g.picks) for g in groups), key=lambda s: -max(s.of_points, s.of_picks)
     )
     rows, others = sorted(every[:_SHOWN_GROUPS], key=lambda s: -s.points), every[_SHOWN_GROUPS:]
+    unpicked, others = [s for s in others if not s.picks], [s for s in others if s.picks]
     rest = shares(f"{len(others):,}", sum(s.points for s in others), sum(s.picks for s in others))
     longest = max((max(s.of_points, s.of_picks) for s in rows), default=0) or 1
-    return GroupTable(rows, rest if others else None, longest, sum(not group.picks for group in groups))
+    return GroupTable(rows, rest if others else None, longest, unpicked)
 
 
 def _of_picks(result: Result, column: str) -> list[Any]:
@@ -102,13 +114,13 @@ def _of_picks(result: Result, column: str) -> list[Any]:
             "report the job by its ID, which fetches the column from the cluster"
         )
     if not all(value is None or isinstance(value, str) for value in columns[column]):
-        raise BadRequest(f"the image column {column!r} must hold text: URLs, or paths of files")
+        raise BadRequest(f"the column {column!r} must hold text, to be shown as texts or as pictures")
     return columns[column]
 
 
 def _source(address: object) -> str | None:
     """What to load. Text without a scheme is a path, in which `#` and `%` are plain characters."""
-    if not (isinstance(address, str) and address):
+    if not (isinstance(address, str) and address) or address.endswith(CUT):
         return None
     if re.match(r"(?i)https?://|data:image/|file:///(?![/\\])", address):
         return address

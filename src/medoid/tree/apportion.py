@@ -5,21 +5,29 @@ import heapq
 import numpy as np
 
 
-def quotas(k: int, claims: np.ndarray, candidates: np.ndarray) -> np.ndarray:
-    """Picks in proportion to the claims, by largest remainder. Earlier groups win ties.
+def quotas(k: int, claims: np.ndarray, candidates: np.ndarray, held: np.ndarray | int = 0) -> np.ndarray:
+    """Picks that top up what the groups hold, in proportion to the claims, by largest remainder.
 
-    A group with too few candidates hands the rest on. Those with no claim get only what no other can take.
+    Earlier groups win ties. A group with too few candidates hands the rest on. Those with no claim get only
+    what no other can take.
     """
-    given = np.zeros(len(claims), np.int64)
-    for claim in (claims.astype(np.int64), np.ones_like(given)):
-        while (left := k - int(given.sum())) and len(rest := np.flatnonzero((given < candidates) * claim)):
-            due, remainder = np.divmod(left * claim[rest], claim[rest].sum())
-            if len(full := rest[candidates[rest] <= due]):
-                given[full] = candidates[full]
+    picks, room = np.zeros(len(claims), np.int64), np.minimum(candidates, k)
+    held = picks + held
+    for claim in (claims.astype(np.int64), (claims == 0).astype(np.int64)):
+        rest = np.flatnonzero(room * claim)
+        while len(rest) and (left := k - int(picks.sum())):
+            # Each group's due, times the sum of the claims.
+            whole = claim[rest].sum()
+            due = (left + held[rest].sum()) * claim[rest] - held[rest] * whole
+            over, under = np.maximum(due - room[rest] * whole, 0), np.maximum(-due, 0)
+            if over.sum() > under.sum():  # the others' dues will rise, so these stay full
+                picks[rest[over > 0]], rest = room[rest[over > 0]], rest[over == 0]
+            elif under.any():
+                rest = rest[under == 0]
             else:
-                due[np.argsort(-remainder, kind="stable")[: left - due.sum()]] += 1
-                given[rest] = due
-    return given
+                picks[rest], remainder = np.divmod(due, whole)
+                picks[rest[np.argsort(-remainder, kind="stable")[: k - picks.sum()]]] += 1
+    return picks
 
 
 def dealt(costs: np.ndarray, tasks: int) -> np.ndarray:

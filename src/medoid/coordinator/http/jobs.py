@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator, Sequence
 from typing import Annotated
 
 import msgspec
@@ -9,7 +10,7 @@ import pyarrow as pa
 from aiohttp import web
 
 from medoid.api.jobs import ARROW, JobInfo, Result, Submit
-from medoid.api.results import read_result, with_public_names
+from medoid.api.results import outline_of, read_result, rescored, to_json, with_public_names
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
@@ -18,10 +19,11 @@ from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Conflict, Forbidden, from_status
+from medoid.jobs.tasks import Kind, Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
 from medoid.rows.describe import Description
-from medoid.rows.ipc import decode_table
+from medoid.rows.ipc import decode_table, encode_table
 
 
 class Listing(msgspec.Struct, forbid_unknown_fields=True):
@@ -39,9 +41,16 @@ class Describing(msgspec.Struct, forbid_unknown_fields=True):
     partial: bool = False
 
 
+class Fetching(msgspec.Struct, forbid_unknown_fields=True):
+    columns: str | None = None
+    """Other columns than the job's, with commas between them. The picks are then scored again."""
+
+
 class Reporting(msgspec.Struct, forbid_unknown_fields=True):
     image_column: str | None = None
     """Show pictures, whose URLs or paths are in this column."""
+    text_column: str | None = None
+    """Show the texts in this column."""
     group_column: str | None = None
     """Show the shares of this column's values."""
 
@@ -62,7 +71,7 @@ class JobRoutes:
             Route("DELETE", one, self._cancel, "read", reply=JobInfo),
             Route("POST", f"{one}/keep", self._keep, "read", reply=JobInfo),
             Route("POST", f"{one}/delete", self._delete, "read"),
-            Route("GET", f"{one}/result", self._result, "read", reply=Result),
+            Route("GET", f"{one}/result", self._result, "read", query=Fetching, reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
             Route("GET", f"{one}/report", self._report, "read", query=Reporting),
             Route("GET", described, self._describe, "read", query=Describing, reply=Description),
@@ -104,36 +113,40 @@ class JobRoutes:
         if not await DELETED_JOBS.get(self._data.context.etcd, call.path["job"]):
             await self._jobs.delete(await self._own(call))
 
-    async def _result(self, call: Call) -> Result | web.Response:
+    async def _result(self, call: Call) -> web.Response:
         """A finished job's result, as JSON or Arrow."""
-        stored = await self._stored(await self._own(call))
+        record = await self._own(call)
+        stored = await self._stored(record)
+        if call.query.columns is not None:
+            columns = list(filter(None, call.query.columns.split(",")))
+            stored = encode_table(await self._with_columns(record, decode_table(stored), columns))
         if ARROW in call.request.headers.get("Accept", ""):
             return web.Response(body=memoryview(stored), content_type=ARROW)
-        return read_result(decode_table(stored), Result)
+        body = await asyncio.to_thread(lambda: to_json(read_result(decode_table(stored), Result)))
+        return web.Response(body=body, content_type="application/json")
 
     async def _report(self, call: Call) -> web.Response:
         """A finished job as one HTML page. For a column that the job did not return, it is scored again."""
-        record, columns = await self._own(call), (call.query.image_column, call.query.group_column)
-        result = read_result(decode_table(await self._stored(record)), Result)
-        if reports.lacks(result, *columns):
-            snapshot = await self._data.snapshots.of_job(record)
-            request, lists = (
-                reports.widened(result, snapshot.schema, *columns),
-                _with_picks(record, len(result.ids)),
+        record, options = await self._own(call), msgspec.structs.asdict(call.query)
+        table, named = (
+            decode_table(await self._stored(record)),
+            [name for name in options.values() if name is not None],
+        )
+        result = read_result(table, Result)
+        # Results of algorithm 1 have no examples and no groups.
+        if named and (result.algorithm == 1 or not {*named} <= {*result.request.columns}):
+            schema = (await self._data.snapshots.of_job(record)).schema
+            columns = reports.columns_for(result, schema, named, call.query.group_column is not None)
+            wider = read_result(await self._with_columns(record, table, columns), Result)
+            result = reports.completed(
+                result, wider, [call.query.image_column, call.query.text_column], call.query.group_column
             )
-            (scored,) = [
-                each
-                async for each in self._executor.stream(record.info.team, "score", snapshot, request, lists)
-            ]
-            result = await asyncio.to_thread(reports.completed, result, scored, *columns)
-        return web.Response(text=await asyncio.to_thread(render, result, *columns), content_type="text/html")
+        return web.Response(text=await asyncio.to_thread(render, result, **options), content_type="text/html")
 
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call)
-        lists = _with_picks(record, decode_table(await self._stored(record)).num_rows)
-        snapshot, request = await self._data.snapshots.of_job(record), await self._jobs.requests.whole(record)
-        outputs = self._executor.stream(record.info.team, "assign", snapshot, request, lists)
+        outputs = await self._on_picks("assign", record, decode_table(await self._stored(record)), ())
         async with contextlib.aclosing(outputs):
             return await stream_tables(
                 call.request, (with_public_names(output.table) async for output in outputs)
@@ -160,8 +173,17 @@ class JobRoutes:
             raise Conflict(f"the job {info.job!r} is still running")
         return await self._data.blobs.read(job_blob(info, "result"))
 
+    async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
+        (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]
+        return rescored(result, scored)
 
-def _with_picks(record: JobRecord, picks: int) -> dict[str, tuple[str, int]]:
-    """A finished job's lists, with its result as "ids": a list is read from its table's first column."""
-    lists = {name: (job_blob(record.info, name), rows) for name, rows in record.attachments.items()}
-    return lists | {"ids": (job_blob(record.info, "result"), picks)}
+    async def _on_picks(
+        self, kind: Kind, record: JobRecord, result: pa.Table, columns: Sequence[str]
+    ) -> AsyncGenerator[Output, None]:
+        """A query with a finished job's request and lists. Its result serves as a list of IDs."""
+        lists = {name: (job_blob(record.info, name), rows) for name, rows in record.attachments.items()}
+        lists["ids"] = job_blob(record.info, "result"), len(result)
+        request = msgspec.structs.replace(outline_of(result).request, columns=tuple(columns))
+        return self._executor.stream(
+            record.info.team, kind, await self._data.snapshots.of_job(record), request, lists
+        )

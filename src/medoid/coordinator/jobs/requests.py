@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import msgspec
 from msgspec.structs import replace
@@ -51,7 +52,9 @@ class Requests:
 
     async def shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
         """The job's `info`, or else the record's, with the whole request if that can be read just now."""
-        info = info or record.info
+        info = replace(info or record.info, lists=record.lists)
+        if info.state == "running":
+            info.seconds = max(0, time.time() - info.submitted)
         with contextlib.suppress(Unavailable, NotFound, TimeoutError):
             async with asyncio.timeout(_SHOWN_WITHIN):
                 return replace(info, request=await self.whole(record))

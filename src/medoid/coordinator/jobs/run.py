@@ -9,21 +9,24 @@ from typing import TypeVar
 
 import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.jobs import Failure, JobInfo, StageTrace
-from medoid.api.results import reissued, result_table
+from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
+from medoid.jobs import parameter
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.summary import Summary
-from medoid.jobs.tasks import Job
+from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
 
 log = logging.getLogger(__name__)
@@ -134,28 +137,41 @@ class Run:
                     raise
                 await asyncio.sleep(0.25)
 
-    async def _stored_answer(self) -> pa.Table | None:
+    async def _stored_answer(self, job: Job, snapshot: Snapshot, lists: dict[str, str]) -> pa.Table | None:
+        """An earlier job's picks. If it asked for other columns, they are scored again."""
         info = self._record.info
         if self._record.recompute or not (earlier := await self._catalog.answered(self._record.digest)):
             return None
         try:
-            table = decode_table(await self._data.blobs.read(job_blob(earlier.info, "result")))
+            table = decode_table(await self._data.blobs.read(blob := job_blob(earlier.info, "result")))
+            if (request := outline_of(table).request).columns != job.request.columns:
+                request = replace(request, columns=job.request.columns)
+                job = replace(
+                    job, kind="score", request=request, attachments=job.attachments | {"ids": len(table)}
+                )
+                table = rescored(table, await self._execute(job, snapshot, lists | {"ids": blob}, "-columns"))
         except (NotFound, Unavailable):
             return None
         return reissued(
-            table, job=info.job, snapshot=info.snapshot, seconds=self.info.seconds, trace=self._preparation
+            table, job=info.job, snapshot=info.snapshot, seconds=self.info.seconds, trace=self.info.trace
         )
+
+    async def _execute(self, job: Job, snapshot: Snapshot, blobs: dict[str, str], part: str = "") -> Output:
+        """`part` names work other than the job's own."""
+        record, info = self._record, self._record.info
+        digest = digest_of(record.digest, part, (info.job, info.submitted) if record.recompute else None)
+        work = Work(
+            id=info.job + part, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=blobs
+        )
+        async with self._executor.execute(work) as execution:
+            self._execution, self._obstacle = execution, None
+            (output,) = [output async for output in execution.outputs()]
+        return output
 
     async def _compute(self) -> pa.Table:
         record, info = self._record, self._record.info
-        if (stored := await self._stored_answer()) is not None:
-            return stored
         snapshot = await self._data.snapshots.of_job(record)
         attachments = {name: job_blob(info, name) for name in record.attachments}
-        if info.kind == "select":
-            started = time.monotonic()
-            attachments["frame"] = await self._executor.frame(snapshot)
-            self._preparation[0].seconds += time.monotonic() - started
         job = Job(
             kind="select" if info.kind == "select" else "score",
             request=await self._requests.whole(record),
@@ -163,13 +179,18 @@ class Run:
             rows=snapshot.rows,
             attachments=record.attachments,
         )
-        digest = digest_of(record.digest, info.job, info.submitted) if record.recompute else record.digest
-        work = Work(
-            id=info.job, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=attachments
-        )
-        async with self._executor.execute(work) as execution:
-            self._execution, self._obstacle = execution, None
-            (output,) = [output async for output in execution.outputs()]
+        if (stored := await self._stored_answer(job, snapshot, attachments)) is not None:
+            return stored
+        if parameter.is_auto(job.request):
+            found = await self._execute(replace(job, kind="spacing"), snapshot, attachments, "-spacing")
+            job = replace(job, request=parameter.with_number(job.request, found.report))
+            assert self._execution is not None
+            self._preparation[1:], self._execution = self._execution.driver.trace, None
+        if info.kind == "select":
+            started = time.monotonic()
+            attachments["frame"] = await self._executor.frame(snapshot)
+            self._preparation[0].seconds += time.monotonic() - started
+        output = await self._execute(job, snapshot, attachments)
         return result_table(
             job,
             output.table,

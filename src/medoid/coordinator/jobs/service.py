@@ -12,6 +12,7 @@ from collections import Counter
 
 import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
@@ -26,17 +27,17 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.coordinator.upgrade import require_upgraded
+from medoid.coordinator.upgrade import not_upgraded, require_upgraded
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
 from medoid.jobs.needs import largest_sure_stage
-from medoid.jobs.parameter import is_auto, without_auto
+from medoid.jobs.parameter import is_auto, with_number
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import Request, later_options, resolve
+from medoid.jobs.request import ID_LISTS, Request, accept, later_options
 from medoid.jobs.tasks import Job, Kind
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
@@ -69,7 +70,7 @@ class Jobs:
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
-        submission = digest_of(msgspec.structs.replace(asked, job=None), team)
+        submission = digest_of(replace(asked, job=None), team)
         try:
             async with asyncio.timeout(asked.timeout):
                 while not (record := await self.catalog.get(job)):
@@ -218,14 +219,13 @@ class Jobs:
         kind: Kind = "select" if asked.ids is None else "score"
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
-        request = Request(**fields)
-        request = resolve(request, kind, snapshot.schema)
-        if options := later_options(request):
-            await require_upgraded(self._context, f"a job with {options[0]}")
         lists = await asyncio.to_thread(_lists, asked, snapshot)
-        if is_auto(request):
-            frame = decode_table(await self._data.blobs.read(await self._executor.frame(snapshot)))
-            request = without_auto(request, lists["ids"][0] if kind == "score" else None, frame)
+        request = accept(Request(**fields), kind, snapshot.schema, lists)
+        if options := later_options(request, snapshot.schema, lists):
+            await require_upgraded(self._context, f"a job with {options[0]}")
+        if is_auto(request) and await not_upgraded(self._context):
+            # Such a one could not adopt the job, but the client will now ask it instead.
+            raise Unavailable("until all coordinators are upgraded, only the others take a job with auto")
         outline, long_request = set_aside(request)
         info = JobInfo(
             job=job,
@@ -243,6 +243,8 @@ class Jobs:
             files[job_blob(info, REQUEST)] = long_request
         await self._data.quota.reserve(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
         contents = {name: getattr(asked, name) for name in lists}
+        # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
+        rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         record = JobRecord(
             info=info,
             submission=submission,
@@ -253,14 +255,20 @@ class Jobs:
             recompute=asked.recompute,
             timeout=asked.timeout,
             request_in_file=long_request is not None,
-            # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
-            digest=digest_of(
-                ALGORITHM_VERSION, snapshot.uid, snapshot.epoch, snapshot.digest, kind, request, contents
+            digest="-".join(
+                map(digest_of, [(ALGORITHM_VERSION, rows, kind, picking, contents), request.columns])
             ),
         )
-        schema, rows = snapshot.schema, snapshot.rows
+        planned = with_number(request, None)
         await self._check_memory(
-            record, Job(kind=kind, request=request, schema=schema, rows=rows, attachments=record.attachments)
+            record,
+            Job(
+                kind=kind,
+                request=planned,
+                schema=snapshot.schema,
+                rows=snapshot.rows,
+                attachments=record.attachments,
+            ),
         )
         exists, pin = self._data.snapshots.pin(snapshot, job)
         async with self._data.blobs.staged(files) as (in_time, named):
@@ -289,8 +297,8 @@ class Jobs:
 def _lists(asked: Submit, snapshot: Snapshot) -> dict[str, tuple[pa.Array, str]]:
     """The request's lists of IDs, each with its digest."""
     lists = {}
-    for name in "ids", "given", "exclude":
-        if (values := getattr(asked, name)) or (name == "ids" and values is not None):
+    for name in "ids", *ID_LISTS:
+        if (values := getattr(asked, name)) or (name not in ("given", "exclude") and values is not None):
             ids = cast_ids(values, snapshot.schema.id_type)
             lists[name] = ids, list_digest(ids)
     return lists
