@@ -20,6 +20,7 @@ from tests.support.cluster import Cluster
 
 DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
+GONE = {"PurgeInfo": {"broken_backups"}}  # as the changelog says
 
 pytestmark = pytest.mark.usefixtures("old")
 
@@ -115,6 +116,7 @@ def test_filters_pass_the_same_rows(old, tmp_path):
         "source": ["web", "books", "a", "b", None],
         "day": pd.to_datetime(["2024-02-01", "2024-03-01", "2024-04-01"]).date,
         "url": ["a.png", "b.jpg"],
+        "name": ["a_raw", "straw"],
         "license": ["cc", None],
         "similarity": np.float32([0.2, 0.3, 0.4]),
         **dict.fromkeys(["nsfw", "safe"], (True, False)),
@@ -127,7 +129,7 @@ def test_filters_pass_the_same_rows(old, tmp_path):
     for row in page[page.index("## Conditions") : page.index("Keywords")].splitlines():
         examples += re.findall(r"`(.*?)`", row.rstrip("| ").rpartition("|")[2])
     examples += re.findall(r"`((?:not )?source .*?)`", page[page.index("## Nulls") :])
-    assert len(examples) == 12
+    assert len(examples) == 14
     then, now = old.Points.read(file), medoid.Points.read(file)
     for where in examples:
         assert set(now.select(400, where=where).ids) == set(then.select(400, where=where).ids), where
@@ -161,7 +163,9 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
     )
     for name, schema in then["components"]["schemas"].items():
         found = now["components"]["schemas"][name]
-        assert set(schema.get("properties", ())) <= set(found.get("properties", ())), name
+        assert set(schema.get("properties", ())) - set(found.get("properties", ())) == GONE.get(
+            name, set()
+        ), name
         if f'/{name}"' in bodies:
             assert set(found.get("required", ())) <= set(schema.get("required", ())), name
 

@@ -24,9 +24,8 @@ def names(value, path):
     yield path
     if inspect.isfunction(value):
         for place, (name, parameter) in enumerate(inspect.signature(value).parameters.items()):
-            yield (
-                f"{path}({name})" if parameter.kind is parameter.KEYWORD_ONLY else f"{path}({place}: {name})"
-            )
+            by_name = parameter.kind in (parameter.KEYWORD_ONLY, parameter.VAR_KEYWORD)
+            yield f"{path}({name})" if by_name else f"{path}({place}: {name})"
     elif inspect.isclass(value):
         for name in (name for name in dir(value) if name == "__init__" or not name.startswith("_")):
             yield from names(getattr(value, name), f"{path}.{name}")
