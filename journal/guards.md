@@ -20,6 +20,9 @@ At 8bbf326 every limit had a test, and every test sent its requests one after an
 | A key for each of a team's 100 places | little contention, but 0.2.0 would end a job without freeing its place |
 | A counter | the same, and it can drift from the truth |
 
+**Purges** commit inside a write's transaction, where a failed compare would mean storing the batch again. So each first claims a place under a
+lease of its own, and counts the claims in the same step.
+
 **Quotas.** Each coordinator added what it had let in to the steward's count, and knew nothing of the others. The docs called that
 a limit of the design. A compare for each write would add two calls to every small insert. So a coordinator publishes its
 uncounted bytes with its refresh each second, and at once when a request takes the unpublished part past 1/64 of the quota.

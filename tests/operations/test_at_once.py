@@ -1,15 +1,20 @@
 """A limit holds when all the requests that would pass it come at once, at several coordinators."""
 
 import asyncio
+import contextlib
 from collections import Counter
 
 import aiohttp
+import pyarrow as pa
 import pytest
 
 from medoid import Client
 from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
+from medoid.coordinator.data import purges
 from medoid.coordinator.data.imports import MAX_UNFINISHED
 from medoid.coordinator.data.quota import COLLECTION_BYTES
+from medoid.errors import Busy
+from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
 
 FITTING = 20  # collections in a team's quota, which is a quarter of the room
@@ -17,7 +22,7 @@ FITTING = 20  # collections in a team's quota, which is a quarter of the room
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):
-    return start_shared_cluster(nodes=4, coordinators=3, catalog_room=4 * FITTING * COLLECTION_BYTES)
+    return start_shared_cluster(nodes=4, coordinators=3)
 
 
 def at_once(cluster, path, messages):
@@ -37,12 +42,12 @@ def at_once(cluster, path, messages):
     return Counter(asyncio.run(send()))
 
 
-def test_a_quota(cluster):
+def test_a_quota(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=3, catalog_room=4 * FITTING * COLLECTION_BYTES)
     statuses = at_once(cluster, "collections", [{"name": f"c{i}", "dim": 2} for i in range(3 * FITTING)])
     assert statuses.keys() == {200, 413}
-    assert FITTING // 2 <= statuses[200] <= FITTING
-    for info in cluster.client().collections():
-        cluster.client().drop_collection(info.name)
+    # If the steward counts meanwhile, each counts twice for a second, beside the other coordinators' claims.
+    assert (FITTING - 2) // 2 <= statuses[200] <= FITTING
 
 
 def test_the_machines_that_a_drain_must_leave(cluster):
@@ -50,6 +55,24 @@ def test_the_machines_that_a_drain_must_leave(cluster):
     for _ in range(5):
         assert at_once(cluster, "nodes/drain", [{"names": [node]} for node in nodes]) == {200: 1, 409: 3}
         assert at_once(cluster, "nodes/undrain", [{"names": nodes}]) == {200: 1}
+
+
+async def test_purges_that_have_yet_to_commit(cluster, monkeypatch):
+    monkeypatch.setattr(purges, "MAX_UNFINISHED", 2)
+    name = Tracked(cluster).name
+    async with coordinator(cluster) as one, coordinator(cluster) as other:
+        collection = (await one.collections.get(name)).record
+
+        def starting(data, purge):
+            return data.purges.starting(collection, purge, pa.array([1]))
+
+        async with contextlib.AsyncExitStack() as begun:
+            for data, purge in (one, "a"), (other, "b"), (one, "b"):  # the last is a copy of a request
+                await begun.enter_async_context(starting(data, purge))
+            with pytest.raises(Busy, match="2 unfinished purges"):
+                await begun.enter_async_context(starting(other, "c"))
+        async with starting(other, "c") as (_, writes):
+            assert writes
 
 
 def test_unfinished_imports_and_jobs(start_cluster):

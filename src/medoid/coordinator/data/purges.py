@@ -13,16 +13,19 @@ from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
+from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import require_upgraded
-from medoid.errors import Busy, NotFound
+from medoid.errors import Busy, NotFound, Unavailable
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
 
 MAX_UNFINISHED = 100
+_STARTING = Table("starting-purges/", str)  # uid/purge/lease, until its commit is made or given up
+_CLAIMED_FOR = 120  # seconds
 
 
 def purge_id(write: Write, body: str) -> str:
@@ -53,16 +56,28 @@ class Purges:
         """What the transaction that commits the delete must also do."""
         await require_upgraded(self._context, "a purge", nodes=True)
         key = f"{collection.uid}/{purge}"
-        unfinished = {stored.key for stored in await PURGES.scan(self._etcd, collection.uid + "/")}
-        if len(unfinished - {key}) >= MAX_UNFINISHED:
-            raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
-        if key not in unfinished:
+        async with self._place(collection, key) as still_claimed:
             self._quota.admit(collection.owner, catalog=RECORD_BYTES)
             self._quota.tally(collection.owner, RECORD_BYTES)
-        head = await HEADS.get(self._etcd, collection.uid)
-        record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-        async with self._blobs.staged({ids_name(key): encode_table(wanted)}) as (in_time, named):
-            yield in_time, [PURGES.put(key, record), *named]
+            head = await HEADS.get(self._etcd, collection.uid)
+            record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
+            async with self._blobs.staged({ids_name(key): encode_table(wanted)}) as (in_time, named):
+                yield [still_claimed, *in_time], [PURGES.put(key, record), *named]
+
+    @contextlib.asynccontextmanager
+    async def _place(self, collection: Collection, key: str) -> AsyncIterator[Compare]:
+        """Claim and count in one step, so that of two purges that want the last place, one sees the other."""
+        lease = int((await self._etcd.call("lease/grant", {"TTL": _CLAIMED_FOR}))["ID"])
+        claim, under = f"{key}/{lease}", collection.uid + "/"
+        try:
+            found = await self._etcd.txn((), [_STARTING.put(claim, key, lease), _STARTING.read_under(under)])
+            keys = {_STARTING.decode(entry).record for entry in found.reads[0]}
+            if len(keys | {stored.key for stored in await PURGES.scan(self._etcd, under)}) > MAX_UNFINISHED:
+                raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
+            yield _STARTING.exists(claim)
+        finally:
+            with contextlib.suppress(Unavailable):
+                await self._etcd.call("lease/revoke", {"ID": str(lease)}, patience=0)
 
     async def get(self, uid: str, purge: str) -> PurgeInfo:
         key = f"{uid}/{purge}"
