@@ -1,5 +1,6 @@
 """The etcd client, against real members, and stand-ins that give their rarer error replies."""
 
+import math
 from functools import partial
 
 import aiohttp
@@ -105,7 +106,7 @@ async def test_a_call_after_the_session_has_closed_is_unavailable():
     async with aiohttp.ClientSession() as session:
         store = Etcd(["http://unused.invalid"], session)
     with pytest.raises(Unavailable, match="stopping"):
-        await store.call("kv/txn", {}, patience=0)
+        await store.call("kv/txn", {}, patience=math.inf)
 
 
 async def test_a_fenced_write_is_refused_while_the_catalog_is_full(cluster):

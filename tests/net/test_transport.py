@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from medoid.errors import NotFound, Unauthorized, Unavailable
+from medoid.net.hangups import worth_logging
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import PATIENCE, Peers, Unreachable
 from medoid.net.security import Security
@@ -81,6 +82,23 @@ async def test_work_that_outlasts_the_session_finds_its_peer_unreachable(server)
         async with peers.watching(server.url, None):
             await peers.open_line(server.url, "/line")
     assert not await peers.is_gone(server.url)
+
+
+def test_only_a_fault_is_logged_of_work_that_the_end_of_the_process_cuts_short(caplog):
+    async def work(error):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            raise error
+
+    async def main():
+        tasks.extend(asyncio.create_task(work(error)) for error in (Unavailable("stopping"), KeyError()))
+        await asyncio.sleep(0)
+
+    tasks = []
+    asyncio.run(main())
+    assert len(caplog.records) == 2
+    assert [record.exc_info[0] for record in filter(worth_logging, caplog.records)] == [KeyError]
 
 
 async def test_only_a_peer_whose_process_has_ended_is_gone(server, peers):

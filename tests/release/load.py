@@ -5,6 +5,8 @@ import itertools
 import threading
 from collections import Counter
 
+import numpy as np
+
 import medoid
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.faults import model
@@ -123,8 +125,9 @@ class Load(Workload):
         results = [op for op in self._results() if op["collection"] in names]
         for op in results:
             found = self._admin.job(op["job"]).wait()
-            for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm", "columns"):
+            for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm"):
                 assert getattr(found, name) == op[name], (op["job"], name)
+            assert {name: np.asarray(each).tolist() for name, each in found.columns.items()} == op["columns"]
         for op in [op for op in results if op["algorithm"] == self.earlier.algorithm][:12]:
             assert sum(map(len, self._admin.job(op["job"]).assignments())) == op["points"], op["job"]
 

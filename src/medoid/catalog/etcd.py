@@ -372,7 +372,7 @@ class Etcd:
                 if self._current == member or self._current not in known:
                     after = choices.index(member) + 1 if member in choices else 0
                     self._current = choices[after % len(choices)]
-                if time.monotonic() - start > patience:
+                if self._session.closed or time.monotonic() - start > patience:
                     raise Unavailable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)
 

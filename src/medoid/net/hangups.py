@@ -9,6 +9,8 @@ import ssl
 import aiohttp
 from aiohttp.http import HttpProcessingError
 
+from medoid.errors import Unavailable
+
 _HARMLESS = ConnectionError, ssl.SSLError, aiohttp.ClientConnectionError, HttpProcessingError
 _LIBRARIES = "asyncio", "aiohttp"
 
@@ -28,6 +30,8 @@ def if_open(session: aiohttp.ClientSession) -> aiohttp.ClientSession:
 
 def worth_logging(record: logging.LogRecord) -> bool:
     """A filter. The libraries log a hang-up as an error with a traceback, which only debugging needs."""
-    if record.name.startswith(_LIBRARIES) and record.exc_info and is_hangup(record.exc_info[1]):
+    error = record.exc_info[1] if record.exc_info else None
+    cut_short = isinstance(error, Unavailable) and "during asyncio.run() shutdown" in str(record.msg)
+    if record.name.startswith(_LIBRARIES) and (cut_short or is_hangup(error)):
         return logging.getLogger().isEnabledFor(logging.DEBUG)
     return True
