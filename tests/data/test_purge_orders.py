@@ -4,16 +4,23 @@ import asyncio
 import base64
 import secrets
 import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import pyarrow as pa
 import pytest
 
 from medoid.api.collections import Write
 from medoid.api.operations import MakeBackup
+from medoid.api.purges import PurgeInfo
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS
-from medoid.catalog.purges import UNHELD
+from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.purges import UNHELD, Purge
+from medoid.catalog.tables import Stored
 from medoid.coordinator.backups import Backups
+from medoid.coordinator.steward.remnants import Remnants
+from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.schema import ID
 from tests.data.helpers import coordinator, copies
@@ -461,3 +468,23 @@ def test_a_backup_that_cannot_be_searched_is_waited_for_and_not_given_up(cluster
     cluster.up()
     steward.until()
     assert (state()["backups"], crowd.left_of(crowd.names[:1])) == ([backup], set())
+
+
+async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanwhile():
+    file = "catalog-blob-1"
+    survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()})
+    remnants = Remnants(SimpleNamespace(etcd=None), survey)
+    remnants._record = AsyncMock()
+    info = PurgeInfo(purge="p", collection="c", state="collecting")
+    stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
+
+    async def state(*holds):
+        with patch.object(BLOBS, "get", AsyncMock(return_value=None)):
+            await remnants.step(stored, Listing(floor=1, catalog="catalog", abandoned=set()), holds)
+        return remnants._record.call_args.args[1].info.state
+
+    assert await state(SimpleNamespace(backup="backup", uid=UNKNOWN, files={file})) == "waiting"
+    survey.holdings["new"].names.add(survey.holdings["old"].names.pop())
+    assert await state() == "collecting"
+    survey.holdings["new"].names.clear()
+    assert await state() == "done"
