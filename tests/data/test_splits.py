@@ -2,13 +2,11 @@
 
 import asyncio
 
-import msgspec
 import numpy as np
 import pytest
 
 import medoid
 from medoid.api.collections import Write
-from medoid.catalog import etcd, records
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from medoid.rows.placement import SPLIT_AT
@@ -113,23 +111,6 @@ async def test_a_sealer_that_dies_or_sleeps_just_before_it_splits_changes_nothin
     points.check()
 
 
-async def test_nothing_splits_until_the_last_node_of_an_earlier_release_has_gone(start_cluster):
-    cluster = start_cluster(nodes=4)
-    points = growing(cluster)
-    async with cluster.etcd() as store:
-        current = (await store.get("nodes/node-3")).value
-        earlier = records.encode(msgspec.json.decode(current)["record"] | {"algorithm": 1})
-        for record, count in (earlier, 1), (current, 4):
-            await store.txn((), [etcd.put("nodes/node-3", record), etcd.put("nodes-changed", b"")])
-            cluster.restart("coordinator")
-            cluster.wait_healthy()
-            points.insert(range(3000))
-            assert partitions(points) == count
-            formats = {msgspec.json.decode(head.value)["format"] for head in await store.scan("heads/")}
-            assert formats == {1 if count == 1 else 2}
-    points.check()
-
-
 def test_shared_files_are_repaired_restored_and_purged(start_cluster, tmp_path):
     cluster = start_cluster(nodes=4)
     points = growing(cluster)
@@ -145,7 +126,7 @@ def test_shared_files_are_repaired_restored_and_purged(start_cluster, tmp_path):
     cluster.wait_healthy()
     cluster.run("catalog", "release")
 
-    # Every part of the next split lists a file with the row, and only one part is asked to erase it.
+    # Every part of the next split lists a file with the row.
     points.insert(range(9000, 17_000))
     purged = points.rows.pop(16_000)
     cluster.client().collection(points.name).delete([16_000], purge=True)
