@@ -6,25 +6,6 @@ from bench.corpus import Corpus
 from bench.generators.stream import Stream, exact_product, falling, skewed, unit
 
 
-class Blobs(Stream):
-    """A Gaussian mixture of 2,000 clusters, skewed in size and nested in 45 topics."""
-
-    def make(self, ids: np.ndarray) -> np.ndarray:
-        cluster = skewed(self.uniform("cluster", ids, 1)[0], 2000)
-        centres = unit(self.direction("topic", cluster % 45) + self.direction("centre", cluster))
-        return unit(centres + 0.7 * self.direction("noise", ids))
-
-
-class Rare(Stream):
-    """Heavy tails: one cluster holds a quarter of the points, and thousands hold a handful each."""
-
-    def make(self, ids: np.ndarray) -> np.ndarray:
-        size, spread = self.uniform("row", ids, 2)
-        cluster = skewed(size * size, 20_000)
-        noise = 0.25 / np.sqrt(spread)  # a Pareto radius, so each cluster has far outliers
-        return unit(self.direction("centre", cluster) + noise[:, None] * self.direction("noise", ids))
-
-
 class Duplicates(Corpus):
     """Nine rows in ten copy one of the first tenth, a few of them very often; half the copies are exact."""
 
@@ -43,13 +24,6 @@ class Uncentred(Corpus):
         vectors = super().make(ids) + 2 * self.direction("cone", np.arange(1))
         vectors[:, 100::200] = 1.5 + 12 * vectors[:, 100::200]
         return vectors
-
-
-class Uniform(Stream):
-    """No clusters at all."""
-
-    def make(self, ids: np.ndarray) -> np.ndarray:
-        return self.direction("row", ids)
 
 
 class Unnormalised(Corpus):
@@ -72,7 +46,7 @@ class Sheets(Stream):
 
 
 class Cloud(Stream):
-    """No clusters either: one Gaussian, off the origin, whose axes shrink as those of embeddings do."""
+    """No clusters: one Gaussian, off the origin, whose axes shrink as those of embeddings do."""
 
     def make(self, ids: np.ndarray) -> np.ndarray:
         spectrum = unit(1 / np.sqrt(1 + np.arange(self.dim, dtype=np.float32)))

@@ -44,7 +44,7 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add("--threads", type=int, help="for each run; by default 1, or more if cores would be idle")
     add("--exact", action="store_true", help="check even large jobs on every row")
     add("--json", type=Path, metavar="FILE", help="write a line for each run")
-    add("--read", nargs="+", type=Path, metavar="FILE", help="run nothing, and report on these --json files")
+    add("--read", nargs="+", type=argparse.FileType(), help="run nothing, and report on these --json files")
     add("--method", choices=METHODS, default="medoid")
     add("--store", metavar="LABEL", help="keep the figures as a yardstick: random, greedy or a release")
     add("--missing", action="store_true", help="with --store: only the jobs that lack that yardstick")
@@ -121,7 +121,7 @@ def main(arguments: list[str] | None = None) -> int:
         with_heads = [job for job in with_heads if options.store not in stored.get(job.name, {})]
         jobs = [job for job in jobs if job in with_heads]
     if options.read:
-        lines = (json.loads(line) for path in options.read for line in path.read_text().splitlines())
+        lines = (json.loads(line) for file in options.read for line in file)
     else:
         lines = run_all(list(calls_for(with_heads, options, stored)), options.cores, options.memory * 1e9)
 

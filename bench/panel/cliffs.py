@@ -24,7 +24,6 @@ CLIFFS = [
     *_family("blobs", topics.EvenBlobs(400_000, 384, 0, HALF), 2, 5000, 0.5, 0.8, quick=True),
     *_family("sentences", Embedded("text384", 450_000, 384), 3, 20_000, 0.6, 0.8),
     *_family("tail384", topics.LongTail(800_000, 384, 2, HALF), 4, 20_000, 0.7, 0.8),
-    # The first fits one task's million rows, and the second does not.
     *_family("tail1m", topics.LongTail(1_000_000, 64, 13, HALF), 5, 50_000, 0.8),
     *_family("manytopics", topics.LongTail(2_000_000, 64, 4, HALF, topics=100_000), 10, 20_000, 0.8, 0.9),
 ]
