@@ -54,6 +54,11 @@ def from_table(
         named = (id_column, vector_column)
         table = table.drop_columns([n for n in table.column_names if is_frame_index(n) and n not in named])
         table = _with_vectors(flattened(table), id_column, vector_column, for_collection)
+        if isinstance(given, Mapping) and table.num_columns == 1 < len(given):
+            raise BadRequest(
+                "the dict may lead from IDs to vectors, or from numbered columns to values; "
+                "pass list(rows.values()) with ids=list(rows), or a data frame"
+            )
     id_column = find_id_column(table.column_names, id_column)
     if id_column is None and not for_collection:
         id_column, table = ID, table.append_column(ID, [id_array(_row_labels(given, len(table)))])

@@ -70,14 +70,16 @@ def flattened(table: pa.Table) -> pa.Table:
 
 
 def named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:
-    """pandas stores an index such as 1, 2, 3 only in the metadata. If it has a name, it is a column."""
+    """pandas stores an index such as 1, 2, 3 only in the metadata. It is a column like any other."""
     try:
         ranges = {
-            index["name"]: range(index["start"], index["stop"], index["step"])
+            index["name"] or "__index_level_0__": range(index["start"], index["stop"], index["step"])
             for index in json.loads((schema.metadata or {})[b"pandas"])["index_columns"]
-            if isinstance(index, dict) and isinstance(index["name"], str)
+            if isinstance(index, dict) and (index["name"] or (index["start"], index["step"]) != (0, 1))
         }
         # The metadata outlives a filter, and then pandas ignores it too.
-        return {name: each for name, each in ranges.items() if len(each) == rows and name not in schema.names}
+        return {
+            str(name): each for name, each in ranges.items() if len(each) == rows and name not in schema.names
+        }
     except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
         return {}

@@ -65,14 +65,18 @@ class VectorColumns:
             named = f"{_prefix(named)}*"
         members = {name for run in runs.values() for _, name in run}
         others = {name: column for name, column in sample.items() if name not in members}
-        if named is None and VECTOR not in sample:
+        if named is None and VECTOR in sample:
+            named = VECTOR
+        if named is None or named not in [*others, *runs]:
             likes = _likenesses(others, length_is_known)
             for name, run in runs.items():
                 texts = pa.concat_arrays([_whole(sample[n]).cast(pa.large_string()) for _, n in run[:8]])
                 are_counts = _are_counts(vector_text.numbers(texts, decimal_comma)[0])
                 likes[name] = _Likeness(_Rank.POSSIBLE, 0 if are_counts else len(run))
-            named = _choose(likes, [*others, *runs])
-        self.name = existing(VECTOR if named is None else named, [*others, *runs], NoVectors)
+            has_others = any(like.length > FEW for like in likes.values())  # then it must not be passed over
+            named = named or _choose(likes, [*others, *runs])
+            existing(named, [*others, *runs], BadRequest if has_others else NoVectors)
+        self.name = named
         self.columns = [name for _, name in runs[self.name]] if self.name in runs else [self.name]
         self.in_text = attribute_type(sample[self.columns[0]].type) == "string"
         if self.name in runs:

@@ -90,6 +90,12 @@ CLUTTER = {
     "scores.npy": lambda path: npy(path, np.linspace(0, 1, 12)),
     "umap.npy": lambda path: npy(path, PLACES),
     "images.npy": lambda path: npy(path, np.ones((12, 4, 4, 3), "u1")),
+    "part-0.json": lambda path: jsonl(path, {"mean": ROWS[0]}),
+    "captions.json": lambda path: jsonl(path, NAMES),
+    "mean.txt": lambda path: np.savetxt(path, X[:1]),
+    "losses.txt": lambda path: np.savetxt(path, X.ravel()),
+    "part.index": lambda path: raw(path, b"x"),
+    "rank0.log": lambda path: text(path, ROWS),
     "pca.pkl": lambda path: raw(path, pickle.dumps(X)),
     "model.pt": lambda path: raw(path, b"PK"),
     "index.ann": lambda path: raw(path, b"\0" * 9),
@@ -127,10 +133,51 @@ def test_a_file_for_each_point_beside_settings(ending):
 
 
 @pytest.mark.parametrize("ending", TABLES)
-def test_a_shard_that_lacks_its_vectors_is_refused(ending):
-    save(f"d/part-0.{ending}", id=IDS[:6], emb=ROWS[:6])
-    save(f"d/part-1.{ending}", id=IDS[6:])
-    with pytest.raises(BadRequest, match=r"part-1.*no column holds"):
+@pytest.mark.parametrize("stems", [("part-0", "part-1"), ("0a1b2c3d", "4e5f6a7b"), ("l=en/a", "l=fr/a")])
+def test_a_shard_that_lacks_its_vectors_is_refused(ending, stems):
+    save(f"d/{stems[0]}.{ending}", id=IDS[:6], emb=ROWS[:6])
+    save(f"d/{stems[1]}.{ending}", id=IDS[6:])
+    with pytest.raises(BadRequest, match=f"{stems[1]}.*no column holds"):
+        read()
+
+
+@pytest.mark.parametrize("ending", [*TABLES, "npz"])
+def test_vectors_under_another_name_are_not_passed_over(ending):
+    save(f"d/books.{ending}", emb=ROWS)
+    save(f"d/web.{ending}", embedding=ROWS)
+    with pytest.raises(BadRequest, match=r"web.*no column 'emb'"):
+        read(vector_column="emb")
+
+
+def test_every_folder_that_is_given_must_hold_rows():
+    save("d/a.parquet", emb=ROWS)
+    raw("e/b.h5", b"1")
+    with pytest.raises(BadRequest, match="e holds no vectors"):
+        read(["d", "e"])
+
+
+def test_one_of_several_versions_can_be_named():
+    npy("d/layer_1.npy", X)
+    npy("d/layer_12.npy", -X)
+    assert read(vector_column="layer_1")[VECTOR] == ROWS
+    assert read(vector_column="layer_12")[VECTOR] == (-X).tolist()
+
+
+def test_a_dict_from_ids_to_vectors_is_not_read_as_columns():
+    with pytest.raises(BadRequest, match="from IDs to vectors"):
+        medoid.select({f"doc{n}": row for n, row in enumerate(ROWS)}, 1)
+
+
+def test_an_index_that_is_only_in_the_metadata_is_pointed_out(caplog):
+    pd.DataFrame({"emb": ROWS}, pd.RangeIndex(100, 184, 7)).to_parquet(made("d/a.parquet"))
+    assert read()[ID] == NUMBERS
+    assert "'__index_level_0__'; if it holds the IDs" in caplog.text
+    assert read(id_column="__index_level_0__")[ID] == IDS
+
+
+def test_a_row_of_totals_is_no_point():
+    save("d/a.csv", id=[*NAMES[1:], "Total"], emb=ROWS)
+    with pytest.raises(BadRequest, match="'Total'"):
         read()
 
 
@@ -293,10 +340,13 @@ def test_loc_never_finds_other_rows(take):
     assert sorted(medoid.select(pd.DataFrame(X, IDS).reset_index(names="id"), 12).ids) == IDS
 
 
-@pytest.mark.parametrize("write", [npy, np.savetxt, text])
-def test_scores_are_no_ids(write):
+@pytest.mark.parametrize(
+    ("write", "path"),
+    [(npy, "scores.npy"), (np.savetxt, "scores.txt"), (text, "scores.txt"), (jsonl, "scores.json")],
+)
+def test_scores_are_no_ids(write, path):
     npy("d/a.npy", X)
-    write(path := "scores.npy" if write is npy else "scores.txt", np.arange(12) / 8)
+    write(path, [n / 8 for n in NUMBERS])
     assert read(metadata=path) == {ID: NUMBERS, VECTOR: ROWS, "scores": [n / 8 for n in NUMBERS]}
 
 

@@ -84,6 +84,7 @@ class CsvReader(Reader):
         self.vector = self._vectors.name
 
     def _infer_schema(self, has_vectors: bool) -> None:
+        last = {}
         for block in self._blocks():
             if not has_vectors and block[FAULT].null_count < len(block):
                 row = pc.index(block[FAULT].is_valid(), True).as_py()
@@ -94,6 +95,10 @@ class CsvReader(Reader):
             for name in self.names:
                 self._refuse_swallowed_rows(block[name])
                 self._infer_kind(name, block[name])
+            last = {name: block[name][-1].as_py() or "" for name in self.names}
+        for name, cell in last.items() if self.dim and self.rows > 1 else ():
+            if _TOTAL.fullmatch(cell):
+                self.not_ids[name] = f"the last row, {cell!r}, is likely no point; delete it, or move it up"
         self.all_null = set(self.names) - self.kinds.keys()
         self.not_integers = self._not_plain & self._not_whole_floats
 
@@ -118,10 +123,8 @@ class CsvReader(Reader):
             if kind == "string":
                 self.notes |= cells.why_text(name, column, self._decimal_comma)
         present = column.filter(pc.not_equal(column, ""))
-        if name not in self._not_plain and len(odd := present.filter(integers_in_text(present).is_null())):
+        if name not in self._not_plain and integers_in_text(present).null_count:
             self._not_plain.add(name)
-            if self.dim and len(odd) == 1 < self.rows and _TOTAL.fullmatch(odd[0].as_py()):
-                self.not_ids[name] = f"among numbered rows, {odd[0].as_py()!r} is likely no point; delete it"
         if name not in self._not_whole_floats and pc.match_substring_regex(present, WHOLE_FLOAT).false_count:
             self._not_whole_floats.add(name)
         if name in self._not_plain and len(

@@ -19,6 +19,7 @@ from medoid.rows.columns import ID_NAMES, listed
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
+_TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
@@ -38,43 +39,39 @@ def has_format(file: File) -> bool:
     return file.suffix in FORMATS or bool(is_bare and format_of(file))
 
 
-def series_of(file: File, codes: bool = False) -> str:
-    """The same for files whose paths differ only in shard numbers, or in `codes` such as 0a7f."""
-    path = _base(file)
-    return _SHARD_NUMBER.sub("", _SHARD_CODE.sub("", path) if codes or file.partition else path)
+def pattern_of(file: File) -> tuple[str, ...]:
+    """The same for the shards of one set, whatever their endings."""
+    return re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "#", _base(file)), *_variants(file.place)
 
 
-def lost_shards(left_out: Sequence[File], read: Sequence[File], dim: int) -> Iterator[File]:
-    """Those that may hold rows: by a name like the shards', or by a run of numbers as long as a vector."""
-    bases, series, endings = ({key(file) for file in read} for key in (_base, series_of, lambda f: f.suffix))
-    beside_shards = {file.suffix for file in left_out if _base(file) in bases}  # pictures, or copies
-    numbers = re.compile(rb"(?<![0-9.])(?:-?[0-9]*+\.[0-9][0-9eE+-]*+[\s,;\]]++){%d}" % min(dim, 16))
-    for file in left_out:
-        if file.suffix in beside_shards - endings or not file.size:
-            continue
-        if series_of(file) in series or posixpath.splitext(file.stem)[1] in endings - {""}:
+def lost_shards(left_out: Sequence[File], read: Sequence[Reader]) -> Iterator[File]:
+    """Those that may hold rows: by a name like the shards', or by text that looks like their vectors."""
+    bases, patterns = {_base(each.file) for each in read}, {pattern_of(each.file) for each in read}
+    endings = {each.file.suffix for each in read}
+    companions = {file.suffix for file in left_out if _base(file) in bases} - endings  # pictures, or copies
+    first = max(read, key=lambda reader: reader.dim or 0)
+    lines = rf"(?:^.{{0,80}}?(?:[0-9]+\.[0-9eE+-]++[ \t,;\]]*+-?){{{min(first.dim or 1, 16)}}}.*\n){{2}}"
+    keyed = rf'"{re.escape(first.vector or "vector")}"\s*:\s*\[\s*-?[0-9]+\.'
+    for file in (file for file in left_out if file.size and file.suffix not in companions):
+        if pattern_of(file) in patterns or posixpath.splitext(file.stem)[1] in endings - {""}:
             yield file
-        elif file.suffix in ("", ".txt", ".json", *endings) and format_of(file) in (
-            None,
-            "text",
-            "JSON",
-            "CSV",
-        ):
+        elif file.suffix in ("", ".txt", ".json") or (file.suffix in endings and first.is_text):
             with reading(file.name), file.stream() as source:
-                if numbers.search(source.read(1 << 16)):
-                    yield file
+                text = source.read(1 << 18)
+            if re.search((keyed if format_of(file) == "JSON" else lines).encode(), text, re.M):
+                yield file
 
 
 def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list[Reader]:
     """Tables join whatever their names, as their columns say what they hold. Arrays must be one series."""
-    tables = {_base(file) for file in folder.files if FORMATS.get(file.suffix, "arrays") != "arrays"}
+    tables = {_base(file) for file in folder.files if file.suffix in _TABLE_ENDINGS}
     codes = any(re.search("[0-9]", reader.file.stem) for reader in readers)
     has_splits = any(file.stem == "dataset_dict" for file in folder.files)  # Hugging Face's, a folder each
     sets: dict[object, list[Reader]] = defaultdict(list)
     for reader in readers:
         file, kind = reader.file, format_of(reader.file)
-        variants = _VARIANT.findall(re.sub(r"[^/]*=[^/]*/", "", file.name.removeprefix(folder.name)).lower())
-        series = kind == "arrays" and _base(file) not in tables and series_of(file, codes)
+        variants = _variants(file.name.removeprefix(folder.name))
+        series = kind == "arrays" and _base(file) not in tables and _series(file, codes)
         sets[kind, series, has_splits and file.folder, *variants].append(reader)
     choices = [each for each in sets.values() if any(reader.rows for reader in each)]
     if len(choices) < 2:
@@ -83,9 +80,10 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
     ways = zip(*((posixpath.basename(f.folder), f.unnumbered, f.stem, f.name) for f in firsts), strict=True)
     names = next(names for names in ways if len(set(names)) == len(names))
     if named not in names:
+        other_way = "" if choices[0][0].vector else ", or name one with --vector-column"
         raise BadRequest(
-            f"{folder.name} holds more than one set of vectors, as splits, versions or formats are: "
-            f"{listed(names)}. Name one with --vector-column, or give the paths of those to read"
+            f"{folder.name} holds more than one set of vectors, such as splits, versions or formats: "
+            f"{listed(names)}. Give the paths of those to read{other_way}"
         )
     return choices[names.index(named)]
 
@@ -99,7 +97,7 @@ def check_shards(readers: Sequence[Reader]) -> Iterator[str]:
         if match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+)[^/]*", file.name):
             counted[match[1]].append((int(match[2]), file.name))
         if reader.rows and len(file.stem) > 1 and not ID_NAMES & set(map(str.lower, reader.names)):
-            unnamed[reader.rows][series_of(file, codes=True)] = file.name
+            unnamed[reader.rows][_series(file, codes=True)] = file.name
     for start, files in counted.items():
         if len(dict(files)) > 1 or len(files) > files[0][0]:
             copies[start] = [*dict(files).values()] if len(dict(files)) > 1 else [name for _, name in files]
@@ -136,6 +134,16 @@ def logged_table(files: Iterable[File]) -> str | None:
             if filesystem.exists(f"{folder}/{log}"):
                 return kind
     return None
+
+
+def _variants(path: str) -> list[str]:
+    """A folder such as split=test becomes an attribute, so its rows can be told apart."""
+    return _VARIANT.findall(re.sub(r"[^/]*=[^/]*/", "", path).lower())
+
+
+def _series(file: File, codes: bool) -> str:
+    """The same for files whose paths differ only in shard numbers, or in `codes` such as 0a7f."""
+    return _SHARD_NUMBER.sub("", _SHARD_CODE.sub("", _base(file)) if codes or file.partition else _base(file))
 
 
 def _base(file: File) -> str:

@@ -7,7 +7,8 @@ from medoid.client.readers import arrays
 from medoid.client.readers.csv_rows import CsvReader
 from medoid.client.readers.files import File, reading
 from medoid.client.readers.json_rows import JsonReader
-from medoid.client.readers.lists import ListReader
+from medoid.client.readers.json_shapes import BARE
+from medoid.client.readers.lists import ListReader, read_list
 from medoid.client.readers.reader import Reader
 from medoid.client.readers.typed_tables import ArrowReader, ParquetReader
 from medoid.errors import BadRequest
@@ -62,15 +63,12 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
                 raise BadRequest(f"its name must end in one of {', '.join(FORMATS)}")
             if file.compression and kind not in ("JSON", "CSV", "text") and not _match(_SIGNATURES, file):
                 raise BadRequest("only CSV and JSON are read compressed; unpack it first")
-            if kind in _READERS:
-                return _READERS[kind](file, vector_column, has_vectors)
-            if not has_vectors:
-                return ListReader(file)
-            return (
-                CsvReader(file, vector_column, True)
-                if kind == "text"
-                else arrays.ArrayReader(file, vector_column)
-            )
+            if kind == "arrays" and has_vectors:
+                return arrays.ArrayReader(file, vector_column)
+            if kind not in _READERS and not has_vectors:
+                return ListReader(file, read_list(file))
+            reader = _READERS.get(kind, CsvReader)(file, vector_column, has_vectors)
+            return ListReader(file, reader.texts(BARE)) if reader.names == [BARE] else reader
     except BadRequest:
         if kind and not file.head:
             raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None

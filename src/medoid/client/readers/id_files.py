@@ -18,7 +18,6 @@ from medoid.rows.columns import find_id_column, is_frame_index, listed
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType
 
-_BLOCK_ROWS = 1 << 18
 _log = logging.getLogger(__name__)
 
 
@@ -79,6 +78,5 @@ def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         reader.id_type(name)  # refuses IDs that were rounded
-        tables = list(reader.tables({name: "string"}, _BLOCK_ROWS))
-        ids = pa.concat_tables(tables).column(0) if tables else pa.array([], pa.string())
+        ids = reader.texts(name)
         return cast_ids(unescape_text(ids) if kind == "CSV" else ids, id_type)

@@ -11,6 +11,7 @@ from medoid.rows.vector_shapes import SPARK_FIELDS
 
 Row = dict[str, Any]
 
+BARE = "$value"  # the column of a list whose entries are no objects
 _DEEPEST = 8
 
 
@@ -68,7 +69,7 @@ def _row(value: Any, place: str, has_vectors: bool) -> Row:
     if isinstance(value, list) and len(value) > 1 and any(map(_is_vector, value)):  # such as [ID, vector]
         return dict(zip(column_names(len(value)), value, strict=True))
     if isinstance(value, list) == has_vectors:
-        return {"vector" if has_vectors else "id": value}
+        return {"vector" if has_vectors else BARE: value}
     return {FAULT: f"{place} is not a JSON object"}
 
 

@@ -5,10 +5,13 @@ import re
 from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
+from functools import cache, partial
 
 from medoid.client.readers import folders
+from medoid.client.readers.arrays import ArrayReader
 from medoid.client.readers.files import File, Found, PathLike, find_files, shown
 from medoid.client.readers.formats import FORMATS, format_of, open_reader
+from medoid.client.readers.lists import ListReader
 from medoid.client.readers.reader import Reader
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
@@ -16,20 +19,16 @@ from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
 _LAION_FOLDERS = ("img_emb", "text_emb")
+Paths = Sequence[PathLike]
 
 
 class Layout:
     """`shards` are in the order of `paths`. Whatever was named must be read; a folder may hold more."""
 
-    def __init__(
-        self,
-        paths: Sequence[PathLike],
-        metadata: Sequence[PathLike],
-        vector_column: str | None,
-        pool: Executor,
-    ) -> None:
+    def __init__(self, paths: Paths, metadata: Paths, vector_column: str | None, pool: Executor) -> None:
         self.notes: list[str] = []
         self._pool, self._named = pool, vector_column
+        self._as_metadata = cache(partial(open_reader, has_vectors=False))
         found, given = self._find(paths), self._find(metadata)
         self._folders = [each for each in found if each.is_folder]
         self._by_name = {each.files[0] for each in found if not each.is_folder}
@@ -37,18 +36,24 @@ class Layout:
         files = _without([file for each in found for file in each.files], tables)
         readable = [file for file in files if file in self._by_name or folders.has_format(file)]
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
-        holders = self._holders(listed([each.name for each in found], 3))
-        readers = self._one_set([each for each in holders if format_of(each.file) == "arrays"] or holders)
-        if format_of(readers[0].file) == "arrays" and not tables:
-            tables = self._tables_for(readers, holders, files) or _siblings([each.file for each in readers])
+        holders = self._holders()
+        readers = self._one_set([each for each in holders if isinstance(each, ArrayReader)] or holders)
+        taken = [each.file for each in readers]
+        if readers and isinstance(readers[0], ArrayReader) and not tables:
+            tables = self._tables_for(readers, holders, files) or _siblings(taken)
+        used = {*taken, *tables} if taken else set()
+        for each in found:
+            if used.isdisjoint(each.files) and (each.is_folder or not taken):
+                raise self._why_not(each.files, f"{each.name} holds no vectors in {', '.join(FORMATS)} files")
         # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
         spare_allowed = not self._folders and any(file not in self._by_name for file in tables)
         spare_allowed &= not given or any(each.is_folder for each in given)
-        paired = _pair([each.file for each in readers], tables, spare_allowed) if tables else []
-        self.shards = list(pool.map(Shard, readers, paired or [None] * len(readers)))
-        self._account_for(_without(files, [*(each.file for each in readers), *paired]), holders)
+        paired = _pair(taken, tables, spare_allowed) if tables else []
+        partners = pool.map(self._as_metadata, paired) if paired else [None] * len(readers)
+        self.shards = list(map(Shard, readers, partners))
+        self._leave_out(_without(files, taken + paired), readers)
 
-    def _find(self, paths: Sequence[PathLike]) -> list[Found]:
+    def _find(self, paths: Paths) -> list[Found]:
         found, named = [], []
         for path in paths:
             found += (matches := find_files(path))
@@ -66,7 +71,12 @@ class Layout:
         except BadRequest as error:
             return error
 
-    def _holders(self, where: str) -> list[Reader]:
+    def _why_not(self, files: list[File], otherwise: str) -> BadRequest:
+        """The largest of the files is most likely the one that was meant."""
+        errors = (self._opened.get(file) for file in sorted(files, key=lambda file: -file.size))
+        return next((error for error in errors if isinstance(error, BadRequest)), BadRequest(otherwise))
+
+    def _holders(self) -> list[Reader]:
         """The files with vectors, less those whose numbers are settings or coordinates beside the rows."""
         readers = [each for each in self._opened.values() if isinstance(each, Reader)]
         numbers = Counter[tuple[int, bool]]()
@@ -74,32 +84,25 @@ class Layout:
             numbers[reader.dim or 0, reader.is_one_vector] += reader.rows * (reader.dim or 0)
         dim, are_single = max(numbers, key=numbers.__getitem__, default=(0, False))
         main = [each for each in readers if (each.dim, each.is_one_vector) == (dim, are_single)]
-        series, columns = {folders.series_of(each.file) for each in main}, {each.vector for each in main}
+        patterns = {(folders.pattern_of(each.file), each.file.suffix) for each in main}
+        columns, endings = {each.vector for each in main} - {None}, {each.file.suffix for each in main}
 
         def belongs(reader: Reader) -> bool:
-            if reader.file in self._by_name or not reader.dim or folders.series_of(reader.file) in series:
+            file = reader.file
+            if file in self._by_name or not reader.dim or (folders.pattern_of(file), file.suffix) in patterns:
                 return True
-            if reader.is_one_vector or reader.file.suffix == ".json":
-                return reader.dim == dim and (reader.vector in columns - {None} or not reader.is_one_vector)
-            return reader.dim > FEW or reader.dim >= dim or reader.vector in columns - {None}
+            if reader.is_one_vector or file.suffix == ".json":
+                return reader.dim == dim and (reader.vector in columns or not reader.is_one_vector)
+            return reader.dim > min(FEW, dim - 1) or reader.vector in columns
 
         holders = list(filter(belongs, readers))
-        has_arrays = any(format_of(each.file) == "arrays" for each in holders)
-        for file, error in sorted(self._opened.items(), key=lambda item: -item[0].size):
-            if isinstance(error, Reader) or (has_arrays and format_of(file) != "arrays"):
-                continue
-            may_be_other = (
-                isinstance(error, NoVectors)
-                or file.suffix == ".json"
-                or (
-                    file.size < 1 << 16
-                    and (format_of(file) == "CSV" and all(format_of(each.file) != "CSV" for each in main))
-                )
-            )
-            if file in self._by_name or not may_be_other or not any(each.rows for each in holders):
-                raise error
-        if not holders:
-            raise BadRequest(f"{where} holds no file whose name ends in one of {', '.join(FORMATS)}")
+        has_arrays = any(isinstance(each, ArrayReader) for each in holders)
+        for file, error in self._opened.items():
+            if isinstance(error, BadRequest) and not (has_arrays and format_of(file) != "arrays"):
+                # Notes and logs need not be sound tables. Any that look like rows are refused later.
+                is_note = format_of(file) in ("CSV", "JSON") and file.suffix not in endings - {".json"}
+                if file in self._by_name or not (is_note or isinstance(error, NoVectors)):
+                    raise error
         return holders
 
     def _one_set(self, readers: list[Reader]) -> list[Reader]:
@@ -114,7 +117,7 @@ class Layout:
     def _tables_for(self, arrays: list[Reader], holders: list[Reader], files: list[File]) -> list[File]:
         """The tables that may be metadata; else the lists of IDs."""
         stems, counts = {each.file.stem for each in arrays}, {each.rows for each in arrays if each.rows}
-        for table in (each for each in holders if format_of(each.file) != "arrays"):
+        for table in (each for each in holders if not isinstance(each, ArrayReader)):
             is_alike = table.dim == arrays[0].dim or VECTOR_WORD.search(table.vector or "")
             if table.rows and is_alike and table.file.stem not in stems:
                 raise BadRequest(
@@ -127,33 +130,24 @@ class Layout:
             if file in self._by_name or (file.stem in stems and file.suffix != ".json"):
                 return True
             try:
-                rows = open_reader(file, has_vectors=False).rows
+                table = self._as_metadata(file)
             except BadRequest:
                 return file.suffix != ".json"
-            return rows in counts - {1} if file.suffix == ".json" else 2 * rows >= min(counts, default=0)
+            if file.suffix == ".json":
+                return table.rows in counts - {1} and not isinstance(table, ListReader)
+            return 2 * table.rows >= min(counts, default=0)
 
         tables = [file for file in self._opened if format_of(file) != "arrays"]
         tables = [file for file, may in zip(tables, self._pool.map(may_match, tables), strict=True) if may]
-        lists = [
-            f for f in files if f.suffix in (".npy", ".txt", ".json") and f.unnumbered.lower() in ID_NAMES
-        ]
+        lists = [file for file in files if file.unnumbered.lower() in ID_NAMES and format_of(file)]
         return [file for file in tables if file.suffix != ".json"] or lists or tables
 
-    def _account_for(self, left_out: list[File], holders: list[Reader]) -> None:
-        vectors = [shard.vectors for shard in self.shards]
-        unread = _without(left_out, [each.file for each in holders])
-        dim = max(each.dim or 1 for each in vectors)
-        for file in folders.lost_shards(unread, [each.file for each in vectors], dim):
-            if isinstance(error := self._opened.get(file), BadRequest):
-                raise error
-            if error is None:
-                raise BadRequest(
-                    f"{file.name} may hold rows, but its ending is not read; move it, or use a pattern"
-                )
-        left_out.sort(key=lambda file: file.suffix not in FORMATS)
-        if names := [file.name for file in left_out] + [
-            name for each in self._folders for name in each.hidden
-        ]:
+    def _leave_out(self, files: list[File], readers: list[Reader]) -> None:
+        unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
+        for file in folders.lost_shards(unread, readers):
+            raise self._why_not([file], f"{file.name} may hold rows, but its ending is not read; move it")
+        names = [file.name for file in sorted(files, key=lambda file: file.suffix not in FORMATS)]
+        if names := names + [name for folder in self._folders for name in folder.hidden]:
             self.notes.append(f"left out: {listed(names)}")
 
 

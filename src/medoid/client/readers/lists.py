@@ -24,9 +24,9 @@ class ListReader(Reader):
 
     is_text = True
 
-    def __init__(self, file: File) -> None:
+    def __init__(self, file: File, values: pa.Array) -> None:
         super().__init__(file)
-        values = read_list(file).cast(pa.large_string())
+        self._values = values = values.cast(pa.large_string())
         kind = cells.kind_of(values) or "string"
         are_ids = kind in ("int64", "string") and pc.count_distinct(values).as_py() == len(values)
         name = "id" if are_ids else file.unnumbered
@@ -34,8 +34,7 @@ class ListReader(Reader):
         self.not_integers |= {name} if integers_in_text(values).null_count else set()
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        values = read_list(self.file).cast(pa.large_string())
-        yield pa.table({name: cells.convert(name, values, kind) for name, kind in columns.items()})
+        yield pa.table({name: cells.convert(name, self._values, kind) for name, kind in columns.items()})
 
 
 class PartitionReader(Reader):

@@ -52,6 +52,11 @@ class Reader(ABC):
             f"its vectors are integers ({dtype}), read as numbers and not as bits or bytes"
         )
 
+    def texts(self, name: str) -> pa.Array:
+        """A whole column. Text keeps its spelling, and other formats their type."""
+        tables = list(self.tables({name: "string"}, 1 << 18))
+        return pa.concat_tables(tables)[name].combine_chunks() if tables else pa.array([], pa.string())
+
     @abstractmethod
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         """The file in order, about `rows` at a time: these columns, and VECTOR unless it is metadata.

@@ -4,8 +4,7 @@ from collections.abc import Iterator, Mapping
 
 import pyarrow as pa
 
-from medoid.client.readers.files import File, reading
-from medoid.client.readers.formats import open_reader
+from medoid.client.readers.files import reading
 from medoid.client.readers.lists import PartitionReader
 from medoid.client.readers.reader import Reader, in_batches
 from medoid.errors import BadRequest
@@ -15,11 +14,11 @@ _OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represen
 
 
 class Shard:
-    def __init__(self, vectors: Reader, metadata: File | None) -> None:
+    def __init__(self, vectors: Reader, metadata: Reader | None) -> None:
         self.vectors, file = vectors, vectors.file
         self.readers = [self.vectors]
         self.name, self.rows = file.name, self.vectors.rows
-        self.metadata = None if metadata is None else open_reader(metadata, has_vectors=False)
+        self.metadata = metadata
         if self.metadata is not None:
             self._check_metadata(self.metadata)
             self.readers.append(self.metadata)
