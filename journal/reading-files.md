@@ -45,7 +45,7 @@ A later pass over six samples, in 281 ways, found four more:
 | With semicolons, `1.200` became 1.2 when the only cells with a decimal comma were like `1.000,50` | Those show the decimal mark too, and `1.200` stays text |
 | `1,200` and `10/01/2024` made a column text without a word | A note names the cell |
 | Excel's `sep=,` was taken as the header of a file with two columns | It is always skipped |
-| A row of totals became a point, with only a note | Among numbered rows it is refused. Among words, `total` may have a vector of its own |
+| A row of totals became a point, with only a note | A last row named so is refused. Elsewhere, `total` may be a word with a vector of its own |
 
 ## Pairing shards
 
@@ -62,8 +62,8 @@ Each came from a fallback: the next best column, the files that were left, the f
 with each result was the alternative; but `medoid.select` has nowhere to put them, and an import of hours would say them last.
 
 **A file is read, named or refused.** Naming every unknown file would never block anyone, but a note does not bring back lost rows.
-Refusing every one would refuse each folder with a README. So a list says what cannot hold rows, and the rest is refused. Only formats with a
-signature are read without an ending, and not under `.tmp` or `.bak`, where they are stale copies.
+Refusing every one would refuse each folder with a README. The first answer was a list of what cannot hold rows, and
+[it failed](#rules-in-place-of-lists). Only formats with a signature are read without an ending, and not under `.tmp` or `.bak`, where they are stale copies.
 
 **Tables with a log are refused.** Replaying Delta's JSON log takes a few lines, but checkpoints, deletion vectors and column mapping would each
 bring the silent fault back, and Iceberg and Hudi have their own.
@@ -73,11 +73,80 @@ columns. Names count only against a choice: they can cause a refusal, or rule ou
 
 - Refusing all integer vectors was the simpler rule, but int8 embeddings and JSON's `[1, 0]` are ordinary.
 - A wrong guess: ranking numbered columns above integer lists made `score1, score2` the vector of a table with int8 embeddings. They tie now.
-- pandas' index is not taken as the ID. It restarts in each file and after `concat`, so taking it would replace rows.
+- pandas' unnamed index is not taken as the ID of a file's rows. It restarts in each file and after `concat`, so taking it would replace rows.
 
 **Headerless CSV.** A first line that holds a vector is a row. Saving five samples again in about 270 ways found two faults in the first version of this
 rule: one `#N/A` in the very first cell made that column names, and lost a dimension; and under a title line the vectors were found in an unnamed column,
 with the header as a bad row that `--on-bad-row skip` would pass.
+
+## Rules in place of lists
+
+0.2.0 had a list of some 40 endings that cannot hold rows, and refused the rest, so `pca.pkl` or `model.pt` stopped a folder that 0.1.0 had read. Its
+check for epochs ran on arrays only, and Python had a second, poorer choice of column. Of 168 folders in `test_rules.py` with one stray file
+beside the shards, it failed on 112.
+
+**Open every file, then compare.** A name cannot say whether `config.json` holds rows, and neither can its content alone: `[1, 3, 224, 224]` is a
+fine vector. It is no vector *of this input*. So each file with a known format is opened, the length with the most numbers is the input's, and lone
+vectors and short coordinates beside it are left out. The price is a sample from each metadata file: 1,000 LAION-like pairs open in 5.9 s, not 2.9.
+1,000 Parquet shards take 3.7 s, not 3.2 (one run each, four busy cores).
+
+**The burden of proof is turned round.** An unknown file is now passed over unless something speaks for it: its name fits the shards' pattern, or its text has
+their vectors. A `b.h5` beside `a.parquet` is therefore only named. That is a loss against 0.2.0, taken because nothing tells it from a model's weights.
+
+The first version passed over too much, which reading it again for lost rows showed: a shard whose column had another name than `--vector-column`,
+a shard named by a UUID, and a whole folder that was given beside a good one. All are refused.
+
+**Two lists of names remain, each for every format.** Nothing in their content tells `epoch1` and `epoch2` from two shards, or logits from embeddings.
+
+| tried on paper, for versions | why not |
+|---|---|
+| Equal row counts mean the same points | Shards have equal counts, and so do samples of 10,000 from each source. Without IDs it gives a note |
+| Equal IDs mean the same points | That is also an update, where the later file must win. The count of replaced rows shows it |
+| Tables must be one series, as arrays must | It refuses `books.parquet` beside `web.parquet` |
+| Follow Hugging Face's `state.json` | It mends one writer. Two counts in `-of-N` names show any folder that was saved twice |
+
+**Length ranks columns.** Lists of floats always beat text, so a pair of coordinates beat a printed embedding. Up to four numbers now lose to any
+longer vector. A wrong guess: counting every longer column as a rival refused a vector beside word counts or one-hot labels, so counts have no length.
+Sparse vectors are known by content: distinct counts, beside a list with as many entries in every row.
+
+**A frame's index.** Taking it as the IDs makes `df.loc[ids]` right, and makes `df.iloc[ids]`, which was right, silently wrong. Row numbers do the reverse.
+So an integer index that is not the row numbers is refused with both spellings. Text cannot go to `iloc`, and is taken.
+
+**Hive's folders count anywhere in the path**, as in DuckDB. Counting only those below the given path made an attribute depend on how the files were named.
+
+The choice of column moved to `rows/`, where Python and HTTP share it. That is why `readers/` is about 100 lines shorter; the two together grew.
+
+## An abort at exit
+
+A refused CSV file now and then ended in SIGABRT. 460 plain runs on two busy cores did not show it. Forking after the imports, and letting the main thread keep
+the GIL (`sys.setswitchinterval(1)`), gave 35 aborts in 500. The trace showed Arrow's I/O thread dropping the last reference to the reader, and with it our handler for
+ragged rows. That takes the GIL; during the exit Python ends such a thread with `pthread_exit`, which unwinds through a C++ destructor.
+`use_threads=False` does not stop that thread. `Result.read` had the same fault, 8 times in 500, through the bytes of a Python file.
+
+| option | |
+|---|---|
+| `os._exit` in the command | Leaves Python's users with the abort |
+| Python's `csv` | No threads, but an object for every cell |
+| Wait until Arrow has let go of the handler (chosen) | 0 aborts in 700, and in 500 with a remote file. No time that could be measured |
+
+`Result.read` uses no threads now: 0 in 700.
+
+## Importers that lose rows
+
+| how | now |
+|---|---|
+| Two shares had the same path, size and time, so one's parts counted as the other's | The fingerprint samples the content, and each part is named by a digest of its rows |
+| A part number that came again with other rows was acknowledged and dropped | It is refused |
+| A second run cut other parts, as the collection had meanwhile been made with wider vectors | The schema is in the fingerprint |
+| `SystemExit` from a progress function ended one file's reading, and the import finished | It stops the import, and the rows read must add up |
+| Files with one path in two archives, hosts or protocols counted as one | They differ by their file system |
+| One `--id-from-path` prefix and file name made the same IDs | The catalog records a digest of each such file, in the transaction that begins the import |
+
+- The host's name in the fingerprint would stop an import from resuming on a new machine, and containers share names. Hashing whole files would read everything twice.
+  A sample alone can be fooled, so the parts' digests are the proof, and the sample only keeps honest shares apart.
+- The digest of the body's bytes was there already, but depends on how Arrow lays rows out, and a false alarm would block a resumed import.
+  The snapshots' checksum does not, and took 0.9 GB/s, which cost the importer 8 to 21% more CPU time. xxh3 over each column's values does 15 GB/s.
+- Putting the content into made IDs would need no record, but would change every documented ID, and double the rows of a file imported before.
 
 ## Credentials
 

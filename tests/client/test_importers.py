@@ -3,12 +3,17 @@
 import os
 import sys
 import zipfile
+from datetime import date
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import medoid
+from medoid.client import importer
 from medoid.client.readers import source
+from medoid.rows.batches import from_arrays
+from medoid.rows.checks import check_rows, infer_schema
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 
 VECTORS = np.random.default_rng(0).normal(size=(40_000, 16)).astype("f4")
@@ -160,3 +165,13 @@ def test_a_mended_file_keeps_its_prefix(client, name, row):
     np.save("a.npy", FIRST)
     assert not cli_json("import", name, "a.npy", "--id-from-path", "p")["others_unfinished"]
     assert holds(client, name, FIRST, made("a"))
+
+
+def test_a_parts_name_follows_its_values_and_not_their_layout():
+    columns = {"text": ["a", None, "", "bc"], "n": [1, None, 0, 2], "day": [date(2024, 1, 1), None] * 2}
+    batch = from_arrays(list("abcd"), FIRST[:4], columns | {"flag": [True, None, False, True]})
+    rows = check_rows(batch, infer_schema(batch))
+    name = importer._name_of(rows)
+    assert importer._name_of(pa.concat_tables([rows[:1], rows[:0], rows.take([0, 1, 2, 3])[1:]])) == name
+    for place, column in enumerate(rows.columns):
+        assert importer._name_of(rows.set_column(place, rows.field(place), column.take([1, 0, 2, 3]))) != name

@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+import xxhash
 
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
@@ -20,9 +22,6 @@ from medoid.client.transport import Transport
 from medoid.client.window import Window
 from medoid.errors import HIDDEN, BadRequest, Conflict, Error
 from medoid.rows.checks import BadRow
-from medoid.rows.digest import checksums, total
-from medoid.rows.placement import hash_ids
-from medoid.rows.schema import HASH, ID
 
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
@@ -163,5 +162,15 @@ class Import:
 
 def _name_of(rows: pa.Table) -> str:
     """Unlike the bytes that are sent, it does not depend on how a library has laid the rows out."""
-    sums = (checksums(pa.table(some).append_column(HASH, [hash_ids(some[ID])])) for some in rows.to_batches())
-    return f"{total(np.concatenate([np.zeros(0, np.uint64), *sums])):016x}"
+    digest = xxhash.xxh3_64()
+    for column in rows.columns:
+        is_text = column.type == pa.large_string()
+        digest.update((pc.binary_length(column).fill_null(-1) if is_text else column.is_valid()).to_numpy())
+        for chunk in filter(len, column.drop_null().chunks):
+            if is_text:
+                offsets = np.frombuffer(chunk.buffers()[1], np.int64)[chunk.offset :]
+                digest.update(chunk.buffers()[2][offsets[0] : offsets[len(chunk)]])
+            else:
+                values = chunk.flatten() if pa.types.is_nested(chunk.type) else chunk
+                digest.update(values.to_numpy(zero_copy_only=False).view(np.uint8))
+    return digest.hexdigest()

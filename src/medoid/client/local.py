@@ -34,13 +34,15 @@ from medoid.jobs.request import Kind, accept, filters
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
 from medoid.rows.attributes import attribute_type
-from medoid.rows.batches import from_arrays, from_table, listed
+from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
+from medoid.rows.columns import listed
 from medoid.rows.digest import checksums, rows_digest, total
 from medoid.rows.filters import filter_mask
 from medoid.rows.origins import after_write, origins_in, unwritten
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
-from medoid.rows.schema import ID, VECTOR, Schema
+from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
+from medoid.rows.vector_shapes import doubts
 
 _log = logging.getLogger(__name__)
 
@@ -89,6 +91,10 @@ class Points:
             default_partitions(len(batch)) if partitions is None else partitions
         )
         rows = with_attributes(check_rows(batch, schema), schema)
+        if not is_table(vectors):
+            is_bare = ids is None and not attributes
+            for doubt in doubts(to_matrix(rows[VECTOR][: schema.dim + 256]), len(rows) if is_bare else None):
+                _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
         if replaced := len(rows) - len(self):

@@ -8,7 +8,7 @@ from medoid.api.jobs import Result
 from medoid.errors import BadRequest
 from medoid.jobs.examples import CUT, SHOWN_LETTERS, TOP_PICKS
 from medoid.jobs.summary import Example, Group
-from medoid.rows.batches import listed
+from medoid.rows.columns import listed
 
 _SHOWN_GROUPS = 30
 

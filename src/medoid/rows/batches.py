@@ -13,8 +13,14 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES
-from medoid.rows.columns import check_distinct, find_id_column, flattened, is_frame_index, named_ranges
-from medoid.rows.columns import listed as listed
+from medoid.rows.columns import (
+    check_distinct,
+    find_id_column,
+    flattened,
+    is_frame_index,
+    listed,
+    named_ranges,
+)
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import as_id_column, id_array
 from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression

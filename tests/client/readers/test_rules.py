@@ -92,6 +92,7 @@ CLUTTER = {
     "images.npy": lambda path: npy(path, np.ones((12, 4, 4, 3), "u1")),
     "part-0.json": lambda path: jsonl(path, {"mean": ROWS[0]}),
     "captions.json": lambda path: jsonl(path, NAMES),
+    "failed.json": lambda path: jsonl(path, []),
     "mean.txt": lambda path: np.savetxt(path, X[:1]),
     "losses.txt": lambda path: np.savetxt(path, X.ravel()),
     "part.index": lambda path: raw(path, b"x"),
@@ -173,6 +174,13 @@ def test_an_index_that_is_only_in_the_metadata_is_pointed_out(caplog):
     assert read()[ID] == NUMBERS
     assert "'__index_level_0__'; if it holds the IDs" in caplog.text
     assert read(id_column="__index_level_0__")[ID] == IDS
+
+
+def test_an_array_in_python_is_doubted_as_one_in_a_file_is(caplog):
+    with pytest.raises(BadRequest, match="is transposed"):
+        medoid.select(X.T / np.linalg.norm(X, axis=1), 1)
+    medoid.select(np.c_[IDS, X], 1)
+    assert "the first value of each vector is an integer" in caplog.text
 
 
 def test_a_row_of_totals_is_no_point():

@@ -19,6 +19,7 @@ from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
 _LAION_FOLDERS = ("img_emb", "text_emb")
+_NO_FILE = f"holds no file of rows whose name ends in one of {', '.join(FORMATS)}"
 Paths = Sequence[PathLike]
 
 
@@ -44,7 +45,7 @@ class Layout:
         used = {*taken, *tables} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):
-                raise self._why_not(each.files, f"{each.name} holds no vectors in {', '.join(FORMATS)} files")
+                raise self._why_not(each.files, f"{each.name} {_NO_FILE}")
         # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
         spare_allowed = not self._folders and any(file not in self._by_name for file in tables)
         spare_allowed &= not given or any(each.is_folder for each in given)
@@ -83,14 +84,16 @@ class Layout:
         for reader in readers:
             numbers[reader.dim or 0, reader.is_one_vector] += reader.rows * (reader.dim or 0)
         dim, are_single = max(numbers, key=numbers.__getitem__, default=(0, False))
-        main = [each for each in readers if (each.dim, each.is_one_vector) == (dim, are_single)]
+        main = [each for each in readers if (each.dim or 0, each.is_one_vector) == (dim, are_single)]
         patterns = {(folders.pattern_of(each.file), each.file.suffix) for each in main}
         columns, endings = {each.vector for each in main} - {None}, {each.file.suffix for each in main}
 
         def belongs(reader: Reader) -> bool:
             file = reader.file
-            if file in self._by_name or not reader.dim or (folders.pattern_of(file), file.suffix) in patterns:
+            if file in self._by_name or (folders.pattern_of(file), file.suffix) in patterns:
                 return True
+            if not reader.dim:
+                return file.suffix in endings
             if reader.is_one_vector or file.suffix == ".json":
                 return reader.dim == dim and (reader.vector in columns or not reader.is_one_vector)
             return reader.dim > min(FEW, dim - 1) or reader.vector in columns
@@ -122,7 +125,7 @@ class Layout:
             if table.rows and is_alike and table.file.stem not in stems:
                 raise BadRequest(
                     f"{table.file.name} has vectors of its own in {table.vector!r}, so it may be more rows, "
-                    f"or the metadata of {arrays[0].file.name}; import them apart, or name it with --metadata"
+                    f"or the metadata of {arrays[0].file.name}; choose with --vector-column or --metadata"
                 )
 
         def may_match(file: File) -> bool:
@@ -162,7 +165,7 @@ def _metadata_in(found: Found) -> list[File]:
     for kinds in ({"Parquet", "Arrow", "CSV"}, {"JSON"}, {"arrays"}):
         if files := [file for file in found.files if folders.has_format(file) and format_of(file) in kinds]:
             return files
-    raise BadRequest(f"{found.name} holds no file whose name ends in one of {', '.join(FORMATS)}")
+    raise BadRequest(f"{found.name} {_NO_FILE}")
 
 
 def _siblings(arrays: list[File]) -> list[File]:
