@@ -8,6 +8,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from medoid.client.readers import ReadOptions, open_source
+
 X = np.random.default_rng(1).normal(size=(12, 6)).astype("f2").astype("f4")
 ROWS = X.tolist()
 IDS = [100 + 7 * n for n in range(12)]
@@ -15,6 +17,10 @@ NAMES = [f"img{n}.jpg" for n in IDS]
 NUMBERS = list(range(12))
 TOKENS = [[101, n, 102] for n in IDS]
 PAIRS = list(zip(IDS, ROWS, strict=True))
+
+
+def read(path="d", **options):
+    return open_source(path, ReadOptions(row_numbers=True, **options)).read_all()[0].to_pydict()
 
 
 def made(path):

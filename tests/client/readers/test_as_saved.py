@@ -4,7 +4,6 @@ import contextlib
 import decimal
 import gzip
 import json
-import logging
 import os
 import re
 import uuid
@@ -14,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from medoid.client.readers import ReadOptions, open_source, read_ids
+from medoid.client.readers import read_ids
 from medoid.errors import BadRequest
 from medoid.rows.schema import ID, VECTOR
 from tests.client.helpers import cli, cli_json
@@ -32,11 +31,14 @@ from tests.client.readers.saving import (
     npy,
     parquet,
     raw,
+    read,
     shards,
     table,
     text,
 )
 from tests.support.memory import memory_cap
+
+pytestmark = pytest.mark.usefixtures("in_own_folder")
 
 HUGE = [2**63 + n for n in IDS]
 UUIDS = [uuid.UUID(int=n) for n in IDS]
@@ -44,16 +46,6 @@ E = [f"e{n}" for n in range(6)]
 WIDE = {f"emb_{n}": X[:, n] for n in range(6)}
 LANGS = ["en", "fr"] * 6
 BOXES = [[0.5, 0.5, 1.5, 2.5]] * 12
-
-
-@pytest.fixture(autouse=True)
-def in_own_folder(tmp_path, monkeypatch, caplog):
-    monkeypatch.chdir(tmp_path)
-    caplog.set_level(logging.INFO)
-
-
-def read(path="d", **options):
-    return open_source(path, ReadOptions(row_numbers=True, **options)).read_all()[0].to_pydict()
 
 
 def good(write, ids=IDS, says="", attributes=None, **options):

@@ -5,7 +5,6 @@ Each rule is tried on every format, and on Python's tables.
 
 import io
 import json
-import logging
 import pickle
 import threading
 import weakref
@@ -21,7 +20,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.client.readers import ReadOptions, open_source, read_ids
+from medoid.client.readers import read_ids
 from medoid.errors import BadRequest
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID, VECTOR
@@ -38,24 +37,17 @@ from tests.client.readers.saving import (
     npy,
     parquet,
     raw,
+    read,
     table,
     text,
 )
+
+pytestmark = pytest.mark.usefixtures("in_own_folder")
 
 TABLES = ["parquet", "arrow", "jsonl", "csv"]
 FORMATS = [*TABLES, "npy", "npz"]
 PLACES = [[10.5 + n, 50.5] for n in NUMBERS]
 INDICES = [list(range(n, n + 6)) for n in NUMBERS]
-
-
-@pytest.fixture(autouse=True)
-def in_own_folder(tmp_path, monkeypatch, caplog):
-    monkeypatch.chdir(tmp_path)
-    caplog.set_level(logging.INFO)
-
-
-def read(path="d", **options):
-    return open_source(path, ReadOptions(row_numbers=True, **options)).read_all()[0].to_pydict()
 
 
 def save(path, **columns):
@@ -153,7 +145,7 @@ def test_vectors_under_another_name_are_not_passed_over(ending):
 def test_every_folder_that_is_given_must_hold_rows():
     save("d/a.parquet", emb=ROWS)
     raw("e/b.h5", b"1")
-    with pytest.raises(BadRequest, match="e holds no vectors"):
+    with pytest.raises(BadRequest, match="e holds no file"):
         read(["d", "e"])
 
 
