@@ -6,12 +6,14 @@ import threading
 import time
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.api.jobs import Submit
 from medoid.client import ticking
 from medoid.jobs import plan
 from tests.client.helpers import cli, cli_json, refusal, write_ids, write_parquet
@@ -86,6 +88,10 @@ def test_a_list_that_names_no_row_is_refused(client, name, rows, role, ids):
     for select in here().select, client.collection(name).select:
         with pytest.raises(medoid.BadRequest, match=f"the list --{role}-ids matches no row"):
             select(3, candidates="true", **{f"{role}_ids": ids})
+
+
+def test_a_plain_submission_has_no_field_that_the_last_release_would_refuse():
+    assert b"_ids" not in msgspec.json.encode(Submit(collection="c", k=1))
 
 
 def test_the_vectors_come_with_the_picks(cluster, client, name, rows, tmp_path):

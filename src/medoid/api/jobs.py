@@ -14,6 +14,7 @@ GET    /v1/jobs/{job}/assignments  -> an Arrow stream, or JSON lines
 from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from medoid.jobs.request import Request
 from medoid.jobs.summary import Examples, Group, MapPoints
@@ -43,9 +44,9 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     ids: Ids | None = None
     given: Ids | None = None
     exclude: Ids | None = None
-    candidates_ids: Ids | None = None
+    candidates_ids: Ids | UnsetType | None = UNSET
     """Only these rows can be picked."""
-    represent_ids: Ids | None = None
+    represent_ids: Ids | UnsetType | None = UNSET
     """Only these rows count in the value."""
     recompute: bool = False
     timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None

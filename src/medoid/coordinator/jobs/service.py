@@ -298,7 +298,7 @@ def _lists(asked: Submit, snapshot: Snapshot) -> dict[str, tuple[pa.Array, str]]
     """The request's lists of IDs, each with its digest."""
     lists = {}
     for name in "ids", *ID_LISTS:
-        if (values := getattr(asked, name)) or (name not in ("given", "exclude") and values is not None):
+        if (values := getattr(asked, name)) or (name not in ("given", "exclude") and values == []):
             ids = cast_ids(values, snapshot.schema.id_type)
             lists[name] = ids, list_digest(ids)
     return lists
