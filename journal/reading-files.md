@@ -114,7 +114,8 @@ So an integer index that is not the row numbers is refused with both spellings. 
 
 **Hive's folders count anywhere in the path**, as in DuckDB. Counting only those below the given path made an attribute depend on how the files were named.
 
-The choice of column moved to `rows/`, where Python and HTTP share it. That is why `readers/` is about 100 lines shorter; the two together grew.
+The choice of column moved to `rows/`, where Python and HTTP share it. That is why `readers/` is about 100 lines shorter; the source as a whole grew by about 450 lines,
+with the importers' checks below.
 
 ## An abort at exit
 
@@ -145,7 +146,8 @@ ragged rows. That takes the GIL; during the exit Python ends such a thread with 
 - The host's name in the fingerprint would stop an import from resuming on a new machine, and containers share names. Hashing whole files would read everything twice.
   A sample alone can be fooled, so the parts' digests are the proof, and the sample only keeps honest shares apart.
 - The digest of the body's bytes was there already, but depends on how Arrow lays rows out, and a false alarm would block a resumed import.
-  The snapshots' checksum does not, and took 0.9 GB/s, which cost the importer 8 to 21% more CPU time. xxh3 over each column's values does 15 GB/s.
+  The snapshots' checksum does not, and took 0.9 GB/s, which cost the importer 8 to 21% more CPU time. xxh3 over each column's values does 15 GB/s,
+  and costs 3 to 6%. The import's median time stayed 11.7 s (three runs each of `python -m bench.importing --gigabytes 0.6 --importers 1 --nodes 3`, four busy cores).
 - Putting the content into made IDs would need no record, but would change every documented ID, and double the rows of a file imported before.
 
 ## Credentials
