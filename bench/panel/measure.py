@@ -18,6 +18,7 @@ from medoid import Points
 CHECK_WORK, RANDOM_WORK = 2e11, 4e11  # multiplications; beyond these a value is estimated on a sample
 LEAST_WORK_A_ROW = 30_000  # reading or making a row costs as much
 CHECKED_HEAD = 10
+SAMPLE_SEED = 2**40  # not a random subset's seed, or the sample would hold that subset
 STANDARD_ERRORS = 5
 LISTS_A_THREAD = 1.8e9  # bytes, for greedy
 
@@ -32,7 +33,7 @@ def value_of(
     """The value of the picks with the given points, and its standard error, which is 0 if it is exact."""
     chosen, demand = vectors[np.append(job.given_rows(), picks)], job.demand()
     count = int(min(len(demand), work / max(chosen.size, LEAST_WORK_A_ROW)))
-    rows = np.sort(np.random.default_rng(0).choice(demand, count, replace=False))
+    rows = np.sort(np.random.default_rng(SAMPLE_SEED).choice(demand, count, replace=False))
     parts = np.array_split(rows, -(-count // check.POINTS_A_TASK))
     with ThreadPoolExecutor(threads) as pool:
         scores = pool.map(lambda part: check.scores(vectors[part], chosen, **job.objective), parts)
