@@ -27,7 +27,7 @@ small sample at almost every one of the first picks. On 200,000 rows of `tokens3
 | 1 | 2 | 40 | the same value |
 
 We guessed that asking for more progress would save looks. It cost more. Looser bounds saved less than half, which did not
-pay for a second, weaker yardstick. Products in 16-bit integers (`experiments/fast_yardstick.py`) were three times as fast,
+pay for a second, weaker yardstick. Products in 16-bit integers (`experiments/fast_yardstick.py` at 8bbf326) were three times as fast,
 and gave the same value in six of six trials. They chose the picks behind most stored values of the 2M-row sets. The
 values themselves are float64 sums by `bench.check`.
 
@@ -174,3 +174,55 @@ and 0.87. With k = 300, in three rounds by region, they give 0.86 and 0.94. We h
 
 `bench.worst` judges by a floor, the value of the best planted picks. On instances small enough for exact greedy, that was 0.76 to 1.03 of greedy's
 value, with a median of 0.97 to 1.00 for each objective.
+
+## The collapse that the suite could not see
+
+Release 0.2.0 passed the suite above with a held-out median of 1.006, and on long tails it has a quarter of 0.1.0's gain. The suite
+(`bench.quality`, with `bench.peers` and `bench.ranking`; all are at 8bbf326) was blind in four ways.
+
+1. **The yardstick chose the jobs.** A job counted only if greedy's value was stored, and greedy was slow. So above a million rows k stopped
+   at 2,500, and the jobs with a larger k were small enough for two rounds. The main job's route was judged on `bench.corpus` alone.
+2. **No job had whole topics worth about one pick each.** The loss is in topics that are small and far from the rest, when k is large enough to
+   reach them. The topics of `bench.corpus` overlap, so one that gets no pick is still served. `rare` has the right shape, but ran at k up to 1,500.
+3. **No release was compared with the one before.** That needs no greedy, and would have shown the loss at any size.
+4. **Cost was not recorded,** so a job that became 26 times dearer looked the same.
+
+Its 239 jobs were mostly three objectives and several k on thinned copies of the same sets. Their number gave a confidence that their variety did not earn.
+
+### The panel
+
+`bench.panel` has 50 jobs, written without reading the tree. Some of the tuning half:
+
+| job | 0.2.0's gain, of 0.1.0's | gap closed: 0.1.0; 0.2.0 | small topics missed: 0.1.0; 0.2.0; greedy |
+|---|---|---|---|
+| `fewtopics-k10000` | 0.26 | 1.006; 0.26 | 0; 666; 0 |
+| `spreads-k15000` | 0.32 | 1.002; 0.32 | 8,085; 8,891; 8,239 |
+| `tail384-k25000` | 0.38 | 1.005; 0.39 | 1,535; 6,974; 1,759 |
+| `tail768-k10000` | 0.52 | 1.005; 0.53 | 0; 1,291; 0 |
+| `tail6m-k50000` | 0.73 | | 788; 6,029 |
+| `sentences-k20000` | 0.95 | 0.977; 0.926 | |
+| `quarter-p100`, which is `bench.corpus` | 1.04 | 0.927; 0.960 | |
+| `tail384-k4000` | at least 1 | | 16,497; 16,525 |
+
+The last two rows are the old suite's view: on its data, or at its k, 0.2.0 is the better release. The count of missed topics is what a user sees,
+but it is no judge alone: on `spreads` it hardly moves while two thirds of the gain go.
+
+### Greedy at a large k
+
+| option | cost | |
+|---|---|---|
+| lazy greedy on dense products | about ten passes over all pairs | small sets only |
+| screened greedy | grows with k: an hour for 2M x 768 at k = 300 | kept up to k = 300 |
+| list each candidate's points in one pass, by BLAS | 3.6 ns a pair at 64 dimensions, 16 at 384 | too slow for 40 jobs |
+| **the same, with most pairs ruled out in int8** | 0.85 and 3.8 ns, on the same busy box | `bench/oracles/staged.py` |
+
+Lists are short only once there are some picks, so the first tenth of the picks is made on a third of the rows. On `corpus1m-k50000` this closed
+0.999 of the gap to a greedy whose first 5,000 picks are screened on all rows and whose others are exact. The four jobs on `corpus1m` and `quarter` keep
+that greedy's values.
+
+**Wrong guess:** we planned on under two passes a job, and on busy cores. Tight or large clusters make lists that do not fit and are made again, and lazy
+greedy's own loop holds the interpreter's lock. Jobs took 7 to over 25 minutes on 3 to 8 cores, so many have no greedy value, and are judged by the releases alone.
+
+**A fault in the judge:** a large job's random subset is scored on a sample, and both were first drawn with seed 0. When both are over a fiftieth of
+the rows, NumPy draws them by the same shuffle, so the sample held the subset. On `tail384-k25000` chance then beat both releases, and the ratio of
+two negative gains made 0.2.0 look twice as good. A test now holds the estimate to the exact value, and another every stored value above random's.
