@@ -46,15 +46,16 @@ def _groups(rows, request):
     return getattr(rows, column) if column else np.zeros(len(rows.numbers), int)
 
 
-def _check_quotas(rows, request, eligible, candidates, picks, most):
+def _check_quotas(rows, op, eligible, candidates, picks, most):
     """Each group is within one pick of its due: one rate for all, less its given points, as far as its
     candidates go.
 
     A least gain may leave it fewer.
     """
+    request, is_new = op["request"], op["algorithm"] > 2  # 0.2.0 heeded neither given points nor weights
     group = _groups(rows, request)
-    given = np.isin(rows.numbers, request.get("given", []))
-    weighty = eligible & (rows.clicks > 0) if "weight" in request else eligible
+    given = np.isin(rows.numbers, request.get("given", [])) & is_new
+    weighty = eligible & (rows.clicks > 0) if "weight" in request and is_new else eligible
     points, weighty, room, held, got = (
         np.bincount(group[x], minlength=group.max() + 1)
         for x in (eligible, weighty, candidates, given, picks)
@@ -83,7 +84,7 @@ def _check_picks(rows, op, eligible, picks):
             f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
         )
     if request.keys() & {"balance", "stratify"}:
-        yield from _check_quotas(rows, request, eligible, candidates, picks, most)
+        yield from _check_quotas(rows, op, eligible, candidates, picks, most)
     stored = {"version": rows.versions, "vector": rows.vectors}
     if op["columns"] != {name: stored[name][picks].tolist() for name in request.get("columns", ())}:
         yield "3", "its columns are not those of the snapshot's rows"
