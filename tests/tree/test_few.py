@@ -6,7 +6,9 @@ import pytest
 import medoid
 from bench.corpus import Corpus
 from bench.generators.stream import unit
+from medoid.kernels import grouped, search
 from medoid.kernels._native import KERNELS
+from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine, Coverage, Rbf
 from medoid.tree import few
 from medoid.tree.problem import Problem
@@ -30,6 +32,41 @@ def test_every_kernel_and_thread_count_gives_the_same_picks(monkeypatch, objecti
     rows, picks = np.split(groups.order, sizes.cumsum()), np.split(found[0], k.cumsum())
     for own, chosen, suits in zip(rows, picks, few.suits(objective, sizes, k, False), strict=False):
         assert len(np.intersect1d(own, chosen)) == len(chosen) if suits else (chosen == -1).all()
+
+
+@pytest.mark.parametrize("centre", [None, np.zeros(21, np.float32)], ids=["float32", "int8"])
+@pytest.mark.parametrize("objective", [Cosine(), Rbf(0.8), Coverage(0.5)])
+def test_the_grouped_kernels_agree_with_a_call_for_each_group(objective, centre):
+    random, codes = np.random.default_rng(0), Space(objective.unit, centre).encode(Corpus(900, 21)[:900])
+    points, sites = (
+        grouped.Runs(random.integers(900, size=sum(sizes)), np.array(sizes))
+        for sizes in ([0, 1, 300, 77, 5], [3, 40, 257, 2, 0])
+    )
+    weight, low, high = random.random(383, np.float32), *np.sort(random.random((2, 383), np.float32), axis=0)
+    left = grouped.left(objective, codes, sites, points, weight, (low, high), 3)
+    nearest, _ = grouped.top(codes, points, codes, sites, 3, 3)
+    for group in range(4):
+        ours, theirs = points.group == group, sites.group == group
+        pair = codes[points.rows[ours]], codes[sites.rows[theirs]]
+        losses = objective.loss(search.distances(*pair[::-1])).clip(low[ours], high[ours])
+        np.testing.assert_allclose(left[theirs], losses @ weight[ours], rtol=1e-5)
+        own = search.top(*pair, 3)[0]
+        np.testing.assert_array_equal(nearest[ours], np.where(own < 0, -1, own + sites.start[group]))
+    assert (nearest[points.group == 4] == -1).all()
+
+
+@pytest.mark.parametrize(
+    ("rows", "sizes"),
+    [([0, 9], [1, 1]), ([0, -1], [1, 1]), ([0, 1], [3, -1]), ([0, 1], [1, 2]), ([0, 1], [2])],
+)
+def test_the_grouped_kernels_check_their_input(rows, sizes):
+    codes, ones = Space(False, None).encode(np.eye(9, dtype=np.float32)), np.ones(2, np.float32)
+    good, bad = grouped.Runs(np.arange(2), np.ones(2, int)), grouped.Runs(np.array(rows), np.array(sizes))
+    for first, second in (good, bad), (bad, good):
+        with pytest.raises(ValueError, match=r"group|row"):
+            grouped.top(codes, first, codes, second, 1, 2)
+        with pytest.raises(ValueError, match=r"group|row"):
+            grouped.left(Cosine(), codes, first, second, ones, (ones, ones), 2)
 
 
 def stars(random, spokes, noise):
