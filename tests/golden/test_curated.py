@@ -1,0 +1,14 @@
+"""Quotas, targets, a least gain and `auto` give one subset, on any number of threads."""
+
+import json
+
+import pytest
+
+from tests.golden.curated import CASES, RECORD, answer
+
+
+@pytest.mark.parametrize("threads", [1, 3, 16])
+@pytest.mark.parametrize("case", CASES)
+def test_the_subset_is_the_recorded_one(case, threads):
+    (recorded,) = [each for each in map(json.loads, RECORD.read_text().splitlines()) if each["case"] == case]
+    assert answer(case, threads) == recorded, "see 'Later releases' in docs/storage.md"
