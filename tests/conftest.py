@@ -15,6 +15,7 @@ _SLOW_FILES = (
     "test_etcd_members",
     "test_purge",
     "test_purge_orders",
+    "test_purge_restores",
     "test_quotas",
     "test_planted",
     *(f"test_planted_{quarter}" for quarter in (1, 2, 3, 4)),

@@ -170,6 +170,7 @@ def test_a_kept_result_stays_unless_it_picked_a_purged_row(cluster, steward):
         [stays.id],
     ]
     assert not crowd.left_of(purged)
+    assert not holders(cluster, [crowd.names[0][:-3].encode()], "data/etcd-*/")
     for job in goes, ordinary, refused:
         with pytest.raises(NotFound, match="erased by a purge"):
             client.job(job.id).wait()
@@ -224,6 +225,28 @@ def test_a_frame_that_is_repaired_as_its_snapshot_goes_is_erased(cluster, stewar
     steward.until("collecting", watch=repair_first)
     assert not asyncio.run(frames())
     steward.until()
+
+
+def test_a_purge_waits_for_a_merge_that_began_before_it(cluster, steward):
+    """It waits for the floor, which must so stay below a merge from the moment that it reads a layout."""
+    Crowd(cluster)
+
+    async def floor_after_a_slow_look():
+        async with steward.steward() as (data, acting):
+            began, floors = await data.clock.now(), []
+
+            async def slowly(*_):  # as behind other collections' merges
+                for _ in range(8):
+                    await data.clock.advance(3, 3600)
+                await data.clock.refresh()
+                floors.append(data.clock.time.floor)
+                return False
+
+            with patch.object(acting._compaction, "_compact", slowly):
+                await acting._compaction.run()
+            return max(floors) - began
+
+    assert asyncio.run(floor_after_a_slow_look()) <= 0
 
 
 def test_a_dry_run_tells_what_the_purge_then_does(cluster, steward, tmp_path):
@@ -293,11 +316,11 @@ def test_a_restore_gives_the_collection_without_the_purged_rows(cluster, steward
     crowd.write(late[:1])
     assert crowd.points.select(201).points == 201
 
-    # Other backups from before the restore may need the files, so the purge waits. This one loses the row.
     steward.take_over()
     state = crowd.purge(crowd.names[:1])
-    steward.until("waiting")
-    assert state()["backups"] == state()["waits_for_backups"] == [backups.decode(file.read_bytes()).id]
+    steward.until()
+    assert state()["backups"] == [backups.decode(file.read_bytes()).id]
+    assert not crowd.left_of(crowd.names[:1])
     crowd.restore(file)
     assert crowd.ids() == set(crowd.names[1:])
 

@@ -41,7 +41,6 @@ class Backups(threading.Thread):
     def restore(self):
         """The restored rows go into the history as a snapshot that was taken during the backup."""
         rig, workload, (backup, file, snapshots) = self._rig, self._workload, self._last
-        workload.eraser.search([])  # an unfinished purge is lost with the catalog
         rig.kill(rig.seats())
         for seat in rig.seats("etcd"):
             shutil.rmtree(seat.data)

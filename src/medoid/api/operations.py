@@ -119,7 +119,7 @@ class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
     whole: bool = False
     """Each of its files was on some node. Only such a backup counts against earlier ones."""
     restored: bool = False
-    """The catalog came from it. All files that were then on the nodes are kept, so other backups' too."""
+    """It is from before a restore. A backup of release 0.2.0 or earlier may then be kept and not listed."""
 
 
 class HeldBackups(msgspec.Struct, kw_only=True):

@@ -17,6 +17,7 @@ from medoid.catalog.data import (
     BLOBS,
     COLLECTIONS,
     HEADS,
+    ID_CLAIMS,
     IMPORTS,
     RETIRED,
     RETIRED_BY_PURGE,
@@ -29,9 +30,11 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.holds import Label
 from medoid.catalog.jobs import JOBS, JobRecord, erased, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import Mend
+from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error
 from medoid.rows.digest import MODULUS
@@ -54,6 +57,9 @@ class Saved(msgspec.Struct, kw_only=True):
     blobs: dict[str, File] = {}
     """Its manifests, and its kept jobs' files."""
     jobs: list[JobRecord] = []
+    claims: dict[str, dict[str, str]] = {}
+    purges: dict[str, Purge] = {}
+    """The unfinished ones whose deletes it has."""
 
 
 class Backup(msgspec.Struct, kw_only=True):
@@ -64,6 +70,13 @@ class Backup(msgspec.Struct, kw_only=True):
     tokens: dict[str, TokenInfo]
     keep: int = DEFAULT_KEEP
     """The most later backups that this one, or any before it, was to outlast."""
+    holds_labelled: bool = False
+    """A restore can find the holds of all backups that are kept along with this one."""
+
+    @property
+    def label(self) -> Label:
+        epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
+        return Label(self.id, self.time.catalog, epochs)
 
 
 class _Sealed(msgspec.Struct):
@@ -101,7 +114,7 @@ def decode(file: bytes) -> Backup:
 
 async def read_collections(store: Etcd) -> list[Saved]:
     """All of them as they are at one moment."""
-    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS]
+    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS, ID_CLAIMS, PURGES]
     # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
     revision = (await store.txn((), ())).revision
     prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
@@ -114,9 +127,11 @@ async def read_collections(store: Etcd) -> list[Saved]:
     saved = {
         each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
     }
-    for field, part in zip(("schemas", "snapshots", "retired", "imports", "blobs"), parts, strict=True):
+    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "blobs"
+    for field, part in zip(fields, parts, strict=True):
         for stored in part:
-            if owner := saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0]):
+            owner = saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
+            if owner and (field != "purges" or stored.record.is_sealed_by(owner.head.epoch)):
                 getattr(owner, field)[stored.key] = stored.record
     for job in await read_kept(store, revision):  # its pin keeps its collection
         owner = saved[job.collection_uid]
@@ -169,11 +184,16 @@ async def begin_restore(store: Etcd, backup: Backup, catalog: str) -> Stored[Pro
     return progress
 
 
+async def is_being_restored(store: Etcd) -> bool:
+    progress = await RESTORE.get(store, "")
+    return progress is not None and progress.record.finished_by is None
+
+
 def in_use() -> Conflict:
     return Conflict("a backup is restored only into a new catalog, and this one has been used")
 
 
-async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
+async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int = LEAP) -> None:
     """Write what is not there yet, so that an interrupted restore can simply run again."""
 
     async def add(table: Table, part: dict, *also: Op) -> None:
@@ -185,12 +205,13 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare) -> None:
         (etcd.only_if([JOBS.absent(job.info.job)], storing(job)) for job in saved.jobs), [guard]
     )
     # Snapshots come before the head, or compaction would drop the rows that only they can see.
-    snapshots = {key: replace(each, used=each.used + LEAP) for key, each in saved.snapshots.items()}
+    snapshots = {key: replace(each, used=each.used + leap) for key, each in saved.snapshots.items()}
     parts: list[tuple[Table, dict]] = [
         (SCHEMAS, saved.schemas),
         (SNAPSHOTS, snapshots),
         (RETIRED, saved.retired),
         (IMPORTS, saved.imports),
+        (ID_CLAIMS, saved.claims),
     ]
     for table, part in parts:
         await add(table, part)

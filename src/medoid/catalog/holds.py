@@ -17,6 +17,8 @@ from medoid.errors import NotFound
 
 HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+HOLD_KIND = "hold"
+"""In the name of a hold's file, if it has a label. Up to release 0.2.0 none had."""
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
 _OF = "@"  # in a hold, this and a collection's uid come before that collection's files
@@ -25,12 +27,26 @@ _LEDGER = Table("backups", list[HeldBackup])
 Ledger = list[HeldBackup]
 
 
-def encode_hold(files: Mapping[str, Iterable[str]]) -> bytes:
-    """From the names of each collection's files, by uid."""
-    return msgspec.json.encode([name for uid, names in files.items() for name in (_OF + uid, *names)])
+class Label(msgspec.Struct, frozen=True):
+    """What a restore must know of a backup that it has not been given."""
+
+    backup: str
+    catalog: str
+    epochs: dict[str, int]
+    """Each collection's last, by uid."""
 
 
-def decode_hold(hold: memoryview) -> dict[str, frozenset[str]]:
+def encode_hold(label: Label, files: Mapping[str, Iterable[str]]) -> bytes:
+    """From the names of each collection's files, by uid. To release 0.2.0 the label is one with no files."""
+    parts = {msgspec.json.encode(label).decode(): (), **files}
+    return msgspec.json.encode([name for uid, names in parts.items() for name in (_OF + uid, *names)])
+
+
+def label_of(hold: bytes) -> Label:
+    return msgspec.json.decode(msgspec.json.decode(hold, type=list[str])[0].removeprefix(_OF), type=Label)
+
+
+def decode_hold(hold: bytes | memoryview) -> dict[str, frozenset[str]]:
     files, uid = dict[str, set[str]](), UNKNOWN
     for name in msgspec.json.decode(hold, type=list[str]):
         if name.startswith(_OF):
@@ -39,7 +55,7 @@ def decode_hold(hold: memoryview) -> dict[str, frozenset[str]]:
             files.setdefault(uid, set()).add(name)
     if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
         files[UNKNOWN] = set().union(*files.values())
-    return {uid: frozenset(names) for uid, names in files.items()}
+    return {uid: frozenset(names) for uid, names in files.items() if names}
 
 
 def backup_id(revision: int, suffix: str) -> str:

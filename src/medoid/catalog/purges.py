@@ -6,6 +6,9 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog.tables import Table
 
 EVERY_EPOCH = 1 << 32
+IDS_KIND = "purge"
+RECORD_KEY = b"medoid.purge"
+"""The file of a purge's IDs is of that kind, and has its first record under this key, for a restore."""
 
 
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,6 +31,9 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_uncounted(self) -> bool:
         return self.info.state == "erasing" and self.info.matched is None
+
+    def is_sealed_by(self, epoch: int) -> bool:
+        return self.bounded and self.through < epoch
 
 
 PURGES = Table("purges/", Purge)  # uid/purge, while it is unfinished

@@ -20,7 +20,7 @@ from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
 from medoid.client.window import Window
-from medoid.errors import HIDDEN, BadRequest, Conflict, Error
+from medoid.errors import HIDDEN, BadRequest, Conflict, Error, Unavailable
 from medoid.rows.checks import BadRow
 
 Part = tuple[pa.Table, Sequence[BadRow]]
@@ -80,7 +80,13 @@ class Import:
             self._failures.append(Error(f"only {read:,} of the {expected_rows:,} rows were read"))
         if self._failures:
             raise self._explained(self._failures[0])
-        self._state.replaced = self._collection.finish_import(self._info.import_id).replaced or 0
+        done = self._collection.finish_import(self._info.import_id)
+        if done.rows < self._state.rows:
+            raise Unavailable(
+                f"the cluster counts only {done.rows:,} of the {self._state.rows:,} rows that were sent, as "
+                "after a restore of its catalog: run the import again"
+            )
+        self._state.replaced = done.replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
             if self._supersedes(other):

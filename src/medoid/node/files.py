@@ -129,6 +129,7 @@ class Files:
                 damaged=self._disk.damaged(),
                 full=full,
                 space=calls.Space(*self._disk.space()),
+                latest_stamp=self._disk.latest_stamp() if before is None else 0,
             )
 
         names, inventory = await self._shelf.work(look)

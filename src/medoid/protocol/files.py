@@ -143,6 +143,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True):
     damaged: list[str]
     full: bool
     space: Space | None = None
+    latest_stamp: int = 0
+    """Of any copy, if it is `whole`."""
 
 
 class BulkBatch(msgspec.Struct, frozen=True, array_like=True):

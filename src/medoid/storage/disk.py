@@ -53,6 +53,9 @@ class Disk:
         """The size of every copy that is not known to be damaged."""
         return {name: copy.size for name, copy in self._copies.copy().items() if not copy.damaged}
 
+    def latest_stamp(self) -> int:
+        return max((copy.stamp for copy in self._copies.copy().values()), default=0)
+
     def damaged(self) -> list[str]:
         return [name for name, copy in self._copies.copy().items() if copy.damaged]
 

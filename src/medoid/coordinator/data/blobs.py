@@ -19,11 +19,11 @@ class Blobs:
         self._clock = clock
         self._replicas = replicas
 
-    async def put(self, name: str, data: Bytes) -> FileRef:
+    async def put(self, name: str, data: Bytes, kind: str = "blob") -> FileRef:
         """Store the bytes durably unless the name is taken, and return the file that has the name."""
         while True:
             async with self._clock.stamp() as stamp:
-                file = await self._replicas.write("blob", data, stamp)
+                file = await self._replicas.write(kind, data, stamp)
                 outcome = await self._etcd.txn(
                     [BLOBS.absent(name), floor_allows(stamp)], [BLOBS.put(name, file)], [BLOBS.read(name)]
                 )
@@ -34,10 +34,12 @@ class Blobs:
             await self._clock.refresh()
 
     @contextlib.asynccontextmanager
-    async def staged(self, blobs: Mapping[str, Bytes]) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+    async def staged(
+        self, blobs: Mapping[str, Bytes], kind: str = "blob"
+    ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """Write the bytes, and give what a transaction needs to name them. Otherwise they are garbage."""
         async with self._clock.stamp() as stamp:
-            files = await all_of(self._replicas.write("blob", data, stamp) for data in blobs.values())
+            files = await all_of(self._replicas.write(kind, data, stamp) for data in blobs.values())
             yield [floor_allows(stamp)] if blobs else [], list(map(BLOBS.put, blobs, files))
 
     async def find(self, name: str) -> FileRef | None:

@@ -9,16 +9,18 @@ import pyarrow as pa
 
 from medoid.api.collections import Write
 from medoid.api.purges import PurgeInfo
+from medoid.catalog import records
+from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
+from medoid.catalog.purges import FINISHED_PURGES, IDS_KIND, PURGES, RECORD_KEY, Purge, ids_name
 from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import require_upgraded
-from medoid.errors import Busy, NotFound, Unavailable
+from medoid.errors import Busy, Conflict, NotFound, Unavailable
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
@@ -55,13 +57,18 @@ class Purges:
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
         await require_upgraded(self._context, "a purge", nodes=True)
+        if await is_being_restored(self._etcd):
+            raise Conflict(
+                "a purge must wait until the restore is finished: if it was cut short, run it again"
+            )
         key = f"{collection.uid}/{purge}"
         async with self._place(collection, key) as still_claimed:
             self._quota.admit(collection.owner, catalog=RECORD_BYTES)
             self._quota.tally(collection.owner, RECORD_BYTES)
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-            async with self._blobs.staged({ids_name(key): encode_table(wanted)}) as (in_time, named):
+            file = encode_table(wanted.replace_schema_metadata({RECORD_KEY: records.encode(record)}))
+            async with self._blobs.staged({ids_name(key): file}, IDS_KIND) as (in_time, named):
                 yield [still_claimed, *in_time], [PURGES.put(key, record), *named]
 
     @contextlib.asynccontextmanager

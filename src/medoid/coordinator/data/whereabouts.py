@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -17,6 +17,8 @@ from medoid.protocol.files import IDENTIFY, INVENTORY
 class Whereabouts(dict[str, tuple[str, ...]]):
     """For each file's name, the nodes that have just shown it."""
 
+    latest_stamp = 0
+
     def moved(self, file: File) -> File:
         return replace(file, holders=self.get(file.name, file.holders))
 
@@ -29,16 +31,18 @@ class Whereabouts(dict[str, tuple[str, ...]]):
 
 
 async def whereabouts(context: Context) -> Whereabouts:
-    holders = defaultdict(list)
+    places = Whereabouts()
 
     async def ask(node: str, url: str) -> None:
         with contextlib.suppress(Error):
-            for name in (await context.peers.call(url, INVENTORY, "")).added:
-                holders[name].append(node)
+            inventory = await context.peers.call(url, INVENTORY, "")
+            places.latest_stamp = max(places.latest_stamp, inventory.latest_stamp)
+            for name in inventory.added:
+                places[name] = (*places.get(name, ()), node)
 
     await context.members.refresh()
     await asyncio.gather(*(ask(node.name, node.url) for node in context.members.nodes.values()))
-    return Whereabouts((name, tuple(nodes)) for name, nodes in holders.items())
+    return places
 
 
 async def identify(context: Context, name: str, holders: Sequence[str]) -> File:

@@ -5,12 +5,15 @@ from aiohttp import web
 
 from medoid.api.operations import Abandon, HeldBackups, MakeBackup, ReleaseQuery, Restored, RestoreOptions
 from medoid.coordinator.backups import Backups
+from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.restoring import restore
 
 
 class BackupRoutes:
-    def __init__(self, backups: Backups) -> None:
-        self._backups = backups
+    def __init__(self, data: Data) -> None:
+        self._data = data
+        self._backups = Backups(data)
 
     def routes(self) -> list[Route]:
         path = "/v1/catalog/backups"
@@ -56,4 +59,4 @@ class BackupRoutes:
 
     async def _restore(self, call: Call) -> Restored:
         """Fill a new catalog from a backup, sent exactly as it was received."""
-        return await self._backups.restore(bytes(call.body), call.query)
+        return await restore(self._data, bytes(call.body), call.query)

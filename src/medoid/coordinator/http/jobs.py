@@ -85,17 +85,14 @@ class JobRoutes:
         """List the team's jobs, newest first. An admin sees every team's."""
         team = None if call.caller.role == "admin" else call.caller.team
         return await all_of(
-            map(
-                self._jobs.requests.shown,
-                await self._jobs.catalog.newest(call.query.limit, team, call.query.kept),
-            )
+            map(self._shown, await self._jobs.catalog.newest(call.query.limit, team, call.query.kept))
         )
 
     async def _show(self, call: Call) -> JobInfo:
         """Show a job. Wait up to `wait` seconds for it to end, or for its step to differ from `after`."""
         record = await self._own(call)
         info = await self._jobs.watch(record.info.job, call.query.after, call.query.wait)
-        return await self._jobs.requests.shown(record, info)
+        return await self._shown(record, info)
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
@@ -159,6 +156,10 @@ class JobRoutes:
         )
         return await self._executor.describe(call.caller.team, snapshot)
 
+    async def _shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
+        info = await self._jobs.requests.shown(record, info)
+        return msgspec.structs.replace(info, failure=await self._jobs.requests.reason(info))
+
     async def _own(self, call: Call) -> JobRecord:
         record = await self._jobs.record(call.path["job"])
         if call.caller.role != "admin" and record.info.team != call.caller.team:
@@ -167,8 +168,8 @@ class JobRoutes:
 
     async def _stored(self, record: JobRecord) -> pa.Buffer:
         info = record.info
-        if info.failure:
-            raise from_status(info.failure.status, info.failure.error)
+        if failure := await self._jobs.requests.reason(info):
+            raise from_status(failure.status, failure.error)
         if info.state == "running":
             raise Conflict(f"the job {info.job!r} is still running")
         return await self._data.blobs.read(job_blob(info, "result"))

@@ -11,7 +11,6 @@ from aiohttp import web
 from medoid.api.operations import Status, StatusQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
-from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
@@ -47,7 +46,7 @@ class PublicApi:
             *routes,
             *access.routes,
             *NodeRoutes(context, copies).routes(),
-            *BackupRoutes(Backups(data)).routes(),
+            *BackupRoutes(data).routes(),
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
             Route("GET", "/metrics", self._metrics, "read"),
         )

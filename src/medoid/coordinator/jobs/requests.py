@@ -1,4 +1,4 @@
-"""Requests that are too long for the catalog. They are files, and a job's record has only their outline."""
+"""What a job's record lacks, and a file has: a long request, and the reason for a refusal."""
 
 import asyncio
 import contextlib
@@ -7,15 +7,18 @@ import time
 import msgspec
 from msgspec.structs import replace
 
-from medoid.api.jobs import JobInfo
+from medoid.api.jobs import Failure, JobInfo
 from medoid.catalog.jobs import JobRecord, job_blob
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import BadRequest, NotFound, Unavailable
 from medoid.jobs.request import Request
 
 REQUEST = "request"
 """The name of that file among a job's."""
+REASON = "reason"
+REFUSED = Failure("the job was refused, and `medoid jobs show` tells why", BadRequest.status)
+"""In the record, in place of a reason that may quote a row: no purge reaches etcd's log."""
 _LONGEST_IN_RECORD = 768  # bytes of JSON
 _LONGEST_FIELD = 64
 _CACHED_BYTES = 32 << 20
@@ -49,6 +52,13 @@ class Requests:
             return bytes(await self._blobs.read(name))
 
         return msgspec.json.decode(await self._cache.get(name, read), type=Request)
+
+    async def reason(self, info: JobInfo) -> Failure | None:
+        """Only for the reply to a GET, since other replies are recorded in etcd."""
+        if info.failure == REFUSED:
+            with contextlib.suppress(Unavailable, NotFound):
+                return msgspec.json.decode(await self._blobs.read(job_blob(info, REASON)), type=Failure)
+        return info.failure
 
     async def shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
         """The job's `info`, or else the record's, with the whole request if that can be read just now."""

@@ -21,7 +21,7 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
-from medoid.coordinator.jobs.requests import Requests
+from medoid.coordinator.jobs.requests import REASON, REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
 from medoid.jobs import parameter
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -37,15 +37,19 @@ _LONGEST_FAILURE = 1000  # characters in a job's record
 async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: pa.Buffer | Error) -> None:
     """Give a job its result or its failure, unless it has ended already, and let go of its snapshot."""
     error = outcome if isinstance(outcome, Error) else None
+    failure = Failure(str(error)[:_LONGEST_FAILURE], error.status) if error else None
+    files = {} if error else {job_blob(record.info, "result"): outcome}
+    if failure and failure.status == REFUSED.status:
+        files[job_blob(record.info, REASON)], failure = msgspec.json.encode(failure), REFUSED
     info = msgspec.structs.replace(
         record.info,
         state="done" if error is None else "cancelled" if isinstance(error, Cancelled) else "refused",
         seconds=max(0, time.time() - record.info.submitted),
-        failure=Failure(str(error)[:_LONGEST_FAILURE], error.status) if error else None,
+        failure=failure,
     )
     unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
-    async with data.blobs.staged({} if error else {job_blob(info, "result"): outcome}) as (in_time, named):
+    async with data.blobs.staged(files) as (in_time, named):
         await catalog.end(msgspec.structs.replace(record, info=info), in_time, unpin + useless + named)
 
 

@@ -53,6 +53,11 @@ class Compaction:
 
     async def run(self) -> bool:
         """One wave for each collection that needs it. True if any segments were merged."""
+        # Stamped before anything is read: a purge waits for the floor, and so sees what a late merge writes.
+        async with self._clock.stamp() as stamp:
+            return await self._run(stamp)
+
+    async def _run(self, stamp: int) -> bool:
         store, now, progress = self._context.etcd, time.monotonic(), False
         heads = {head.key: head.record for head in await HEADS.scan(store)}
         epochs = ((uid, head.epoch) for uid, head in heads.items())
@@ -65,12 +70,14 @@ class Compaction:
             if (head := heads.get(uid := collection.uid)) and uid not in uncounted:
                 quiet = now - self._epoch_since[uid, head.epoch] > _QUIET_AFTER
                 try:
-                    progress |= await self._compact(collection, head, quiet, uid in importing)
+                    progress |= await self._compact(collection, head, quiet, uid in importing, stamp)
                 except Error as error:
                     log.warning("%s cannot be compacted now: %s", collection.name, error)
         return progress
 
-    async def _compact(self, collection: Collection, head: Head, quiet: bool, importing: bool) -> bool:
+    async def _compact(
+        self, collection: Collection, head: Head, quiet: bool, importing: bool, stamp: int
+    ) -> bool:
         uid = collection.uid
         layout = await self._layouts.load(uid, head)
         epochs: list[int] = []
@@ -120,9 +127,8 @@ class Compaction:
 
         if not work:
             return False
-        async with self._clock.stamp() as stamp:
-            await in_waves(work, RATE, lanes=1)
-            return bool(merged) and await self._layouts.update(collection, publish, stamp)
+        await in_waves(work, RATE, lanes=1)
+        return bool(merged) and await self._layouts.update(collection, publish, stamp)
 
 
 def _holders_if_shared(partition: Partition) -> tuple[str, ...]:

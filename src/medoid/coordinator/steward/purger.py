@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from medoid.api.operations import some_of
 from medoid.api.purges import PurgeInfo
+from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
@@ -45,6 +46,8 @@ class Purger:
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
         # A steward of an earlier release knows no mends, and would delete the files that they name.
         if not purges or await not_upgraded(self._data.context, nodes=True):
+            return False
+        if await is_being_restored(self._etcd):  # the lost catalog's files are not this one's yet
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing, erasing = await self._survey.take() if erased else None, set()

@@ -1,0 +1,171 @@
+"""Filling a new catalog from a backup. Every step can be taken again, if it is cut short."""
+
+import asyncio
+import secrets
+from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from medoid.api.collections import Write
+from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
+from medoid.catalog import backups, foreign, records
+from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
+from medoid.catalog.clock import Time, setting
+from medoid.catalog.data import BLOBS, File
+from medoid.catalog.etcd import Compare
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.holds import HOLD_KIND, HOLDS, UNKNOWN, Holds, encode_hold
+from medoid.catalog.layout import Manifest, manifest_name
+from medoid.catalog.mends import Mend, mend_name
+from medoid.catalog.purges import EVERY_EPOCH, IDS_KIND, PURGES, Purge, ids_name
+from medoid.catalog.tokens import Tokens
+from medoid.coordinator.backups import names_of
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
+from medoid.coordinator.leftovers import FoundHold, Leftovers
+from medoid.errors import Conflict
+from medoid.rows.schema import ID
+
+
+class _Whole(NamedTuple):
+    """A collection of a backup, whose files have all been found."""
+
+    saved: Saved
+    """After any purges, and pointing to where the files are now."""
+    names: set[str]
+    """Of those files."""
+    mend: Mend
+    mend_file: File | None
+
+
+async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
+    backup = backups.decode(file)
+    if backup.time.catalog in await foreign.abandoned(data.context.etcd):
+        raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
+    return await _Restore(data, backup, await whereabouts(data.context)).run(options)
+
+
+class _Restore:
+    def __init__(self, data: Data, backup: Backup, places: Whereabouts) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self._backup = backup
+        self._places = places
+        self._left = Leftovers(data, places)
+        self._writers = {backup.time.catalog}
+        """The catalogs that wrote the files which it takes over."""
+
+    async def run(self, options: RestoreOptions) -> Restored:
+        backup, clock = self._backup, self._data.clock
+        found = {saved.collection.name: await self._locate(saved) for saved in backup.collections}
+        whole, lost = list(filter(None, found.values())), [name for name in found if not found[name]]
+        if lost and not options.skip_lost:
+            raise Conflict(
+                f"no running node has all the files of {some_of(lost)}: start every node and try "
+                "again, or leave such collections out with --skip-lost"
+            )
+        holds, request = (
+            await self._left.holds(backup.time.catalog),
+            options.request_id or secrets.token_hex(8),
+        )
+        await clock.refresh()
+        progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
+        if progress.record.finished_by is None:
+            guard = RESTORE.unchanged(progress)
+            # An earlier restore may have put the clock further than this backup knows.
+            now = max(int(backup.time.now), self._places.latest_stamp) + LEAP
+            for each in whole:
+                await self._write(each.saved, holds, guard, now - int(backup.time.now))
+            await self._hold(whole, holds, guard)
+            await self._resume_purges(whole, holds, guard)
+            for hashed, info in backup.tokens.items() if options.with_tokens else ():
+                await Tokens(self._etcd).add(hashed, info)
+            # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
+            # Seals begin before it, in this restore as in earlier ones, and name their files after the empty
+            # catalog. Those files stay while they are listed, and the floor keeps more from being listed.
+            stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
+            finish = [
+                *setting(Time(backup.time.catalog, now, now, now)),
+                *(ABANDONED.put(name, True) for name in stand_ins),
+                RESTORE.put("", Progress(backup.id, request)),
+            ]
+            await self._etcd.txn([guard], finish)
+        elif progress.record.finished_by != request:
+            raise backups.in_use()
+        await asyncio.sleep(2)  # until every coordinator has read the new clock
+        return Restored(
+            created=backup.created, collections=[name for name in found if found[name]], lost=lost
+        )
+
+    async def _locate(self, saved: Saved) -> _Whole | None:
+        """With its latest mend that is whole."""
+        places = self._places
+        for mend, source in await self._left.mends(self._backup.id, saved.collection.uid):
+            now = backups.mended(saved, mend)
+            now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))
+            now.blobs = {key: places.moved(file) for key, file in now.blobs.items()}
+            if now.head.layout is None or now.head.layout.name in places:
+                names = await names_of(self._data, now)
+                if names <= places.keys():
+                    self._writers.update(map(foreign.writer, names))
+                    return _Whole(now, names, mend, source)
+        return None
+
+    async def _write(self, saved: Saved, holds: dict[str, FoundHold], guard: Compare, leap: int) -> None:
+        """Epochs go on from the latest in any backup, since a purge erases up to an epoch in all of them."""
+        uid, head = saved.collection.uid, saved.head
+        epoch = max([head.epoch, *(each.label.epochs.get(uid, 0) for each in holds.values())])
+        await backups.write_collection(
+            self._etcd, replace(saved, head=replace(head, epoch=epoch)), guard, leap
+        )
+        if epoch > head.epoch:
+            manifest = Manifest.of(await self._data.layouts.load(uid, head, saved.collection.partitions))
+            await self._data.blobs.put(manifest_name(uid, epoch), records.encode(manifest), "manifest")
+
+    async def _hold(self, whole: list[_Whole], holds: dict[str, FoundHold], guard: Compare) -> None:
+        """This may be the wrong backup, so all of them stay usable for a while."""
+        backup, places, ledger = self._backup, self._places, Holds(self._etcd)
+        held = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
+        blobs = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
+        if not (backup.holds_labelled and backup.id in holds):  # so any file may be another backup's
+            files = {each.mend.uid: each.names - each.mend.held(frozenset()) for each in whole}
+            rest = {name for name in places if foreign.writer(name) in self._writers}
+            files[UNKNOWN] = {name for name in rest if f"-{IDS_KIND}-" not in name}.difference(
+                *files.values()
+            )
+            await ledger.add(held)
+            await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files), HOLD_KIND)
+            holds = {name: each for name, each in holds.items() if name != backup.id}
+        for name, hold in sorted(holds.items()):
+            needed = {hold.file.name}
+            for uid, named in hold.files.items():
+                mends = await self._left.mends(name, uid)
+                mend, file = next((m for m in mends if m[0].held(named) <= places.keys()), mends[0])
+                blobs.setdefault(mend_name(name, uid), file)
+                needed |= mend.held(named)
+            self._writers.update(map(foreign.writer, needed))
+            await ledger.add(replace(held, id=name, whole=needed <= places.keys()))
+            await self._etcd.txn([guard], [BLOBS.put(HOLDS + name, hold.file)])
+        await self._etcd.in_batches((BLOBS.put(key, to) for key, to in blobs.items() if to), [guard])
+
+    async def _resume_purges(self, whole: list[_Whole], holds: dict[str, FoundHold], guard: Compare) -> None:
+        """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
+        sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
+        ours = {*self._backup.label.epochs, *(uid for each in holds.values() for uid in each.files)}
+        restored, found = {each.mend.uid for each in whole}, await self._left.purges()
+
+        async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
+            self._writers.add(foreign.writer(file.name))
+            # Revisions start again in a new etcd, and every backup is searched again.
+            record = replace(sealed.get(key, purge), erased=0, cleared=[], ids_file="")
+            along = [guard, PURGES.absent(key)], [PURGES.put(key, record), BLOBS.put(ids_name(key), file)]
+            if key in sealed or purge.uid not in restored:
+                await self._etcd.txn(*along)
+            elif not await PURGES.get(self._etcd, key):
+                stored = await self._data.collections.get(purge.info.collection)
+                await self._data.intake.write(stored, Write(), lambda _: ids.select([ID]), 0, "", along=along)
+
+        for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):
+            if found[key].record.uid in ours:
+                await resume(key, *found[key])

@@ -1,0 +1,37 @@
+"""An import beside the loss of the catalog."""
+
+import numpy as np
+import pytest
+
+import medoid
+from tests.operations.test_backups import back_up, lose_catalog
+
+FIRST, SECOND = np.random.default_rng(0).normal(size=(2, 100, 4)).astype("f4")
+
+
+def test_a_restore_neither_frees_a_prefix_nor_lets_an_import_end_without_its_rows(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster, backup, file = (
+        start_cluster(nodes=3, coordinators=1),
+        tmp_path / "backup.json",
+        tmp_path / "a.npy",
+    )
+    client, send = cluster.client(), medoid.Collection.send_rows
+    np.save(file, FIRST)
+    client.import_files("shares", file, id_from_path="p")
+
+    def send_and_lose(*arguments):
+        back_up(cluster, backup)
+        send(*arguments)
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", backup)
+
+    np.save(file, SECOND)
+    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="only 0 of the 100 rows"):
+        patch.setattr(medoid.Collection, "send_rows", send_and_lose)
+        client.import_files("shares", file, id_from_path="q")
+    client.import_files("shares", file, id_from_path="q")
+    assert client.collection("shares").describe().rows == 200
+    with pytest.raises(medoid.Conflict, match="another prefix"):
+        client.import_files("shares", file, id_from_path="p")
