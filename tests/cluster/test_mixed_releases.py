@@ -1,6 +1,7 @@
 """A cluster with the records that the last release leaves in an upgrade. tests/release runs the real one."""
 
 import asyncio
+import json
 import socket
 
 import numpy as np
@@ -58,9 +59,13 @@ def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster,
     job = points.submit(5, snapshot="during")
     assert job.wait().algorithm == ALGORITHM_VERSION
     assert job.keep().kept
-    with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
-        points.delete([7], purge=True)
+    for call in lambda: points.select(2, candidates_ids=[1, 2, 3]), lambda: points.delete([7], purge=True):
+        with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
+            call()
     assert points.describe().rows == 300
+    for table in "heads", "snapshots":  # which 0.1.0 must refuse after a split, and 0.2.0 must read
+        found = in_catalog(cluster, lambda store, table=table: store.scan(f"{table}/{points.info.uid}"))
+        assert {json.loads(entry.value)["format"] for entry in found} == {2}
 
     cluster.run("nodes", "remove", "laggard")
     points.delete([7], purge=True)

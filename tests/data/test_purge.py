@@ -102,11 +102,12 @@ def test_a_purge_reaches_every_file_result_backup_and_absent_node(start_cluster,
     assert not [path for path in copies(cluster, "segment") if b"overwritten" in path.read_bytes()]
     assert people.ids() == {*others, "picked"}
 
-    cluster.down()
-    cluster.wipe("etcd")
-    restored = cluster.up().run("catalog", "restore", tmp_path / "guilty.json")
-    people.points, bystanders.points = map(cluster.client().collection, ("people", "bystanders"))
-    assert (people.ids(), bystanders.ids()) == (set(others), {"picked"}), restored.stdout
+    for backup in "guilty.json", "clean.json":
+        cluster.down()
+        cluster.wipe("etcd")
+        restored = cluster.up().run("catalog", "restore", tmp_path / backup)
+        people.points, bystanders.points = map(cluster.client().collection, ("people", "bystanders"))
+        assert (people.ids(), bystanders.ids()) == (set(others), {"picked"}), restored.stdout
 
 
 def test_a_purge_of_old_data_waits_for_a_backup_that_does_not_say_whose_files_it_keeps(start_cluster):
