@@ -221,7 +221,7 @@ Lists are short only once there are some picks, so the first tenth of the picks 
 that greedy's values.
 
 **Wrong guess:** we planned on under two passes a job, and on busy cores. Tight or large clusters make lists that do not fit and are made again, and lazy
-greedy's own loop holds the interpreter's lock. Jobs took 7 to over 25 minutes on 3 to 8 cores, so many have no greedy value, and are judged by the releases alone.
+greedy's own loop holds the interpreter's lock. Jobs took 7 to over 25 minutes on 3 to 8 cores, so a third have no greedy value, and are judged by the releases alone.
 
 **A fault in the judge:** a large job's random subset is scored on a sample, and both were first drawn with seed 0. When both are over a fiftieth of
 the rows, NumPy draws them by the same shuffle, so the sample held the subset. On `tail384-k25000` chance then beat both releases, and the ratio of
