@@ -59,7 +59,7 @@ layout's digest, and the layout has the segments'. A tie is a wait.
 A backup that is being made during a purge may name the old files. Making it start again would let one team's purges starve every team's backups. Instead the purge records the revision at which the
 catalog was clean, and searches each backup that began before that, whenever its hold appears. One that cannot be searched is waited for, and never given up.
 
-A segment does not say whose it is, and two collections may well share IDs. So for the holds of 0.1.0, and for the files that are kept after a restore, the purge waits for an admin.
+A segment does not say whose it is, and two collections may well share IDs. So for the holds of 0.1.0 the purge waits for an admin. What happens after a restore is in [reading-purges.md](reading-purges.md).
 
 ## Knowing that it is done
 

@@ -6,7 +6,7 @@ from tests.data.helpers import copies
 from tests.data.stepping import Stepper
 from tests.golden import folder, kept, purged
 from tests.golden.test_stored_data import holds, reopen, rows
-from tests.operations.test_backups import lose_catalog
+from tests.operations.test_backups import back_up, lose_catalog
 
 
 def assert_result_stays(cluster, stored, fields):
@@ -16,11 +16,11 @@ def assert_result_stays(cluster, stored, fields):
     assert holds(json.loads(job.wait().to_json()), {name: recorded[name] for name in fields or recorded})
 
 
-def test_the_backup_restores_without_the_purged_row(start_cluster):
+def test_the_backup_restores_without_the_rows_of_either_purge(start_cluster):
     cluster = start_cluster(nodes=folder.NODES, coordinators=1)
     folder.load_files(cluster, purged.FOLDER)
     cluster.up().run("catalog", "restore", purged.FOLDER / "backup.json")
-    assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED}
+    assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED, purged.BEGUN}
     assert_result_stays(cluster, purged.FOLDER, None)
 
 
@@ -36,12 +36,18 @@ def test_the_second_purge_ends_and_mends_the_backup_again(start_cluster):
     assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED, purged.BEGUN}
 
 
-def test_a_backup_of_format_2_loses_only_the_purged_row(start_cluster):
+def test_a_backup_of_format_2_loses_only_the_purged_row(start_cluster, tmp_path):
     cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), kept.FOLDER)
     steward, message = Stepper(cluster), {"ids": [0], "purge": True}
     steward.take_over()
     cluster.transport().call("POST", "/v1/collections/cited/deletes", message=message)
     steward.until()
+    # A restore cannot find that release's holds, and must spare their files all the same.
+    back_up(cluster, tmp_path / "later.json")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "later.json")
+    steward.take_over()
+    steward.do("mend")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", kept.FOLDER / "backup.json")
     assert rows(cluster, "cited").keys() == set(range(1, kept.ROWS))

@@ -1,0 +1,67 @@
+# A second reading of purges, splits, imports and backups
+
+Random faults found none of the last faults in this code, so it was read again by a model that wrote none of it. The method: for each read that a later
+commit relies on, ask what ties the two, and put a pause, a crash, a second steward or a lost catalog between them. Read whole: `steward/`, `catalog/backups.py`,
+`holds.py`, `mends.py`, `jobs.py`, `coordinator/backups.py`, the path of a write from `intake.py` to `splits.py`, `imports.py`, the importer, and the end of a job.
+
+The orders within one catalog held, but for one. Nearly all that was found lies across a restore, which the design had treated as a fresh start.
+
+## Found
+
+Each has a test that failed before its fix: `tests/data/test_purge_restores.py`, `test_purge_orders.py` and `tests/client/test_import_restores.py`.
+
+| Order | What happened | Now |
+|---|---|---|
+| Back up, purge, lose the catalog before the backup is mended, restore | The rows were back, without a word. If it had been mended, the old files stayed for two more backups | The restore finds the purge's list of IDs on the nodes, and carries on |
+| Restore, purge | It could not end: the restore kept every file on the nodes, with no owner | The restore finds each backup's hold, and the purge mends them all |
+| Restore, work for a day, restore the same or an older backup, purge | The clock went back, so the day's files were above the floor. They stayed for a day, and the purge with them. Past a backup from after the first restore, for three years | The clock leaps from the latest stamp on any node |
+| Cut a restore short, purge | It was accepted, and it watches only the files of its own catalog, which the rows' are not yet | Purges are refused, and wait, until the restore ends |
+| A job is refused with a reason that quotes an ID | etcd's log kept it | The reason is a file of the job. Only replies to GET have it, since the others are recorded in etcd too |
+| Compaction reads the heads, merges other collections for 10 s, and then takes its stamp | A purge's floor did not wait for it, so it could write the rows again after the purge had noted the stray files. That needs no pause | The stamp comes before the first read. The test checks the floor, and does not play out the leak |
+| Import with a prefix, back up, restore, import other files of the same names | Backups lacked the claims, so the rows were replaced | Backups hold them |
+| An importer outlasts a restore | It finished an import whose parts the catalog had lost, and reported every row | It compares the cluster's count with its own |
+
+## After a restore
+
+| For the purge that could not end | |
+|---|---|
+| Let it delete the ownerless files | One purge would cost every other backup its rows |
+| Search those files | A segment does not say whose it is, and a backup cannot be mended without its hold |
+| Read every blob, to find the holds | There may be 168,000 results among them |
+| **Give holds a kind of their own, and a label** | Chosen. Files that no backup names now go at once. They were of no use without a catalog |
+
+That opened a leak of its own. A purge erases up to an epoch, and a later backup has epochs that the restored collection has yet to reach. My first answer was to erase every
+epoch in backups older than the purge. But a file that two layouts share is rewritten once, and a resumed purge would then have taken newer rows from the live one. So the
+restored collection goes on from the latest epoch in any label, and one bound stays right everywhere.
+
+For unfinished purges I first meant to compare stamps, to tell whether a backup came before one. That is needless: a purge is done only when no node has its list. So a list
+that is found is unfinished. If the backup has the purge's record and delete, the record's bound holds. If not, every version in the backup is older, and the delete is made again.
+
+## Ruled out
+
+| Suspicion | Why not |
+|---|---|
+| A sealer with an old head gives a purge too low a bound | The bound's commit compares the head |
+| Compaction or a seal commits a file with the rows after they were erased | Each needs its inputs still listed, by name |
+| A tombstone goes before the version under it | Segments are replaced oldest first, up to the first that is not known to be clean |
+| A split between the search and the commit | Files are replaced by name and keep their flag. A shared file is searched for all the IDs, and counted only in its own partition |
+| A frame or a kept job appears after the look | Both compare the snapshot, and a look that found the snapshot is followed by another |
+| Two stewards, or two purges, mend one backup | The commit compares the mend. The loser's is whole only while the old files are, and so while its purge is unfinished |
+| Garbage collection takes a new file that only a backup names | Holds are read after the floor |
+| A backup in the making misses a purge | Its ID has a revision from before its read |
+| A late `_retire` deletes a new snapshot | Names are not used again, and an automatic name has its epoch |
+| Task outputs on disk | They are files without a name, which go with their job |
+| A late part after an import is abandoned, or two beginnings at once | The part compares the import, and a beginning the collection |
+| A purge should reach a dropped collection of the same name | Equal IDs there may be other rows, or another team's |
+
+## Left
+
+- A list is written before its purge commits. If the request is then refused and the catalog is lost within 40 s, the restore carries it out.
+- A purge that is asked for again also takes, from backups later than the restored one, rows that were written again under its IDs.
+- A node that was away may still have the hold of a released backup. A restore keeps that backup again, with what the node has of it.
+- Two machines with one host name that import one path with one prefix at once pass for one importer with mended files.
+
+## The tests that had been changed
+
+No fault test's limits or seeds were loosened. Four things had been lost, and are back: a restore of the backup without the purged rows; the format of a split
+collection's records; that a new option waits for an upgrade; and a restore in the fault runs that does not first wait for the purges.
