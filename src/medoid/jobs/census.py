@@ -25,7 +25,7 @@ _SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows")
 _MOST_SINGLES = (
     0.75  # of the rows: with more that are alone in their groups, the column is an ID or a measure
 )
-_TASK_SECONDS = 0.1  # less is not worth a task
+_TASK_SECONDS = 0.4  # with less, tasks that share a process mostly wait for the interpreter's lock
 _USUAL_TASKS = 32  # every partition pulls from each, so there are more only if memory calls for them
 _TASK_NUMBERS = 1 << 28
 

@@ -177,7 +177,7 @@ class _Search:
             # If no row would add more than an average pick gains, no k rows gain twice as much as these.
             # But a sweep that gained much found what the start had missed, and there may be more.
             is_open &= (left < before) & ((most > average) | (left < (1 - _MUCH) * before))
-        return np.where((is_blind | is_open).repeat(k), -1, self.greedy(picks, sample, k)[0]), left
+        return np.where((is_blind | is_open).repeat(k), -1, self.greedy(picks, few, k)[0]), left
 
     def greedy(self, sites: Runs, demand: _Demand, k: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each group's k picks in turn, and the weighted loss that they leave. Earlier sites win ties."""
