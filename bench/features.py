@@ -156,12 +156,20 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select("`--exclude` 10% of the rows", ["--exclude", "many.txt"], exclude=lists["many"])
     select("`--weight`", ["--weight", "day"], weight="day")
     select("`--columns`", ["--columns", "source,day"], columns=["source", "day"])
+    select("`--columns vector`", ["--columns", "vector"], columns=["vector"])
     select("`--balance`, 365 equal groups", ["--balance", "day"], balance="day")
     select("`--balance`, 1,000 Zipf-sized groups", ["--balance", "label"], balance="label")
     select("`--stratify`, the same groups", ["--stratify", "label"], stratify="label")
     select("`--stratify`, 40 uneven groups", ["--stratify", "source"], stratify="source")
     roles = ["--represent", "day = 0", "--candidates", "day > 0"]
     select("`--represent` 0.3% of the rows", roles, represent="day = 0", candidates="day > 0")
+    roles = ["--represent-ids", "few.txt", "--candidates", "@rest"]
+    select(f"`--represent-ids` {k:,}", roles, represent_ids=lists["few"], candidates="@rest")
+    select(
+        "`--candidates-ids` 10% of the rows", ["--candidates-ids", "many.txt"], candidates_ids=lists["many"]
+    )
+    flags = ["--balance", "source", "--given", "few.txt"]
+    select(f"`--balance` with {k:,} given", flags, balance="source", given=lists["few"])
     select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")
     flags = ["--objective", "coverage", "--threshold", "auto"]
     select("`--threshold auto`", flags, objective="coverage", threshold="auto")
@@ -183,6 +191,18 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
         lambda: command(f"jobs result {jobs[0].id} --assignments all.parquet"),
         lambda: jobs[1].write_assignments("all.parquet"),
         lambda: curl(f"jobs/{jobs[2].id}/assignments", out="all.jsonl"),
+    )
+    row(
+        "other columns of a finished job",
+        lambda: command(f"jobs result {jobs[0].id} --columns vector,day --out picks.parquet"),
+        lambda: jobs[1].wait(columns=["vector", "day"]),
+        lambda: curl(f"jobs/{jobs[2].id}/result?columns=vector,day", out="result.json"),
+    )
+    row(
+        "report `--text-column`",
+        lambda: command(f"report {jobs[0].id} --text-column source"),
+        lambda: jobs[1].write_report("report.html", text_column="source"),
+        lambda: curl(f"jobs/{jobs[2].id}/report?text_column=source", out="report.html"),
     )
     row(
         "report",

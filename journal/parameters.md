@@ -23,6 +23,28 @@ that k random picks really cover at `--threshold auto`, where the aim is a half:
 
 Measuring 32,256 rows was no better (0.45 to 0.59) and took 0.36 s at 768 dimensions.
 
+## `auto` moves into the job
+
+That choice was wrong. Under a filter that kept one tight source, the first pick covered everything. Under quotas the nearest of k picks was in another
+group, and after many given points nothing was left to gain. So a sweep now samples the job's own rows before round 1, as the search for given points does.
+It costs an exchange of about 9,000 rows. The record keeps `auto`, and the result has the number.
+
+A target showed a second fault: if most candidates are far from it, random ones are far worse than any real pick. A random pick is now the candidate nearest
+to a random row of the target.
+
+With 600 near copies of one row among 1,000, the median distance was that between the copies, and all 11 picks were copies.
+
+| option | |
+|---|---|
+| leave out pairs below a fixed distance | no distance suits every scale (not built) |
+| the mean in place of the median | still follows the share of copies, and one outlier moves it (not built) |
+| draw the picks as k-means++ does | changes the number for all ordinary data (not built) |
+| leave out points 32 times nearer than the furthest tenth; if they are most, measure again without them | built. With tight topics it ended at the spread of the last topic left, and `coverage` found 6 of 10 |
+| **the same, but never below the spread of what was left out** | 9 or 10 of 10 topics in most cases and 7 at worst, with up to 88% copies blurred by up to 0.1 |
+
+With 98% copies blurred by 0.01 or more, it still takes them for the data: they cannot be told from data with a few far outliers. On the corpus, random picks
+cover 0.51 to 0.55 of the points for k from 10 to 20,000, with and without quotas. On a circle they cover 0.7 to 0.8, since near neighbours there pass for copies.
+
 ## Refusing a default
 
 The spacing could predict a bad default before the job runs. But it cannot see a filter, or the few dense clusters that make a threshold of 0.9 useful on data where

@@ -63,6 +63,48 @@ Gap closed against a job for each group, on slices of the corpus with 32 dimensi
 - Groups with a target had a root's search each: 62 CPU s at 2M rows and 73 groups, against 11 without quotas. In the one call they take 2.0.
 - A trap: a C++ `float` parameter made nanobind try its conversions, and so pass float32 codes to the int8 overload. Cosine's 2.0 needed none, and hid it.
 
+## The search moves to Python
+
+`few.cpp` (at 8bbf326) had its own greedy, sampler and 14 numbers, which no Python test or reader saw. Its steps are now in `tree/few.py`, over two
+kernels that take all groups at once: each point's nearest sites, and the loss that each site would leave. The native code went from 385 lines to 147,
+and the Python from 89 to 440, so the whole is longer. Of 21 named numbers 12 remain.
+
+The difficulty is recentring. The C++ moved one pick at a time, which in Python is a dozen calls for each of up to 64 picks, in each of several rounds.
+Gain over random against the C++, on 45 shapes (5 kinds of data, 20 to 100,000 rows, k from 1 to 60), and CPU time on a busy machine:
+
+| picks move | judged on | mean | worst | time |
+|---|---|---|---|---|
+| in 4 turns | rows that have the pick among their 4 nearest | 0.964 | 0.70 | 0.9 |
+| in 4 turns | among their 16 nearest | 0.991 | 0.91 | 1.1 |
+| in 2 turns | all rows | 0.974 | 0.71 | 0.9 |
+| in 4 turns | all rows | 0.992 | 0.88 | 0.9 |
+| in 8 turns | all rows | 0.996 | 0.92 | 1.0 |
+| in 16 turns, with the sweep's newcomers as options | all rows | 0.998 | 0.96 | 1.0 |
+| the same, with a start on twice the rows | all rows | 1.000 | 0.96 | 1.6 on whole jobs |
+
+The worst shape is always noise. Built: 8 turns, the newcomers, and the smaller start. On 18 whole jobs with 10 to 10,000 groups (1M x 64 and 400,000 x 384)
+it gains 0.997 to 1.003 of what 0.2.0 does. On 4 threads it took 0.6 to 1.1 times the CPU time and 0.6 to 1.5 times as long, in one run on a busy machine, where
+the same job's time varied by a third.
+
+- A wrong guess: that a pick's new place matters only to the rows around it. In many dimensions a good site takes a few rows from every cell.
+- Adding the best newcomer and dropping the least missed pick was a mechanism of its own, and no better than offering the newcomers to each pick.
+- CPU time hid the interpreter's lock again. A task makes thousands of NumPy calls however few groups it has, so with 100 groups in 32 tasks on 4 threads
+  the root took 4.4 s against 2.2. In 10 tasks it takes 2.4 s, so tasks are now four times as large. About 30% of a task is NumPy on one thread, so
+  on many cores a small job should still take longer than it did. That was not measured.
+
+## Requests with no meaningful answer
+
+`--balance source` with a target from a source of its own scored 0, since a pick serves only its own group.
+
+| option | why or why not |
+|---|---|
+| every group covers the whole target by itself | groups repeat each other's picks, and scoring needs a group that meets all others |
+| one greedy over all groups, within their quotas | the right answer, but a further route |
+| **refuse, and name the way that works** | a job for each group with the earlier picks given is that greedy, group by group |
+
+A k below the number of groups is not refused, as "at most one pick from each video" is a fair request. The seed breaks the ties, and a warning counts
+the groups that went without. Warnings are worked out when a result is read, so one function serves every interface, and stored results too.
+
 ## Targets
 
 Every leaf runs greedy for one shared sample, which is what the proof asks for: an objective that does not depend on where the candidates went.
