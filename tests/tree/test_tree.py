@@ -11,7 +11,7 @@ import medoid
 from bench import check
 from bench.corpus import Corpus
 from medoid.errors import BadRequest, Error
-from medoid.jobs import picking, plan, tree_tasks
+from medoid.jobs import plan
 from medoid.jobs.tasks import Inputs
 from medoid.kernels._native import KERNELS
 from medoid.tree import sizes

@@ -5,128 +5,128 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from medoid.greedy.budget import Care
-from medoid.greedy.demand import Residual
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, scramble, spread
+from medoid.kernels.search import Probes
 
-_PAIRS_PER_MEAN = 300  # what adding a row to a mean costs
-_TRIAL_ROWS = 257
-_TRIAL_HUBS = 512
-_TRIAL_POINTS = 8192
-_FAR = 1e38
+_MOST_CELLS = 4096
+_MOST_VISITS = 64
+_TRAINING_ROWS, _ROUNDS = 24, 3
 _CROWDED = 16  # times the mean size
-_ALWAYS_CROWDED = 1 << 15
+_TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 512, 4096, 32
 
 
 @dataclass(frozen=True)
-class Cells:
-    centres: Codes
-    cell: np.ndarray
-    """The cell of each site. Copies of an earlier site in a crowded cell are put past the last cell."""
-    sites: Codes
+class Search:
+    """Searches for some points, each of which meets the sites of its nearest cells. With no cells, all."""
+
+    points: Codes
+    threads: int
+    centres: Codes | None = None
+    visited: np.ndarray | None = None
 
     @staticmethod
-    def of(sites: Codes, count: int, threads: int, pairs: float = 0) -> "Cells":
-        """At most `count` cells, by k-means on a sample: the more `pairs` they serve, the more care."""
-        count = min(count, TUNING.most_cells)
-        work = min(max(int(TUNING.training_share * pairs / (count * (count + _PAIRS_PER_MEAN))), 72), 512)
-        rounds = math.isqrt(work // 8)
-        rows = spread(np.arange(len(sites)), count * (work // rounds))
-        sample = sites[rows[np.argsort(scramble(rows))]]
-        centres = k_means(sample, sample[:count], rounds, None, threads)
-        cell, _ = search.nearest(sites, centres, threads)
-        crowd = np.flatnonzero(np.bincount(cell)[cell] > min(_CROWDED * len(sites) // count, _ALWAYS_CROWDED))
-        cell[np.delete(crowd, _first_copies(sites[crowd]))] = len(centres)
-        return Cells(centres, cell, sites)
+    def of(points: Codes, sites: Codes, pairs: float, threads: int, radius: float = 0) -> "Search":
+        """One that takes about so many distances for these sites, the making of the cells included.
 
-    def order(self) -> np.ndarray:
-        """The sites by cell, without the copies."""
-        cells = len(self.centres)
-        return search.sort_by_cell(self.cell, cells)[: np.count_nonzero(self.cell < cells)]
-
-    def probes(
-        self, residual: Residual, share: float, leeway: float, threads: int = 1, care: Care | None = None
-    ) -> search.Probes:
-        """Sends the rows to their nearest cells, so that on average each meets `share` of the sites.
-
-        A row looks past its nearest cell in proportion to the distance of its present pick, and a little
-        further if it is heavy. One deep in a cluster visits few cells, and leaves more for one between many.
-        None meets more than `leeway` times the share.
+        It takes more if most pairs at the squared distance `radius` would not meet otherwise.
         """
-        if care is not None:
-            share = max(share, meeting_share(self.sites, self.centres, None, care))
-            leeway = max(leeway, TUNING.leeway)
-        is_open = residual.limit > 0
-        reach = residual.objective.distance_at(residual.loss) * np.sqrt(np.sqrt(np.sqrt(residual.weight)))
-        rows = spread(np.flatnonzero(is_open & (reach > 0)), _TRIAL_ROWS)
-        distance = search.distances(residual.codes[rows], self.centres)
-        budget = int(min(share, 1) * len(self.cell))
-        most = int(leeway * budget)
-        # The bits of a distance sort as it does, and plain sorts are several times faster than stable ones.
-        keys = np.sort(distance.view(np.int32).astype(np.int64) << 32 | np.arange(len(self.centres)), axis=1)
-        distance = (keys >> 32).astype(np.int32).view(np.float32)
-        size = search.cell_sizes(self.cell, len(self.centres), most)[keys & 0xFFFFFFFF]
-        row, place = np.nonzero(size.cumsum(axis=1) <= most)
-        size = size[row, place]
-        excess = (distance[row, place] - distance[row, 0]) / reach[rows[row]].astype(np.float64)
-        order = np.argsort(excess)
-        within = int(size[order].cumsum().searchsorted(budget * len(rows), "right"))
-        factor = excess[order[min(within, len(order) - 1)]] if len(order) else np.float64(0)
-        margin = np.where(is_open, _FAR if share >= 1 else np.minimum(factor * reach, _FAR), -np.inf)
-        return search.probes(residual.codes, self.centres, self.cell, margin, most, threads)
+        share = pairs / max(len(points) * len(sites), 1)
+        if share >= TUNING.dense_share:
+            return Search(points, threads)
+        for_cells = pairs * TUNING.cell_share
+        affordable = min(for_cells / (len(points) + len(sites) + 1), math.sqrt(for_cells / 128), _MOST_CELLS)
+        count = int(min(affordable, len(sites) / TUNING.cell_size, TUNING.visits / max(share, 1e-9))) + 1
+        while share < TUNING.dense_share and count > 1:
+            centres = k_means(sites, count, threads)
+            visits = max(round(share * len(centres) * (1 - TUNING.cell_share)), 1)
+            if radius:
+                from_hubs, from_spokes = (search.distances(each, centres) for each in spokes(sites, radius))
+                home = from_spokes[np.arange(len(from_hubs)), from_hubs.argmin(axis=1), None]
+                visits = max(visits, 1 + int(enough((from_spokes < home).sum(axis=1))))
+                share = max(share, visits / len(centres))
+            if visits <= _MOST_VISITS and share < TUNING.dense_share:
+                visited = search.top(points, centres, visits, threads)[0]
+                return Search(points, threads, centres, visited.astype(np.int16))
+            count = min(count // 2, int(_MOST_VISITS / share / 2))
+        return Search(points, threads)
+
+    def probes(self, sites: Codes) -> Probes | None:
+        if (
+            self.centres is None
+            or self.visited is None
+            or len(sites) < TUNING.cell_size * self.visited.shape[1]
+        ):
+            return None
+        cells, is_same = len(self.centres), sites is self.points
+        cell = self.visited[:, 0].copy() if is_same else search.nearest(sites, self.centres, self.threads)[0]
+        # No cell can part copies of one point, and one of them does for all.
+        crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED * (len(sites) // cells + 1))
+        cell[np.delete(crowd, _first_copies(sites[crowd]))] = cells
+        return Probes(cells, cell, self.visited)
+
+    def top(self, sites: Codes, count: int) -> tuple[np.ndarray, np.ndarray]:
+        return search.top(self.points, sites, count, self.threads, self.probes(sites))
 
 
-def meeting_share(points: Codes, centres: Codes, group: np.ndarray | None, care: Care) -> float:
-    """The share of the points that a row must meet, by visiting the cells nearest to it, to meet its hub.
-
-    It is tried on made-up spokes around some of the points. A row may visit whole groups of cells, each a
-    run.
-    """
-    if _lie_on_clumps(centres, points, care):
-        return 1.0
-    hubs, *others = (
-        points[scramble(np.arange(_TRIAL_HUBS), salt) % np.uint64(len(points))] for salt in range(3)
-    )
-    across = others[0].floats() - others[1].floats()
-    lengths = np.square(across, dtype=np.float64).cumsum(axis=1)[:, -1]
-    # A spoke lies as a second draw from the data would, if it were tied to its hub by this correlation.
-    tie = 1 - care.radius / max(float(np.sort(lengths)[len(lengths) * 3 // 4]), 1e-30)
-    if tie <= 0:
-        return 1.0
-    middle = hubs.means(np.zeros(len(hubs), np.int32), 1).floats()
-    spokes = (
-        middle
-        + np.float32(tie) * (hubs.floats() - middle)
-        + np.float32(math.sqrt((1 - tie * tie) / 2)) * across
-    )
-    starts = np.arange(len(centres)) if group is None else np.unique(group, return_index=True)[1]
-    from_hub, from_spoke = (
-        np.minimum.reduceat(search.distances(rows, centres), starts, axis=1)
-        for rows in (hubs, hubs.like(spokes))
-    )
-    home, excess = from_hub.argmin(axis=1), from_spoke - from_spoke.min(axis=1, keepdims=True)
-    margin = np.sort(excess[np.arange(len(home)), home])[int(care.recall * (len(home) - 1))]
-    return np.count_nonzero(excess <= margin) / excess.size
+def near(points: Codes, sites: Codes, pairs: float, threads: int) -> tuple[np.ndarray, np.ndarray]:
+    """Each point's nearest site and its squared distance, as far as so many distances tell."""
+    index, distance = Search.of(points, sites, pairs, threads).top(sites, 1)
+    index, distance, lost = index[:, 0], distance[:, 0], np.flatnonzero(index < 0)
+    index[lost], distance[lost] = search.nearest(points[lost], sites, threads)
+    return index, distance
 
 
-def k_means(points: Codes, centres: Codes, rounds: int, weight: np.ndarray | None, threads: int) -> Codes:
-    """The centres after some of Lloyd's rounds, less any that are left without a point."""
-    for _ in range(rounds):
-        centres = points.means(search.nearest(points, centres, threads)[0], len(centres), weight, threads)
+def k_means(points: Codes, count: int, threads: int) -> Codes:
+    """At most `count` centres, fitted to a sample."""
+    rows = spread(np.arange(len(points)), count * _TRAINING_ROWS)
+    sample = points[rows[np.argsort(scramble(rows))]]
+    centres = sample[:count]
+    for _ in range(_ROUNDS):
+        centres = recentred(sample, *search.nearest(sample, centres, threads), threads)
     return centres
 
 
-def _lie_on_clumps(centres: Codes, points: Codes, care: Care) -> bool:
-    """Whether clumps of near copies have cells of their own, and are a good part of what picks earn.
+def recentred(points: Codes, cell: np.ndarray, distance: np.ndarray, threads: int) -> Codes:
+    """The centres of the cells that hold any point. `distance` is to the last centres.
 
-    No margin then holds. A clump's rows never leave its cell, and no others come to a hub that lies in it.
+    A mean of far-flung rows lies near the middle of all, and would draw every row that has no good cell. So
+    each is moved back out, to where its rows lie.
     """
-    if care.rows > TUNING.clump_rows_per_cell * len(centres):
-        return False
-    distance = search.nearest(points[spread(np.arange(len(points)), _TRIAL_POINTS)], centres)[1]
-    return int(np.count_nonzero(distance < care.radius / 4)) > care.earned / 4 * len(distance)
+    sizes = np.bincount(cell)
+    means, used = points.means(cell, len(sizes), None, threads), sizes > 0
+    middle = means.means(np.zeros(len(means), np.int32), 1, sizes[used])
+    variance = np.bincount(cell, distance)[used] / (2 * sizes[used])
+    stretch = np.sqrt(1 + variance / (search.distances(means, middle)[:, 0] + variance / 16 + 1e-38))
+    return means.like(
+        middle.floats() + (means.floats() - middle.floats()) * stretch.astype(np.float32)[:, None]
+    )
+
+
+def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
+    """Some of the points as hubs, and a made-up spoke at that squared distance from each.
+
+    A spoke lies as a neighbour would, if it were tied to the hub more closely. The neighbours are those just
+    past the radius, so each part of the data gives its own spread.
+    """
+    hubs, others = (
+        points[scramble(np.arange(count), count) % np.uint64(len(points))]
+        for count in (_TRIAL_HUBS, _TRIAL_POINTS)
+    )
+    distance = search.distances(hubs, others)
+    nearest = np.where(distance > radius, distance, np.inf).argsort(axis=1, kind="stable")[:, :_NEIGHBOURS]
+    typical = np.maximum(np.take_along_axis(distance, nearest, 1)[:, _NEIGHBOURS // 2], radius)
+    tie = (1 - np.float32(radius) / typical)[:, None]
+    middle = others[nearest.ravel()].means(np.arange(len(hubs)).repeat(_NEIGHBOURS), len(hubs)).floats()
+    across = others[nearest[:, -1]].floats() - others[nearest[:, _NEIGHBOURS // 2]].floats()
+    return hubs, hubs.like(middle + tie * (hubs.floats() - middle) + np.sqrt((1 - tie * tie) / 2) * across)
+
+
+def enough(needs: np.ndarray) -> float:
+    """What meets most of the needs that are not zero. Spokes that stay at home may all be of one easy kind."""
+    needs = np.sort(needs[needs > 0])
+    return needs[int(TUNING.recall * (len(needs) - 1))] if len(needs) else 0
 
 
 def _first_copies(codes: Codes) -> np.ndarray:

@@ -1,82 +1,124 @@
-"""All k picks from one graph, for a caller that wants the best whole set.
+"""All k picks from one graph.
 
-Greedy's early picks need dense graphs, and swaps then move most of them. So this starts near the end: each
-row gets a *ceiling*, the loss at its third nearest of k arbitrary sites, which the picks will nearly always
-beat. Few pairs lie below it. Greedy and swaps run on those, as if every row were already served so well.
+Plain greedy's early picks need dense graphs, and swaps then move most of them. So this starts near the end:
+each row has a *ceiling*, a loss that the picks will nearly always beat, and few pairs lie below it. A ceiling
+is only a promise, and a tight cluster may seem served with no pick at all. So the picks are checked.
 """
 
 from dataclasses import replace
 
 import numpy as np
 
-from medoid.greedy.budget import Budget
-from medoid.greedy.cells import Cells
-from medoid.greedy.demand import Residual, with_certain
-from medoid.greedy.sparse import Graph, Picks, gain_graph, lazy_greedy, ranked, swapped
+from medoid.greedy.cells import Search, near
+from medoid.greedy.demand import Demand
+from medoid.greedy.graph import ROUGH, Graph, Picks
+from medoid.greedy.shortlist import Effort, nearest_candidates, sampled_graph
 from medoid.greedy.tuning import TUNING
-from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread
 
-_LEAST_LOSS = 1e-20  # a row with none would visit no cell, and have no edges when its ceiling is raised
+_CHECKS = 3
+_LLOYD_ROUNDS = 2
+_MOST_EDGES = 1 << 26
 
 
-def settle(
-    sites: Codes,
-    rank: np.ndarray,
-    own_rows: np.ndarray | None,
-    residual: Residual,
-    budget: Budget,
-    threads: int,
-) -> Picks | None:
-    """Up to k picks. None if the ceilings mislead, or too many pairs lie below them."""
-    rows, times = residual.urn.draw(budget.sample(budget.k))
-    if own_rows is not None:
-        rows, times = with_certain(rows, times, own_rows[residual.at_stake[own_rows] > 0])
-    is_whole = len(rows) == residual.urn.count > TUNING.nearly_all * len(residual)
-    sample = residual if is_whole else residual.take(rows, times)
-    capped, graph = _below_ceilings(sites, sample, budget, threads)
-    if graph is None:
-        return None
-    index = lazy_greedy(graph, capped, budget.k, rank, hasty=True, owners=False, threads=threads).index
-    index = np.append(index, np.setdiff1d(np.arange(len(sites)), index, True)[: budget.k - len(index)])
-    for _ in range(TUNING.settling_rounds):
-        index = swapped(graph, capped, index, TUNING.settled_passes, threads)
-        picks = ranked(graph, capped, index, rank, threads)
-        if not len(picks.index):
-            return None
-        # A row that no pick reaches was promised its ceiling. Next time it starts from what it really gets.
-        missed = np.flatnonzero(picks.owner < 0)
-        true, picks.owner[missed] = sample.take(missed).served(sites[picks.index], threads)
-        picks.loss[missed] = true.loss
-        unpaid = _total(true.weight * np.maximum(true.loss - capped.loss[missed], 0))
-        if unpaid <= TUNING.unpaid_share * min(_total(picks.gain), _total(sample.weight * picks.loss)):
-            break
-        capped = replace(capped, loss=np.maximum(capped.loss, picks.loss))
-    else:
-        return None
-    if not is_whole:
-        after, owner = residual.served(sites[picks.index], threads)
-        picks = replace(picks, owner=owner, loss=after.loss)
-    gained = _total(residual.weight * (residual.loss - picks.loss))
-    return replace(picks, gain=picks.gain * (gained / _total(picks.gain)))
+def by_greedy(
+    candidates: Codes, pool: np.ndarray, demand: Demand, k: int, effort: Effort
+) -> tuple[np.ndarray, np.ndarray]:
+    """Up to k of the pool, and some two rivals for the place of each."""
+    rows, graph = _below_ceilings(candidates, pool, demand, spread(pool, k), effort, 0)
+    assert rows.floor is not None
+    rivals = graph.copy().greedy(rows.weight, rows.floor, 2 * k, effort.threads, ROUGH, 1 / 2).index
+    picks = graph.greedy(rows.weight, rows.floor, k, effort.threads)
+    return checked(candidates, replace(picks, index=pool[picks.index]), k, missed(rows, picks), effort), pool[
+        rivals
+    ]
+
+
+def by_swaps(
+    candidates: Codes,
+    pool: np.ndarray,
+    demand: Demand,
+    start: np.ndarray,
+    k: int,
+    effort: Effort,
+    radius: float,
+) -> np.ndarray:
+    """Up to k of the pool, which is in order, and no worse than `start`. Pairs within `radius` must meet."""
+    rows, graph = _below_ceilings(candidates, pool, demand, start, effort, radius)
+    assert rows.floor is not None
+    picks = swapped(graph, rows.weight, rows.floor, pool.searchsorted(start), k, effort.threads)
+    return checked(candidates, replace(picks, index=pool[picks.index]), k, missed(rows, picks), effort)
 
 
 def _below_ceilings(
-    sites: Codes, sample: Residual, budget: Budget, threads: int
-) -> tuple[Residual, Graph | None]:
-    """The rows at their ceilings, and the edges. Those at a ceiling count too, for when it is raised."""
-    rough = sites[spread(np.arange(len(sites)), budget.k)]
-    distance = search.top(sample.codes, rough, TUNING.ceiling_depth, threads)[1][:, -1]
-    capped = replace(sample, loss=np.minimum(sample.loss, sample.objective.loss(distance).clip(_LEAST_LOSS)))
-    limit = np.minimum(np.nextafter(distance, np.inf), sample.limit)
-    probes, pairs = None, budget.settled_pairs_per_row
-    if pairs < TUNING.dense_share * len(sites):
-        cells = Cells.of(sites, len(sites) // TUNING.settled_sites_per_cell + 1, threads, pairs * len(sample))
-        probes = cells.probes(capped, pairs / len(sites), TUNING.leeway, threads)
-    room = TUNING.settled_room * TUNING.ceiling_depth * (len(sites) // budget.k + 1) * len(sample)
-    return capped, gain_graph(sites, capped, room, probes, threads, limit)
+    candidates: Codes, pool: np.ndarray, demand: Demand, rough: np.ndarray, effort: Effort, radius: float
+) -> tuple[Demand, Graph]:
+    """The rows, with their ceilings among the `rough` picks as floors, and the pool's edges up to those.
+
+    Rows that have too many edges give way to a sample.
+    """
+    room = min(4 * TUNING.depth * (len(pool) // len(rough) + 1) * len(demand), _MOST_EDGES) + len(pool)
+    while True:
+        search = Search.of(demand.codes, candidates[pool], effort.pairs, effort.threads, radius)
+        capped = demand.capped(search.top(candidates[rough], TUNING.depth)[1][:, -1])
+        if graph := Graph.of(candidates, pool, capped, capped.limit, room, search, is_sharp=True):
+            return replace(demand, floor=capped.loss), graph
+        demand = demand.take(*demand.urn.draw(len(demand) // 2, effort.salt))
 
 
-def _total(values: np.ndarray) -> float:
-    """Added in order, which gives the same bits on any CPU."""
-    return float(values.cumsum(dtype=np.float64)[-1:].sum())
+def missed(rows: Demand, picks: Picks) -> Demand:
+    """Those of the rows that are still at their floors."""
+    return rows.take(np.flatnonzero((picks.loss >= rows.floor) & (rows.at_stake > 0)))
+
+
+def swapped(
+    graph: Graph, weight: np.ndarray, loss: np.ndarray, start: np.ndarray, k: int, threads: int
+) -> Picks:
+    """The picks after swaps, in greedy's order. One that is left with no gain is dropped."""
+    start = np.append(start, np.delete(np.arange(len(graph.begin)), start)[: k - len(start)])
+    index = graph.swapped(weight, loss, start, TUNING.swap_passes, threads)
+    picks = graph.only(index).greedy(weight, loss, len(index), threads)
+    return replace(picks, index=index[picks.index])
+
+
+def rescuers(candidates: Codes, rows: Demand, picks: np.ndarray, count: int, effort: Effort) -> Picks:
+    """Up to `count` more picks, for what the picks leave the rows above their floors."""
+    if len(picks):
+        rows = rows.capped(near(rows.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
+    drawn = rows.urn.draw(count, effort.salt)[0]
+    sites = np.setdiff1d(nearest_candidates(candidates, rows, drawn, effort.times(1 / 8)), picks)
+    if not len(sites):
+        return Picks(sites, np.empty(0), rows.loss)
+    rows, graph = sampled_graph(candidates, sites, rows, effort.times(1 / 4))
+    found = graph.greedy(rows.weight, rows.loss, count, effort.threads)
+    return replace(found, index=sites[found.index])
+
+
+def checked(candidates: Codes, picks: Picks, k: int, rows: Demand, effort: Effort) -> np.ndarray:
+    """Up to k picks. The last make way for any that gain more by serving `rows` down to their floors."""
+    rescued, gains = picks.index[:0], np.append(picks.gain, np.zeros(k))
+    for _ in range(_CHECKS):
+        if not (room := k - len(rescued)):
+            break
+        more = rescuers(candidates, rows, np.append(rescued, picks.index[:room]), room, effort)
+        is_better = np.logical_and.accumulate(more.gain > gains[:room][::-1][: len(more.gain)])
+        rescued = np.append(rescued, more.index[is_better])
+        # Only a pick that has made way can have left more rows unserved.
+        if not is_better.any() or len(picks.index) + len(rescued) <= k:
+            break
+    return np.append(rescued, picks.index[~np.isin(picks.index, rescued)])[:k]
+
+
+def central(candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effort) -> np.ndarray:
+    """The candidates nearest to where k-means takes the picks. A mean draws on all of a cluster's rows."""
+    centres = candidates[picks]
+    search = Search.of(demand.codes, centres, effort.pairs / 8, effort.threads)
+    for _ in range(_LLOYD_ROUNDS):
+        owner = search.top(centres, 1)[0][:, 0]
+        centres = demand.codes.means(
+            np.maximum(owner, 0), len(centres), demand.weight * (owner >= 0), effort.threads
+        )
+    found = Search.of(centres, candidates, effort.pairs / 4, effort.threads).top(candidates, TUNING.central)[
+        0
+    ]
+    return found[found >= 0]

@@ -1,131 +1,120 @@
 """Draws up a shortlist: the candidates that greedy is likely to want, without a graph of them all.
 
-A scaffold of rough picks covers the demand about as closely as the real ones will. Few pairs can beat it,
-and the candidates that gain most over it are those that would serve well in the end.
+The demand is first served about as well as it will be in the end, by *stand-ins* for the final picks. Few
+pairs can beat those, and the candidates that gain most over them are the ones that would serve well in the end.
 """
+
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from medoid.greedy.budget import Budget
-from medoid.greedy.cells import Cells
-from medoid.greedy.demand import Residual
-from medoid.greedy.sparse import gain_graph, lazy_greedy
+from medoid.greedy.cells import Search, near
+from medoid.greedy.demand import Demand
+from medoid.greedy.graph import ROUGH, Graph
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread
-from medoid.kernels.threads import map_in_threads
 
-_BATCH = 4096
-_BATCH_ROOM = 1 << 22
+_HUB_EDGES = 1 << 25
 
 
-def needs_census(candidates: Codes, residual: Residual, budget: Budget, threads: int) -> bool:
-    """Whether, under a threshold, candidates differ by so little that a sample's noise would hide it."""
-    if residual.objective.smooth or not budget.census_edges:
-        return False
-    some = candidates[spread(np.arange(len(candidates)), TUNING.census_trial)]
-    room = budget.census_edges * len(some) // len(candidates)
-    if (pairs := search.pairs(residual.codes, some, residual.limit, room, None, threads)) is None:
-        return False
-    counts = pairs.end - pairs.begin
-    total = int(counts.sum())
-    scatter = int((counts * counts).sum()) - total * total / len(some)
-    return scatter * min(1, budget.shortlist_rows / residual.urn.count) < TUNING.least_signal * total
+@dataclass(frozen=True)
+class Effort:
+    pairs: float
+    """The distances that one search takes."""
+    salt: int
+    threads: int
+
+    @property
+    def edges(self) -> float:
+        return self.pairs / TUNING.pairs_per_edge
+
+    def at_least(self, pairs: float) -> "Effort":
+        return replace(self, pairs=max(self.pairs, pairs))
+
+    def times(self, factor: float) -> "Effort":
+        return replace(self, pairs=self.pairs * factor)
 
 
-def shortlist(
-    candidates: Codes, rank: np.ndarray, residual: Residual, budget: Budget, threads: int
+def stand_ins(
+    candidates: Codes, demand: Demand, count: int, rows: int, effort: Effort
+) -> tuple[np.ndarray, Demand]:
+    """Candidates drawn where the loss is, as k-means++ does but many at a time, and the demand that they leave.
+
+    That demand may be a sample of `rows` rows or more.
+    """
+    found, pairs = [np.empty(0, np.int32)], effort.pairs / 8
+    for size in np.diff([0, count // 256, count // 32, count // 4, count]).tolist():
+        if size and demand.urn.count:
+            demand = demand.drawn(max(rows, int(pairs / size / 2)), effort.salt + len(found))
+            drawn = demand.urn.draw(size, effort.salt + len(found))[0]
+            found.append(np.unique(nearest_candidates(candidates, demand, drawn, effort.times(1 / 8))))
+            distance = near(demand.codes, candidates[found[-1]], pairs, effort.threads)[1]
+            demand = demand.capped(distance)
+    return np.concatenate(found), demand
+
+
+def nearest_candidates(candidates: Codes, demand: Demand, rows: np.ndarray, effort: Effort) -> np.ndarray:
+    sites = demand.own[rows]
+    if (lacking := sites < 0).any():
+        sites[lacking] = near(demand.codes[rows[lacking]], candidates, effort.pairs, effort.threads)[0]
+    return sites
+
+
+def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort: Effort) -> np.ndarray:
+    """Up to `count` rivals for so many places, best first.
+
+    Greedy runs on as large a sample as its edges allow. If that is too small to rank so many, it only cuts
+    the candidates, and runs again.
+    """
+    sites = np.arange(len(candidates), dtype=np.int32)
+    while len(sites) and demand.urn.count:
+        sample, graph = sampled_graph(candidates, sites, demand, effort)
+        kept = len(sites) // TUNING.cut
+        if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
+            kept = count
+        step = min(max(places / kept, TUNING.least_step), len(sample) / (4 * kept), 1)
+        index = graph.greedy(sample.weight, sample.loss, kept, effort.threads, ROUGH, step).index
+        if kept == count or len(index) <= count:
+            return sites[index]
+        sites = np.sort(sites[index])
+    return sites[:0]
+
+
+def hubs(
+    candidates: Codes, demand: Demand, picks: np.ndarray, hub: float, radius: float, effort: Effort
 ) -> np.ndarray:
-    """The numbers of the scaffold's picks and of the candidates that gain most over it, in order."""
-    if budget.census:
-        own = np.full(len(candidates), -1), np.zeros(len(candidates))
-        return np.sort(_best(candidates, rank, own, residual, budget, threads))
-    paired = budget.is_paired
-    scaffold: list[np.ndarray] = []
-
-    def scaffolded(residual: Residual, rows: np.ndarray, share: float) -> Residual:
-        """Draws picks where the loss is, as k-means++ does, but many at a time."""
-        drawn, _ = residual.urn.draw(int(budget.scaffold * share) + 1, len(scaffold))
-        scaffold.append(
-            rows[drawn] if paired else search.nearest(residual.codes[drawn], candidates, threads)[0]
-        )
-        return residual.served(candidates[scaffold[-1]], threads)[0]
-
-    for share in (1 / 32, 1 / 8):
-        residual = scaffolded(residual, np.arange(len(residual)), share)
-    rows, times = residual.urn.draw(budget.shortlist_rows, 0)
-    if residual.edges(candidates, rows) < TUNING.scarce_edges * len(candidates):
-        # A sample would show most candidates nothing at all, and small clusters would go unseen.
-        rows, times = residual.urn.draw(len(residual))
-    sample = scaffolded(residual.take(rows, times), rows, 7 / 8)
-    kept, more_times = sample.draw_within(candidates, len(sample), budget.shortlist_edges, 0)
-    sample, rows, times = sample.take(kept, more_times), rows[kept], times[kept] * more_times
-
-    own_row, bonus = np.full(len(candidates), -1), np.zeros(len(candidates))
-    if paired and budget.settles:
-        # Outliers would fill the list for the sake of their own rows, and no more than k can be picked.
-        own_row[rows] = np.arange(len(rows))
-        scaffold.append(rows[np.argsort(-sample.at_stake / times, kind="stable")[: budget.k]])
-    elif paired and (times > 1).any():
-        # A sampled edge to a candidate's own row would dwarf its others, so its true gain stands in.
-        own_loss = residual.objective.loss(search.row_distances(candidates, residual.codes))
-        bonus += residual.weight * np.maximum(residual.loss - own_loss, 0)
-        own_row[rows] = np.arange(len(rows))
-    best = _best(candidates, rank, (own_row, bonus), sample, budget, threads) if len(sample) else rows
-    return np.unique(np.concatenate([best, *scaffold]))
+    """The candidates that a sample does not show to add less than `hub` to the picks, from rows within `radius`."""
+    rows = int(min(TUNING.rows_per_hub * demand.left / hub + 1, len(demand)))
+    sample, sites = demand.drawn(rows, effort.salt), np.arange(len(candidates))
+    if len(picks):
+        sample = sample.capped(near(sample.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
+    # Every candidate has a row of its own, so that is no sign of a hub.
+    sample = replace(sample, own_weight=np.zeros(len(sample), np.float32))
+    sample, graph = sampled_graph(candidates, sites, sample, effort, radius)
+    # A hub must not lose its few rows to one lucky neighbour, so each place gets two rivals.
+    price = TUNING.price * hub
+    return graph.greedy(sample.weight, sample.loss, len(sites), effort.threads, ROUGH, 1 / 2, price).index
 
 
-def _best(
-    candidates: Codes,
-    rank: np.ndarray,
-    own: tuple[np.ndarray, np.ndarray],
-    sample: Residual,
-    budget: Budget,
-    threads: int,
-) -> np.ndarray:
-    count = budget.shortlist
-    # Each row visits a whole cell at least, so many rows need small cells.
-    most = max(budget.shortlist_cells, 4 * len(sample) * len(candidates) // budget.shortlist_pairs)
-    most = min(most, len(candidates) // TUNING.shortlist_sites_per_cell + 1)
-    cells = Cells.of(candidates, most, threads, budget.shortlist_pairs * budget.census)
-    order = cells.order()
-    leeway = TUNING.census_leeway if budget.census else TUNING.shortlist_leeway
-    probes = cells.probes(
-        sample, budget.shortlist_pairs / (len(candidates) * len(sample)), leeway, threads, budget.care
-    )
-
-    size, room, batch_threads = _BATCH, _BATCH_ROOM, 1
-    if budget.settles:
-        # A smaller sample's graph can be taken whole, so that no two batches list rivals for one place.
-        size, room, batch_threads = len(order) + 1, 2 * budget.shortlist_edges, threads
-
-    def marginal_gains(batch: np.ndarray) -> list[tuple[np.ndarray, np.ndarray]]:
-        # The highest gains alone would all lie in a few dense places. So each batch of neighbours runs a
-        # damped greedy of its own, on a graph that fits in cache.
-        cell = cells.cell[batch]
-        near = search.Probes(cell - cell[0], probes.visits[cell[0] : cell[-1] + 1])
-        graph = gain_graph(candidates[batch], sample, max(room, len(sample)), near, batch_threads)
-        if graph is None:
-            return [part for half in np.array_split(batch, 2) for part in marginal_gains(half)]
-        quota = min(
-            len(batch),
-            count if budget.settles else len(batch),
-            TUNING.batch_slack * count * len(batch) // len(order) + 32,
-        )
-        picks = lazy_greedy(
-            graph,
-            sample,
-            quota,
-            rank[batch],
-            step=TUNING.damping,
-            own=(own[0][batch], own[1][batch]),
-            consume=True,
-            hasty=budget.settles,
-            owners=False,
-            threads=batch_threads,
-        )
-        return [(batch[picks.index], picks.gain)]
-
-    batches = map_in_threads(marginal_gains, np.array_split(order, len(order) // size + 1), threads)
-    index, gain = map(np.concatenate, zip(*(part for parts in batches for part in parts), strict=True))
-    return index[np.lexsort((rank[index], -gain))[:count]]
+def sampled_graph(
+    candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, radius: float = 0
+) -> tuple[Demand, Graph]:
+    """The graph of as many rows as the effort has edges for. A search for hubs within `radius` gets more."""
+    codes = candidates if len(sites) == len(candidates) else candidates[sites]
+    some, room = codes[spread(np.arange(len(sites)), min(max(len(sites) // 64, 251), 4093))], effort.edges
+    room, within = max(room, _HUB_EDGES * (radius > 0), len(sites)), np.float32(radius or np.inf)
+    rows, times = demand.urn.draw(len(demand))
+    while True:
+        trial = demand.take(spread(rows, 509))
+        is_edge = search.distances(some, trial.codes) < np.minimum(trial.limit, within)
+        excess = np.count_nonzero(is_edge) / max(is_edge.size, 1) * len(sites) * len(rows) / room
+        if excess <= 1.25 or len(rows) == 1:
+            sample = demand.drawn(len(demand)) if len(rows) == demand.urn.count else demand.take(rows, times)
+            near = Search.of(sample.codes, codes, effort.pairs, effort.threads, radius)
+            limit = np.minimum(sample.limit, within)
+            if graph := Graph.of(candidates, sites, sample, limit, int(4 * room), near, radius > 0):
+                return sample, graph
+            excess = 2
+        # Edges need not grow in step with rows: a crowd of near copies has little at stake, and enters late.
+        rows, times = demand.urn.draw(max(int(len(rows) / min(excess, 8)), 1), effort.salt + len(sites))

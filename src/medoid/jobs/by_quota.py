@@ -16,23 +16,28 @@ from medoid.errors import Error
 from medoid.jobs import census, eligible, least_gain, lookup, parameter, strata
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
-from medoid.jobs.picking import given_pulls
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
+from medoid.jobs.select.common import (
+    Scan,
+    flat_sizes,
+    frame_of,
+    given_pulls,
+    on_partitions,
+    problem_of,
+    scans,
+)
 from medoid.jobs.strata import GROUP, RANK
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.jobs.tree_tasks import problem_of
-from medoid.jobs.two_levels import Scan, flat_sizes, on_partitions, scans
 from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, from_matrix
-from medoid.tree import few, root, small, target, wire
-from medoid.tree import finalists as ranking
-from medoid.tree.coreset import Candidates, Sample
+from medoid.tree import few, root, target, wire
+from medoid.tree.coreset import Candidates
 from medoid.tree.costs import Costs
-from medoid.tree.frame import Frame
+from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
 from medoid.tree.problem import Problem
 
@@ -117,13 +122,15 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     demand = picks.copy()
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
         own = np.flatnonzero(number == place)
-        quota = flat_sizes(job, group.picks, group.rows, group.largest).quota()
-        assert quota is not None
-        candidates = Candidates.of(rows.take(own))
-        space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space
-        core = coreset(problem, candidates.vectors, None if weights is None else weight[own], quota, space)
-        packer = wire.Packer(candidates, core.sample, core.bits)
-        buckets[group.task][str(place)] = packer.buckets([core.picks], sample_at=0)
+        budget = flat_sizes(job, group.picks, group.rows, group.largest).budget()
+        assert budget is not None
+        candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
+        place_among = task.partition, len(job.rows)
+        core = coreset(
+            problem, candidates.vectors, own_weight, budget, frame_of(job, inputs).space, *place_among
+        )
+        packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
+        buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)
         demand[group.task] += len(core.sample)
     table = pa.table(
@@ -213,17 +220,13 @@ def _groups(
 
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
-    if (found := small.picks(problem, rows.vectors, weight)) is not None:
-        return rows[found]
-    sample = root.with_own_demand(
-        problem, rows, np.arange(len(rows)), weight, Sample.none(rows.vectors.shape[1])
-    )
-    picks, judges = root.choose(problem, rows, sample, is_paired=True)
-    return rows[picks.index] if picks.is_exact else ranking.ranked(problem, rows[picks.index], judges)
+    picks, judges = root.of_rows(problem, rows, weight, is_hurried=True)
+    return picks if judges is None else ranked(problem, picks, judges)
 
 
 def _of_coresets(job: Job, inputs: Inputs, problem: Problem, received: pa.Table) -> Candidates:
-    space = Frame.of(inputs.attachments["frame"], problem.objective.unit).space
-    candidates = wire.candidates_in(received, job.schema)
-    picks, judges = root.choose(problem, candidates, wire.sample_in(received, space, job.schema.dim))
-    return ranking.ranked(problem, candidates[picks.index], judges)
+    sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
+    picks = root.of_coresets(
+        problem, wire.candidates_in(received, job.schema), wire.twins_in(received), sample
+    )
+    return ranked(problem, picks, root.Judges.of(problem, sample))

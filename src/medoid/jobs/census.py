@@ -11,10 +11,10 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import eligible
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of, quota_column
+from medoid.jobs.select.common import flat_sizes
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.jobs.two_levels import flat_sizes
 from medoid.kernels.codes import scramble
 from medoid.tree import apportion, few
 from medoid.tree.costs import Costs
@@ -154,7 +154,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         # A leaf has not seen a group's target, so it cannot drop any of the group's candidates. And a least
         # gain needs the exact gains, which only all of the rows give.
         is_wanted_whole = has_target(job.request) or (job.request.min_gain and 2 * rows <= flat.most_sampled)
-        quota = None if is_wanted_whole else flat.quota()
+        quota = None if is_wanted_whole else flat.budget()
         pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
         is_whole.append(quota is None)
         sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001

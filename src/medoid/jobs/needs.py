@@ -8,8 +8,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from medoid.jobs import framing, lookup, picking, plan, score
+from medoid.jobs import framing, lookup, plan, score
 from medoid.jobs.estimates import is_plain
+from medoid.jobs.select import route
 from medoid.jobs.tasks import Job, Reports, Stage
 
 
@@ -26,9 +27,9 @@ def _sure_stages(job: Job) -> Iterator[Stage]:
     candidates = _sure_candidates(job)
     if job.kind == "select":
         yield from filter(None, [framing.next_stage(replace(job, kind="frame"), {})])
-        yield from filter(None, [plan.route_of(job).next_stage(job, {})])
+        yield from filter(None, [plan.picker_of(job).next_stage(job, {})])
         if is_plain(job.request):
-            yield picking.least_root(job, candidates)
+            yield route.least_root(job, candidates)
     round = score.Round(candidates=candidates, picks=min(job.request.k, candidates))
     yield from _sweep(partial(score.next_stage, job, round=round, pulls=()))
 

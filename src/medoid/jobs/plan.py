@@ -3,7 +3,7 @@
 frame      draw, frame
 frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
 select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, rescore ... rescore.end]
-           with a target or quotas, the stages up to root are those of `for_target` or `by_quota`
+           with a target or quotas, the stages up to root are those of `select.for_target` or `by_quota`
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
@@ -13,28 +13,29 @@ spacing    spacing ... spacing.end
 from dataclasses import replace
 from types import ModuleType
 
+import msgspec
+
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import (
     by_quota,
     census,
     describe,
     eligible,
-    for_target,
     framing,
     lookup,
     parameter,
-    picking,
     score,
     strata,
 )
 from medoid.jobs.request import has_target, quota_column
+from medoid.jobs.select import common, route
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
 ALGORITHM_VERSION = 3
 """Raised by any change that alters some task's output."""
 
-CHECKPOINTS = frozenset({lookup.OUTPUT.stage, picking.OUTPUT.stage})
+CHECKPOINTS = frozenset({lookup.OUTPUT.stage, common.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
 _SWEEPS = {
@@ -66,7 +67,7 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
-    return route_of(job).run_task(job, stage_name, task, inputs)
+    return picker_of(job).run_task(job, stage_name, task, inputs)
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -91,25 +92,24 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _select(job: Job, reports: Reports) -> Stage | None:
-    route, given = route_of(job), picking.given_pulls(job)
-    if not reports and route is picking:
-        picking.check_capacity(job)
+    is_plain, given = not quota_column(job.request) and not has_target(job.request), common.given_pulls(job)
+    if not reports and is_plain:
+        route.check_capacity(job)
     if given:
         if stage := lookup.next_stage(job, reports, round=0):
             return stage
         eligible.check_matched(job, lookup.found(reports).points)
-    if picking.OUTPUT.stage not in reports:
-        return route.next_stage(job, reports)
-    round, finalists = (
-        by_quota.finalists(job, reports)
-        if route is by_quota
-        else (picking.scoring_round(reports), picking.OUTPUT)
-    )
-    if not given and route is picking:
+    if common.OUTPUT.stage not in reports:
+        return picker_of(job).next_stage(job, reports)
+    if quota_column(job.request):
+        round, finalists = by_quota.finalists(job, reports)
+    else:
+        round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
+    if not given and is_plain:
         eligible.check_matched(job, round.candidates)
     return score.next_stage(job, reports, round, (finalists, *given))
 
 
-def route_of(job: Job) -> ModuleType:
+def picker_of(job: Job) -> ModuleType:
     """The module with a select's `next_stage` and `run_task`, up to its stage "root"."""
-    return by_quota if quota_column(job.request) else for_target if has_target(job.request) else picking
+    return by_quota if quota_column(job.request) else route

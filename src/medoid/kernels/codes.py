@@ -76,6 +76,21 @@ class Codes:
 
 
 @dataclass(frozen=True)
+class Traced(Codes):
+    """Int8 codes that know the vectors that they were rounded from."""
+
+    vectors: np.ndarray
+    unit: bool
+    origin: np.ndarray
+
+    def __getitem__(self, rows: np.ndarray | slice) -> "Traced":
+        return Traced(*super().__getitem__(rows).arrays, self.vectors, self.unit, self.origin[rows])
+
+    def exact(self, rows: np.ndarray) -> Codes:
+        return Space(self.unit, None).encode(self.vectors.take(self.origin[rows], axis=0))
+
+
+@dataclass(frozen=True)
 class Space:
     """How vectors become codes. Only codes of one space can be compared.
 
@@ -97,6 +112,12 @@ class Space:
     def encode(self, vectors: np.ndarray, threads: int = 1) -> Codes:
         """Codes of stored vectors, float16 or float32."""
         return self._encode(vectors, self.unit, threads)
+
+    def traced(self, vectors: np.ndarray, threads: int = 1) -> Codes:
+        codes = self.encode(vectors, threads)
+        return (
+            codes if self.centre is None else Traced(*codes.arrays, vectors, self.unit, np.arange(len(codes)))
+        )
 
     def encode_means(self, means: np.ndarray, threads: int = 1) -> Codes:
         """Codes of means of embedded vectors, which are not normalised again."""

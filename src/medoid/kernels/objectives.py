@@ -30,10 +30,6 @@ class Objective(ABC):
     def score(self, distance: np.ndarray) -> np.ndarray:
         return 1 - self.loss(distance)
 
-    def lenient(self, error: float) -> "Objective":
-        """For squared distances that may be so much too large: it loses no pair to a threshold."""
-        return self
-
     def best_possible(self, earned: float) -> float:
         """The most that any picks earn, as a share of the weight, if good ordinary points earn so much.
 
@@ -75,9 +71,6 @@ class Coverage(Objective):
 
     def loss(self, distance: np.ndarray) -> np.ndarray:
         return (distance >= self.reach).astype(distance.dtype)
-
-    def lenient(self, error: float) -> Objective:
-        return Coverage(self.threshold - error / 2)
 
     def distance_at(self, loss: np.ndarray) -> np.ndarray:
         return (loss > 0).astype(loss.dtype) * self.reach

@@ -134,42 +134,39 @@ def top(*arguments: ndarray) -> None:
         distance[rows, :wanted] = np.take_along_axis(block, order, 1)
 
 
-def visits(*arguments: ndarray) -> None:
-    """(point codes, centre codes, margin, size, most, bits, threads)"""
-    *codes, margin, size, most, bits, _ = arguments
-    near = np.zeros((8 * bits.shape[1], len(size)), bool)
+def _meetings(codes: list[ndarray], cell_start: ndarray, probes: ndarray) -> Iterator[tuple[ndarray, ...]]:
+    """Some sites of a cell, its visitors, and a row of their squared distances for each site."""
+    for cell in range(len(cell_start) - 1):
+        sites, visitors = (
+            np.arange(*cell_start[cell : cell + 2]),
+            np.flatnonzero((probes == cell).any(axis=1)),
+        )
+        for rows, block in _blocks(*(a[sites] for a in codes[3:]), *(a[visitors] for a in codes[:3])):
+            yield sites[rows], visitors, block
 
-    def fits(block: ndarray, radius: ndarray) -> ndarray:
-        return np.where(block <= radius[:, None], size, 0).sum(axis=1) <= most
 
-    for rows, block in _blocks(*codes):
-        least = block.min(axis=1)
-        wanted = least + margin[rows]
-        low, high = least.view(np.int32), wanted.clip(least, block.max(axis=1)).view(np.int32)
-        for _halving in range(10):
-            middle = low + (high - low) // 2
-            within = fits(block, middle.view(np.float32))
-            low, high = np.where(within, middle, low), np.where(within, high, middle)
-        radius = np.where(fits(block, wanted), wanted, low.view(np.float32))
-        near[: len(margin)][rows] = block <= radius[:, None]
-    bits[:] = np.packbits(near.T, axis=1, bitorder="little")
+def top_in_cells(*arguments: ndarray) -> None:
+    """(point codes, site codes, cell_start, probes, index, distance, threads)"""
+    *codes, cell_start, probes, index, distance, _ = arguments
+    index[:], distance[:] = -1, np.inf
+    for sites, visitors, block in _meetings(codes, cell_start, probes):
+        both = np.c_[distance[visitors], block.T], np.c_[index[visitors], np.tile(sites, (len(visitors), 1))]
+        order = both[0].argsort(axis=1, kind="stable")[:, : index.shape[1]]
+        distance[visitors], index[visitors] = (np.take_along_axis(each, order, 1) for each in both)
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, limit, cell_start, visits, begin, end, point, distance, threads)"""
-    *codes, limit, cell_start, visits, begin, end, point, distance, _ = arguments
+    """(point codes, site codes, cell_start, probes, limit, begin, end, point, distance, threads)"""
+    *codes, cell_start, probes, limit, begin, end, point, distance, _ = arguments
     used = 0
-    for cell in range(len(cell_start) - 1):
-        sites = slice(cell_start[cell], cell_start[cell + 1])
-        visitors = np.flatnonzero(np.unpackbits(visits[cell], count=len(limit), bitorder="little"))
-        for rows, block in _blocks(*(a[sites] for a in codes[3:]), *(a[visitors] for a in codes[:3])):
-            near = block < limit[visitors]
-            counts = near.sum(axis=1)
-            found = slice(used, used + int(counts.sum()))
-            if found.stop > len(point):
-                return -1
-            end[sites][rows] = used + counts.cumsum()
-            begin[sites][rows] = end[sites][rows] - counts
-            point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
-            used = found.stop
+    for sites, visitors, block in _meetings(codes, cell_start, probes):
+        near = block < limit[visitors]
+        counts = near.sum(axis=1)
+        found = slice(used, used + int(counts.sum()))
+        if found.stop > len(point):
+            return -1
+        end[sites] = used + counts.cumsum()
+        begin[sites] = end[sites] - counts
+        point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
+        used = found.stop
     return used

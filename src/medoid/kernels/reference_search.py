@@ -14,14 +14,10 @@ def lazy_greedy(
     edge_row: ndarray,
     edge_loss: ndarray,
     opening: ndarray,
-    own_row: ndarray,
-    bonus: ndarray,
-    rank: ndarray,
+    price: float,
     step: float,
-    consume: bool,
-    hasty: bool,
+    fineness: int,
     state: ndarray,
-    owner: ndarray,
     picks: ndarray,
     gains: ndarray,
     threads: int,
@@ -30,35 +26,31 @@ def lazy_greedy(
 
     def live_edges(candidate: int) -> tuple[ndarray, ndarray]:
         rows, offers = (a[begin[candidate] : end[candidate]] for a in (edge_row, edge_loss))
-        live = (offers < loss[rows]) & (rows != own_row[candidate])
-        return rows[live], offers[live]
+        return rows[offers < loss[rows]], offers[offers < loss[rows]]
 
-    def entry(candidate: int) -> tuple[float, int, int]:
+    def entry(candidate: int) -> tuple[float, int]:
         rows, offers = live_edges(candidate)
-        terms = (loss[rows] - offers).astype(np.float64) * weight[rows]
         # cumsum adds in order, which sum does not.
-        return -float(terms.cumsum()[-1:].sum() + bonus[candidate]), int(rank[candidate]), candidate
+        gain = float(((loss[rows] - offers).astype(np.float64) * weight[rows]).cumsum()[-1:].sum())
+        return -gain * (gain > price), candidate
 
-    def shelf(entry: tuple[float, int, int]) -> int:
-        return int(np.float64(-entry[0]).view(np.int64)) >> 48
+    def shelf(entry: tuple[float, int]) -> int:
+        return int(np.float64(-entry[0]).view(np.int64)) >> 52 - fineness
 
     heap, done = sorted(map(entry, range(len(begin)))), 0
     while done < len(picks) and heap and heap[0][0] < 0:
-        if (best := entry(heap[0][2])) != heap[0]:
-            heapq.heapreplace(heap, best)
-            continue
-        batch = [heapq.heappop(heap)]
-        while hasty and heap and shelf(heap[0]) == shelf(best):
-            batch.append(entry(heapq.heappop(heap)[2]))
-        for _, _, candidate in sorted(batch):
-            if shelf(now := entry(candidate)) != shelf(best) or done == len(picks):
+        highest, batch = shelf(heap[0]), []
+        while heap and shelf(heap[0]) == highest:
+            batch.append(entry(heapq.heappop(heap)[1]))
+        for before in sorted(batch):
+            now = entry(before[1]) if shelf(before) == highest else before
+            if shelf(now) != highest or done == len(picks):
                 heapq.heappush(heap, now)
                 continue
-            rows, offers = live_edges(candidate)
+            rows, offers = live_edges(now[1])
             left = (loss[rows] - offers) - np.float32(step) * (opening[rows] - offers)
-            loss[rows] = np.minimum(loss[rows], offers + np.maximum(left, 0))
-            owner[rows[: len(owner)]] = done
-            picks[done], gains[done] = candidate, -now[0]
+            loss[rows] = np.minimum(loss[rows], offers + np.maximum(left, 0) * (step < 1))
+            picks[done], gains[done] = now[1], -now[0]
             done += 1
     return done
 

@@ -6,6 +6,9 @@ from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, spread
 from medoid.kernels.objectives import Objective
 
+TRIAL_ROWS = 8192
+"""Enough to tell whether int8 is fine enough."""
+
 _FLOAT_DIMENSIONS = 8
 _FLOAT_WORK = 1 << 29
 _TRIAL_POINTS = 128

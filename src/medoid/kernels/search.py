@@ -9,17 +9,42 @@ from medoid.kernels._native import loops
 from medoid.kernels.codes import Codes
 
 
-def nearest(points: Codes, sites: Codes, threads: int = 1) -> tuple[np.ndarray, np.ndarray]:
+@dataclass(frozen=True)
+class Probes:
+    """Narrows a search: each point meets only the sites of some cells."""
+
+    cells: int
+    cell: np.ndarray
+    """The cell of each site. Sites past the last cell meet no point."""
+    visited: np.ndarray
+    """For each point, some distinct cells as int16. Spare places hold -1."""
+
+    def arranged(self) -> tuple[np.ndarray, np.ndarray]:
+        """The sites that can be met, by cell, and where each cell's start."""
+        start = np.append(0, np.bincount(self.cell, minlength=self.cells)[: self.cells].cumsum())
+        return sort_by_cell(self.cell, self.cells)[: start[-1]], start
+
+
+def nearest(
+    points: Codes, sites: Codes, threads: int = 1, probes: Probes | None = None
+) -> tuple[np.ndarray, np.ndarray]:
     """Each point's nearest site, the first if several tie, and its squared distance."""
-    index, distance = top(points, sites, 1, threads)
+    index, distance = top(points, sites, 1, threads, probes)
     return index[:, 0], distance[:, 0]
 
 
-def top(points: Codes, sites: Codes, count: int, threads: int = 1) -> tuple[np.ndarray, np.ndarray]:
+def top(
+    points: Codes, sites: Codes, count: int, threads: int = 1, probes: Probes | None = None
+) -> tuple[np.ndarray, np.ndarray]:
     """Each point's `count` nearest sites in order, and their squared distances. Spare places hold -1, inf."""
     index, distance = np.empty((len(points), count), np.int32), np.empty((len(points), count), np.float32)
-    loops(reference).top(*_arrays(points, sites), index, distance, threads)
-    return index, distance
+    if probes is None:
+        loops(reference).top(*_arrays(points, sites), index, distance, threads)
+        return index, distance
+    order, start = probes.arranged()
+    arrays = _arrays(points, sites[order])
+    loops(reference).top_in_cells(*arrays, start, probes.visited, index, distance, threads)
+    return np.append(order, -1)[index], distance
 
 
 def distances(rows: Codes, columns: Codes, threads: int = 1) -> np.ndarray:
@@ -43,51 +68,30 @@ def row_distances(first: Codes, second: Codes) -> np.ndarray:
     return out
 
 
-@dataclass(frozen=True)
-class Probes:
-    """Narrows a search: each point meets only the sites of some cells."""
+def pairs(
+    points: Codes,
+    sites: Codes,
+    limit: np.ndarray,
+    room: int,
+    probes: Probes | None = None,
+    threads: int = 1,
+) -> tuple[np.ndarray, ...] | None:
+    """The pairs whose squared distance is below the point's limit, or None if there are more than `room`.
 
-    cell: np.ndarray
-    """The cell of each site. Sites past the last cell meet no point."""
-    visits: np.ndarray
-    """For each cell, a bit for each point that visits it."""
-
-
-def cell_sizes(cell: np.ndarray, cells: int, most: int) -> np.ndarray:
-    """One huge cell must not shut a point out of all the cells behind it, so none counts for over half."""
-    return np.minimum(np.bincount(cell, minlength=cells)[:cells], most // 2).astype(np.int32)
-
-
-def probes(
-    points: Codes, centres: Codes, cell: np.ndarray, margin: np.ndarray, most: int, threads: int = 1
-) -> Probes:
-    """Each point visits the cells that are within its margin of being the nearest, in squared distance.
-
-    Past the nearest cell, it stops before it has met more than `most` sites.
+    They come as `begin`, `end`, `point` and `distance`. Site s has the places from begin[s] up to end[s], in
+    order of point. Where each site's run lies depends on the threads.
     """
-    visits = np.zeros((len(centres), _bytes_for_bits(len(points))), np.uint8)
-    size, margin = cell_sizes(cell, len(centres), most), margin.astype(np.float32)
-    loops(reference).visits(*_arrays(points, centres), margin, size, most, visits, threads)
-    return Probes(cell, visits)
-
-
-@dataclass(frozen=True)
-class Pairs:
-    """Site s has the places from begin[s] up to end[s], in order of point.
-
-    Where each site's run lies depends on the threads. `triples` does not.
-    """
-
-    begin: np.ndarray
-    end: np.ndarray
-    point: np.ndarray
-    distance: np.ndarray
-
-    def triples(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """Site, point and squared distance of every pair, by site and then by point."""
-        places = places_of_runs(self.begin, self.end)
-        site = np.repeat(np.arange(len(self.begin)), self.end - self.begin)
-        return site, self.point[places], self.distance[places]
+    probes = probes or Probes(1, np.zeros(len(sites), np.int32), np.zeros((len(points), 1), np.int16))
+    order, start = probes.arranged()
+    room, runs = min(room, len(points) * len(sites)), np.empty((2, len(order)), np.int64)
+    point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
+    arrays, limit = _arrays(points, sites[order]), np.ascontiguousarray(limit, np.float32)
+    count = loops(reference).pairs(*arrays, start, probes.visited, limit, *runs, point, distance, threads)
+    if count < 0:
+        return None
+    begin, end = np.zeros((2, len(sites)), np.int64)
+    begin[order], end[order] = runs
+    return begin, end, point[:count], distance[:count]
 
 
 def places_of_runs(begin: np.ndarray, end: np.ndarray) -> np.ndarray:
@@ -96,44 +100,9 @@ def places_of_runs(begin: np.ndarray, end: np.ndarray) -> np.ndarray:
     return np.arange(counts.sum()) + np.repeat(end - counts.cumsum(), counts)
 
 
-def pairs(
-    points: Codes,
-    sites: Codes,
-    limit: np.ndarray,
-    room: int,
-    probes: Probes | None = None,
-    threads: int = 1,
-) -> Pairs | None:
-    """The pairs whose squared distance is below the point's limit, or None if there are more than `room`."""
-    order: np.ndarray | slice
-    if probes is None:
-        order, cell_start = slice(None), np.array([0, len(sites)])
-        visits = np.full((1, _bytes_for_bits(len(points))), 255, np.uint8)
-    else:
-        visits = probes.visits
-        cell_start = np.append(0, np.bincount(probes.cell, minlength=len(visits))[: len(visits)].cumsum())
-        order = sort_by_cell(probes.cell, len(visits))[: cell_start[-1]]
-    room = min(room, len(points) * len(sites))
-    runs = np.empty((2, cell_start[-1]), np.int64)
-    point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
-    limit = np.ascontiguousarray(limit, np.float32)
-    count = loops(reference).pairs(
-        *_arrays(points, sites[order]), limit, cell_start, visits, *runs, point, distance, threads
-    )
-    if count < 0:
-        return None
-    begin, end = np.zeros((2, len(sites)), np.int64)
-    begin[order], end[order] = runs
-    return Pairs(begin, end, point[:count], distance[:count])
-
-
 def sort_by_cell(cell: np.ndarray, cells: int) -> np.ndarray:
     """A stable order. NumPy sorts 16-bit keys by radix."""
     return np.argsort(cell.astype(np.min_scalar_type(cells)), kind="stable")
-
-
-def _bytes_for_bits(count: int) -> int:
-    return (count + 63) // 64 * 8
 
 
 def _arrays(first: Codes, second: Codes) -> tuple[np.ndarray, ...]:

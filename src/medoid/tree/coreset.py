@@ -7,12 +7,13 @@ from enum import IntEnum
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.demand import Demand, Residual, Urn
-from medoid.kernels.codes import Codes, Space, total
-from medoid.kernels.resolution import fit_space
+from medoid.greedy.demand import Demand
+from medoid.kernels.codes import Codes, Space, spread
+from medoid.kernels.resolution import TRIAL_ROWS
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree.problem import Problem
-from medoid.tree.tuning import TUNING
+
+NO_TWIN = np.iinfo(np.uint32).max
 
 
 @dataclass(frozen=True)
@@ -50,8 +51,7 @@ ROW = np.dtype(
         ("role", "u1"),
         ("weight", "<f8"),  # of all the points that the row stands for
         ("opening", "<f4"),  # its loss before any pick
-        ("ceiling", "<f4"),  # a loss that the picks will almost surely beat: only edges below it are listed
-        ("phantom", "<f4"),  # about the loss that other regions' picks will leave it
+        ("ceiling", "<f4"),  # a loss that the picks will nearly always beat
     ]
 )
 
@@ -68,8 +68,10 @@ class Sample:
     def __len__(self) -> int:
         return len(self.rows)
 
-    def __getitem__(self, rows: np.ndarray) -> "Sample":
-        return Sample(self.codes[rows], self.space, self.rows.take(rows))
+    def __getitem__(self, rows: np.ndarray | slice) -> "Sample":
+        return Sample(
+            self.codes[rows], self.space, self.rows[rows] if isinstance(rows, slice) else self.rows.take(rows)
+        )
 
     @staticmethod
     def none(dim: int) -> "Sample":
@@ -79,27 +81,31 @@ class Sample:
     def where(self, is_kept: np.ndarray) -> "Sample":
         """With no copy, if they are the first rows. Fresh memory costs more than most passes over it."""
         first = slice(np.count_nonzero(is_kept))
-        if is_kept[first].all():
-            return Sample(self.codes[first], self.space, self.rows[first])
-        return self[np.flatnonzero(is_kept)]
+        return self[first if is_kept[first].all() else np.flatnonzero(is_kept)]
 
-    def having(self, *roles: Role) -> "Sample":
-        return self[np.flatnonzero(np.isin(self.rows["role"], roles))]
+    def demand(self, problem: Problem, twins: np.ndarray | None = None) -> tuple[Demand, Space]:
+        """In the cheapest space that suits the rows with something to gain. Int8 rows stay as they are.
 
-    def demand(self) -> Demand:
-        visits = self.rows["role"] == Role.VISITOR
-        loss = np.where(visits, self.rows["phantom"], self.rows["opening"])
-        return Demand(self.codes, self.rows["weight"], loss=loss)
-
-    def rounded(self, problem: Problem, picks: int) -> "Sample":
-        """In the cheapest space that suits the rows with something to gain. Int8 rows stay as they are."""
-        if self.space.centre is not None:
-            return self
-        trial = self.codes.values[Urn(self.rows["weight"] * self.rows["opening"]).draw(TUNING.space_rows)[0]]
-        moved = self.moved_to(fit_space(trial, problem.objective, picks, problem.threads), problem.threads)
-        if moved.space.centre is None:
-            return moved
-        return self if problem.may_hide_hubs(Residual.of(moved.demand(), problem.objective)[0]) else moved
+        `twins` has, for each candidate, the number of the sampled row that is the same point.
+        """
+        demand, space = (
+            Demand.of(problem.objective, self.codes, self.rows["weight"], self.rows["opening"]),
+            self.space,
+        )
+        if space.centre is None and len(self):
+            vectors = self.codes.values
+            space = Space.around(vectors[spread(demand.urn.draw(TRIAL_ROWS)[0], TRIAL_ROWS)], space.unit)
+            demand, space = problem.refitted(
+                replace(demand, codes=problem.encode(space, vectors)), vectors, space
+            )
+        if twins is not None and len(self):
+            order = np.argsort(self.rows["number"], kind="stable")
+            known = np.flatnonzero(twins != NO_TWIN)
+            rows = order[self.rows["number"][order].searchsorted(twins[known]).clip(0, len(order) - 1)]
+            is_here = self.rows["number"][rows] == twins[known]
+            demand.own[rows[is_here]] = known[is_here]
+            demand = replace(demand, own_weight=np.zeros_like(demand.weight))
+        return demand, space
 
     def moved_to(self, space: Space, threads: int = 1) -> "Sample":
         if space.centre is self.space.centre:
@@ -116,10 +122,3 @@ class Sample:
         parts = [part.moved_to(space) for part in parts]
         codes = Codes.concatenate([part.codes for part in parts])
         return Sample(codes, space, np.concatenate([part.rows for part in parts]))
-
-
-def demand_urn(opening: Residual, seeded: Residual) -> Urn:
-    """Rows that some random picks, the seeds, serve well, as in a huge cluster, get fewer draws."""
-    before, after = (each.at_stake.astype(np.float64) for each in (opening, seeded))
-    unserved = total(after) / total(before) if opening.urn.count else 0
-    return Urn(after + before * (unserved or 1))

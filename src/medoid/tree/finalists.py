@@ -1,82 +1,55 @@
 """Keeps the best solution seen: which sets are worth scoring exactly, and in which order each is listed."""
 
-from dataclasses import replace
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.greedy.demand import Residual
-from medoid.greedy.greedy import greedy
-from medoid.kernels import search
+from medoid.greedy import ranking
+from medoid.greedy.greedy import losses
 from medoid.kernels.codes import scramble, total
-from medoid.tree.coreset import Candidates, Sample
+from medoid.tree.coreset import Candidates
 from medoid.tree.problem import Problem
-from medoid.tree.tuning import TUNING
+from medoid.tree.root import Judges
 
-_FIRST_JUDGES, _GROWTH = 4096, 4
+_FIRST_JUDGES, _GROWTH = 1024, 4
+_STANDARD_ERRORS = 4  # a better set is dropped unscored about once in 30,000 times
 
 
-def contenders(problem: Problem, sets: dict[str, Candidates], judges: Sample) -> dict[str, Candidates]:
+def finalists(problem: Problem, sets: dict[str, Candidates], judges: Judges | None) -> dict[str, Candidates]:
+    """The sets that may be the best, each ranked. With no judges they stay as they are."""
+    if judges is None:
+        return sets
+    return {name: ranked(problem, picks, judges) for name, picks in contenders(problem, sets, judges).items()}
+
+
+def contenders(problem: Problem, sets: dict[str, Candidates], judges: Judges) -> dict[str, Candidates]:
     """The sets, less copies, and those that the judges show beyond doubt to be worse than another."""
-    full = next(iter(sets.values()))
+    full, rows = next(iter(sets.values())), judges.demand
     distinct: dict[str, Candidates] = {}
     for name, picks in sets.items():
         picks = _filled(picks, full)
         if not any(pc.all(pc.is_in(picks.ids, other.ids)).as_py() for other in distinct.values()):
             distinct[name] = picks
-    if len(distinct) == 1:
-        return distinct
-    # Rounded codes find each judge's nearest pick. The loss is taken as exactly as the judge came.
-    rounded = judges.rounded(problem, len(full))
-    sites = {name: rounded.space.encode(picks.vectors, problem.threads) for name, picks in distinct.items()}
-    residual, _ = Residual.of(judges.demand(), problem.objective)
-    order = np.argsort(scramble(np.arange(len(judges))))
+    if len(distinct) == 1 or not len(full):
+        return dict([*distinct.items()][:1])
+    codes = {name: problem.encode(judges.space, picks.vectors) for name, picks in distinct.items()}
+    order = np.argsort(scramble(np.arange(len(rows))))
     # A few heavy rows can decide, and a part of the judges would not show that it lacks them.
-    is_even = len(judges) and residual.weight.max() * len(judges) <= 16 * total(residual.weight)
-    losses, start, stop = dict.fromkeys(sites, np.empty(0)), 0, _FIRST_JUDGES if is_even else len(judges)
-    while start < len(judges) and len(losses) > 1:
-        some, codes = residual.take(order[start:stop]), rounded.codes[order[start:stop]]
-        for name in losses:
-            nearest = distinct[name].vectors[search.nearest(codes, sites[name], problem.threads)[0]]
-            loss = problem.objective.loss(search.row_distances(some.codes, judges.space.encode(nearest)))
-            losses[name] = np.append(losses[name], np.minimum(loss, some.loss) * some.weight)
-        best = min(losses.values(), key=total)
-        losses = {name: loss for name, loss in losses.items() if not _surely_positive(loss - best)}
+    is_even = len(rows) and rows.weight.max() * len(rows) <= 16 * total(rows.weight)
+    found, start, stop = dict.fromkeys(codes, np.empty(0)), 0, _FIRST_JUDGES if is_even else len(rows)
+    while start < len(rows) and len(found) > 1:
+        some = rows.take(order[start:stop])
+        found = {name: np.append(found[name], losses(codes[name], some, problem.threads)) for name in found}
+        best = min(found.values(), key=total)
+        found = {name: each for name, each in found.items() if not _surely_positive(each - best)}
         start, stop = stop, stop * _GROWTH
-    return {name: distinct[name] for name in losses}
+    return {name: distinct[name] for name in found}
 
 
-def ranked(problem: Problem, picks: Candidates, judges: Sample) -> Candidates:
-    """Greedy once more, on the picks alone. They were chosen as a set, so the first ones were not the best
-    few.
-    """
-    if len(picks) < 2:
-        return picks
-    judges = judges.rounded(problem, len(picks))
-    threads, codes = problem.threads, judges.space.encode(picks.vectors, problem.threads)
-    demand, order, done = judges.demand(), np.arange(len(picks)), 0
-    # A long search spends little on its first picks, so each length that users take has a search of its own.
-    for length in TUNING.ranked_lengths:
-        rest, count = order[done:], min(length, len(picks)) - done
-        improve = length < TUNING.ranked_lengths[-1]
-        more = greedy(
-            codes[rest],
-            demand,
-            problem.objective,
-            count,
-            effort=TUNING.ranking_effort,
-            improve=improve,
-            threads=threads,
-        )
-        sure = np.flatnonzero(np.bincount(more.owner + 1, minlength=count + 1)[1:] >= TUNING.ranked_rows)
-        # Early picks hand most of their rows on to later ones, so the last one that is sure vouches for them.
-        first = more.index[: min(sure.max(initial=-1) + 1, 2 * len(sure))]
-        order[done:] = np.append(rest[first], np.delete(rest, first))
-        if len(first) < count // 2 or (done := done + len(first)) >= len(picks) - 1:
-            break
-        demand = replace(demand, loss=more.loss)
-    return picks[order]
+def ranked(problem: Problem, picks: Candidates, judges: Judges) -> Candidates:
+    return picks[
+        ranking.ranked(judges.space.encode(picks.vectors, problem.threads), judges.demand, problem.threads)
+    ]
 
 
 def _filled(picks: Candidates, full: Candidates) -> Candidates:
@@ -89,4 +62,4 @@ def _filled(picks: Candidates, full: Candidates) -> Candidates:
 
 
 def _surely_positive(differences: np.ndarray) -> bool:
-    return bool(total(differences) > TUNING.standard_errors * np.sqrt(total(differences * differences)))
+    return bool(total(differences) > _STANDARD_ERRORS * np.sqrt(total(differences * differences)))

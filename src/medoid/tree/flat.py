@@ -5,15 +5,12 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from medoid.tree.leaf import Quota
+from medoid.tree.leaf import LeafBudget
 from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 
 _POOL_PER_PICK = 32
 _SHARED_ROWS_PER_PICK = 128
-_LEAST_SHARED_ROWS = 65_536
-_MOST_SHARED_NUMBERS = 1 << 27
-_MOST_SAMPLED_NUMBERS = 1 << 29
 
 
 @dataclass(frozen=True)
@@ -35,35 +32,35 @@ class Flat:
         """The candidates that the root takes. No capacity keeps a leaf from sending its own k picks."""
         usual = max(TUNING.whole_rows, _POOL_PER_PICK * self.k)
         wanted = max(self.capacity, min(usual, 2 * self.leaves * self.k))
-        return max(min(wanted, self._sizes.most_capacity), 2 * self.k)
+        return max(min(wanted, max(self.most_sampled // 2, _POOL_PER_PICK * self.k // 4)), 2 * self.k)
 
     @property
     def sampled(self) -> int:
         """The demand that the root takes, unless hubs call for more."""
-        return min(self._sizes.rows, TUNING.root_rows, self.most_sampled)
+        return min(self._sizes.rows, self.most_sampled)
 
     @property
     def most_sampled(self) -> int:
-        return _MOST_SAMPLED_NUMBERS // max(self.dim, 64)
+        return TUNING.whole_numbers // max(self.dim, 64)
 
     def shared(self, for_hubs: int) -> int:
         """The rows of a target that every leaf receives."""
-        wanted = max(_SHARED_ROWS_PER_PICK * self.k, _LEAST_SHARED_ROWS, for_hubs)
-        return min(wanted, _MOST_SHARED_NUMBERS // max(self.dim, 64))
+        return min(max(_SHARED_ROWS_PER_PICK * self.k, TUNING.judge_rows, for_hubs), self.most_sampled)
 
     @property
     def target_picks(self) -> int:
-        """For each leaf's greedy. As many again may be near the anchors."""
-        wanted = max(self.leaves * self.k, TUNING.shortlist_per_pick * self.k + TUNING.shortlist_extra)
-        return self._each(min(wanted, self.pool // 2))
+        """For each leaf's greedy."""
+        return self._each(
+            min(max(self.leaves, _POOL_PER_PICK) * self.k + TUNING.least_candidates // 4, self.pool)
+        )
 
-    def quota(self) -> Quota | None:
+    def budget(self) -> LeafBudget | None:
         """For each leaf's core-set of a group. None if the root takes the group whole."""
         if self.rows <= self.pool:
             return None
-        usual = self._sizes.quota(self.leaves)
+        usual = self._sizes.budget(self.leaves)
         picks, rows = min(usual.picks, self._each(self.pool)), self._each(self.sampled)
-        return msgspec.structs.replace(usual, whole=0, picks=picks, rows=rows)
+        return msgspec.structs.replace(usual, picks=picks, rows=rows)
 
     @property
     def _sizes(self) -> Sizes:

@@ -8,31 +8,31 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.greedy import Demand, greedy
-from medoid.kernels.codes import Codes, Space, embed, group_sums
+from medoid.greedy.cells import near, recentred
+from medoid.greedy.demand import Demand
+from medoid.greedy.shortlist import Effort, shortlist, stand_ins
+from medoid.kernels.codes import Codes, Space, embed
 from medoid.kernels.objectives import Rbf
-from medoid.kernels.search import distances, nearest
+from medoid.kernels.search import top
 from medoid.rows.schema import from_matrix, to_matrix
 from medoid.tree.tuning import TUNING
 
-# The part of each cell's rows that moves its centre, in each step of k-means. A cell that is centred on its
-# core, where the picks will lie, is also the nearest cell to more of the points that these picks serve.
-_CORES = (1, 1, 1 / 2, 1 / 3, 1 / 3)
-_SEEDING_EFFORT = 0.1
+_ROUNDS = 3
+_NEIGHBOURS = 8
+_PAIRS = 2048  # for each row, in each search
 
 
 def cell_count(rows: int, dim: int) -> int:
     """A power of two, so that a growing collection seldom needs another frame."""
-    least, usual, most = TUNING.cells
-    most = most if rows >= most * most else usual
-    wanted = min(max(rows // TUNING.points_per_cell, least), most, TUNING.frame_numbers // dim)
-    return 1 << max(min(wanted, rows // TUNING.rows_per_cell[0]), 1).bit_length() - 1
+    least, most = TUNING.cells
+    wanted = min(
+        max(rows // TUNING.points_per_cell, least), most, TUNING.whole_numbers // dim // TUNING.rows_per_cell
+    )
+    return 1 << max(min(wanted, rows // 32), 1).bit_length() - 1
 
 
 def sample_size(rows: int, dim: int) -> int:
-    """A power of two as well."""
-    (least, most), cells = TUNING.rows_per_cell, cell_count(rows, dim)
-    return cells << min(max(rows // TUNING.points_per_row // cells, least), most).bit_length() - 1
+    return cell_count(rows, dim) * TUNING.rows_per_cell
 
 
 def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
@@ -46,13 +46,12 @@ def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
             "rows": np.empty(0, int),
         }
         return pa.table(empty)
-    some = sample[: cells * TUNING.rows_per_cell[0]]
-    lengths_differ = np.abs(embed(some, True) - embed(some, False)).max() > 0.01
+    lengths_differ = np.abs(embed(sample[:4096], True) - embed(sample[:4096], False)).max() > 0.01
     views = (True, False) if lengths_differ else (True,)
-    centres, counts = map(
-        np.concatenate, zip(*(_fit(sample, unit, cells, threads) for unit in views), strict=True)
-    )
-    return pa.table({"unit": np.repeat(views, cells), "centre": from_matrix(centres), "rows": counts})
+    fits = [_fit(sample, unit, cells, threads) for unit in views]
+    centres, counts = map(np.concatenate, zip(*fits, strict=True))
+    unit = np.repeat(views, [len(each) for each, _ in fits])
+    return pa.table({"unit": unit, "centre": from_matrix(centres), "rows": counts})
 
 
 @dataclass(frozen=True)
@@ -83,52 +82,34 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> tuple[np.n
     space = Space.around(sample, unit)
     codes = space.encode(sample, threads)
     gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))
-    few = codes[: cells * TUNING.rows_per_cell[0]]
-    seeds = greedy(
-        few, Demand(few), gentle, cells, is_paired=True, effort=_SEEDING_EFFORT, threads=threads
-    ).index
-    centres = embed(sample[seeds], unit)
-    for core in _CORES:
-        cell, distance = nearest(codes, space.encode_means(centres), threads)
-        cell[distance > np.sort(distance)[int(core * (len(cell) - 1))]] = -1
-        counts = np.bincount(cell + 1, minlength=cells + 1)[1:]
-        used = counts > 0
-        centres[used] = group_sums(sample, unit, cell, cells, None, threads)[0][used] / counts[used, None]
-    sites = space.encode_means(centres)
-    counts = np.bincount(nearest(codes, sites, threads)[0], minlength=cells)
-    order = _ward_order(distances(sites, sites, threads), np.maximum(counts, 1))
-    return centres[order], counts[order]
+    # Greedy's picks lie where a job's picks will, so more rows share a cell with theirs than under plain k-means.
+    few = codes[: len(codes) // 2 + 1]
+    effort = Effort(len(few) * _PAIRS, 0, threads)
+    stand, left = stand_ins(few, Demand.of(gentle, few).paired(0), cells // 8 + 1, len(few), effort)
+    centres = few[np.union1d(stand, shortlist(few, left, cells, max(cells - len(stand), 1), effort))[:cells]]
+    for _ in range(_ROUNDS):
+        centres = recentred(codes, *near(codes, centres, len(codes) * _PAIRS, threads), threads)
+    counts = np.bincount(near(codes, centres, len(codes) * _PAIRS, threads)[0], minlength=len(centres))
+    order = _joined(centres, np.maximum(counts, 1), threads)
+    return space.decode(centres)[order], counts[order]
 
 
-def _ward_order(distance: np.ndarray, counts: np.ndarray) -> list[int]:
-    """The leaves of Ward's dendrogram from left to right, by the nearest-neighbour chain."""
-    first_size, size, cost = counts.astype(np.float64), counts.astype(np.float64), np.empty(distance.shape)
-    members = {cell: [cell] for cell in range(len(size))}
-    closed, grown_at, read_at = np.zeros(len(size)), np.zeros(len(size), int), np.full(len(size), -1)
-
-    def costs(cell: int) -> np.ndarray:
-        """Its row, brought up to date. To write each merge's column would miss the cache for every cell."""
-        row = cost[cell]
-        if read_at[cell] < 0:
-            shared = first_size * first_size[cell] / (first_size + first_size[cell])
-            row[:], row[cell] = np.nan_to_num(distance[cell], nan=0) * shared, np.inf
-        newer = np.flatnonzero(grown_at > max(read_at[cell], 0))
-        row[newer], read_at[cell] = cost[newer, cell], len(size) - len(members)
-        return np.add(row, closed, out=row)
-
-    chain: list[int] = []
+def _joined(centres: Codes, sizes: np.ndarray, threads: int) -> list[int]:
+    """The cells, in the order in which Ward's clustering lays them out. Each round joins the cheapest pairs."""
+    members = [[cell] for cell in range(len(centres))]
     while len(members) > 1:
-        chain = chain or [next(iter(members))]
-        row = costs(chain[-1])
-        best = int(row.argmin())
-        if len(chain) == 1 or row[best] < row[chain[-2]]:
-            chain.append(best)
-            continue
-        gone, kept = chain.pop(), chain.pop()
-        joined = (size[gone] + size) * row + (size[kept] + size) * costs(kept) - size * row[kept]
-        size[kept] += size[gone]
-        cost[kept] = joined / (size[kept] + size)
-        members[kept] += members.pop(gone)
-        grown_at[kept] = read_at[kept] = len(size) - len(members)
-        closed[gone], grown_at[gone] = np.inf, 0
-    return members.popitem()[1]
+        other, distance = top(centres, centres, min(_NEIGHBOURS, len(members)), threads)
+        cost = distance * (sizes[:, None] * sizes[other] / (sizes[:, None] + sizes[other]))
+        cheapest = np.argsort(cost, axis=None, kind="stable")
+        partner, joins = list(range(len(members))), len(members) // 6 + 1
+        for first, second in zip(
+            (cheapest // other.shape[1]).tolist(), other.ravel()[cheapest].tolist(), strict=True
+        ):
+            if first != second and partner[first] == first and partner[second] == second:
+                partner[first], partner[second] = second, first
+                if not (joins := joins - 1):
+                    break
+        kept, group = np.unique(np.minimum(partner, np.arange(len(members))), return_inverse=True)
+        members = [members[each] + members[partner[each]] * (partner[each] != each) for each in kept.tolist()]
+        centres, sizes = centres.means(group, len(kept), sizes), np.bincount(group, sizes)
+    return members[0]

@@ -1,38 +1,39 @@
-"""A share's core-set: its greedy picks, and a sample of its demand. Both routings send the same one."""
+"""A share's core-set: its greedy picks, and a sample of its demand. Every route sends the same one.
+
+The greedy is stochastic. Its first picks are drawn by loss, and stand in for what other leaves will pick,
+without which all leaves would pick near the same coarse centres. The rest are the best of all the rows.
+"""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
-from medoid.greedy.demand import Residual
+from medoid.greedy.cells import Search
+from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Evidence
+from medoid.greedy.greedy import earned, sample_urn
+from medoid.greedy.shortlist import hubs, shortlist, stand_ins
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
-from medoid.kernels.codes import Space, spread, total
-from medoid.tree.coreset import ROW, Role, Sample, demand_urn
-from medoid.tree.evidence import Evidence
-from medoid.tree.leaf_greedy import LeafGreedy
-from medoid.tree.outlook import losses_beaten_by
-from medoid.tree.problem import Problem
+from medoid.kernels.codes import Codes, Space, spread, total
+from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
+from medoid.tree.problem import Problem, given_share
 from medoid.tree.tuning import TUNING
 
-_TRIAL_PAIRS = 1 << 18
+_STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
+_CEILING_PAIRS, _LEAST_ROWS = 1000, 65_536
 
 
-class Quota(msgspec.Struct, frozen=True, array_like=True):
+class LeafBudget(msgspec.Struct, frozen=True, array_like=True):
     """One leaf's part of what all may send."""
 
     leaves: int
-    whole: int
-    """A share of up to this many rows is sent as it is."""
+    """Those that hold the rows."""
     picks: int
     rows: int
     judges: int
-    visits: float
-    pool: int
-    """The offers that the root will take."""
-    edges: int
-    """The edges that the root has room for, of this leaf's rows."""
 
 
 @dataclass(frozen=True)
@@ -42,70 +43,107 @@ class Coreset:
     finalist: np.ndarray
     """The leaf's own answer: k rows, or all."""
     sample: Sample
+    twins: np.ndarray
+    """For each row of the share, its number in the sample if it stands for others there."""
     bits: int
     """For each number of a sampled row."""
     evidence: Evidence
-    left: float
-    """The weight that is left to gain."""
+    opening: Demand
 
 
 def coreset(
-    problem: Problem, vectors: np.ndarray, weight: np.ndarray | None, quota: Quota, shared: Space
+    problem: Problem,
+    vectors: np.ndarray,
+    weight: np.ndarray | None,
+    budget: LeafBudget,
+    shared: Space,
+    leaf: int,
+    leaves: int,
 ) -> Coreset:
-    """`shared` is the frame's space."""
-    k, threads, everything = problem.k, problem.threads, np.arange(len(vectors))
-    opening, unit, space = problem.fitted_opening(vectors, weight, shared)
-    left = total(opening.at_stake)
-
-    seeds = _seed_count(min(k, len(vectors)))
-    greedy = LeafGreedy(problem, opening, quota.leaves, seeds)
-    # With few picks a longer trial is cheap, and fewer leaves search for hubs by bad luck.
-    trial = max(TUNING.trial_rows, min(len(vectors) // 64, _TRIAL_PAIRS // k))
-    held_out, times = opening.urn.draw(min(trial, len(vectors) // 4 + 1), problem.salt(4))
-    sends_all = len(vectors) <= max(quota.whole, quota.picks)
-    chosen, best = greedy.picks(
-        min(quota.picks, len(vectors) // 4 + 1) if sends_all else quota.picks, held_out
+    """`shared` is the frame's space, and this is that one of so many leaves."""
+    threads, everything = problem.threads, np.arange(len(vectors))
+    opening, space = problem.fitted_opening(vectors, weight, shared)
+    codes, (held_out, times) = (
+        opening.codes,
+        opening.urn.draw(min(TUNING.trial_rows, len(vectors) // 4 + 1), problem.salt(4)),
     )
-    finalist = _distinct([greedy.seeds, best, chosen, everything[:k]], k)
-    evidence = Evidence(problem.objective, k, _earned(problem, vectors, opening, held_out, times, finalist))
+    trial, rest = opening.take(held_out, times), opening.weight.copy()
+    rest[held_out] = 0
+    demand = replace(opening, weight=rest).paired(1 / budget.leaves)
 
-    picks: np.ndarray | None = None
-    if not sends_all:
-        sent_seeds = spread(greedy.seeds, -(-TUNING.seed_copies * seeds // quota.leaves))
-        picks = _distinct(
-            [spread(sent_seeds, quota.picks // 4), chosen, everything[: quota.picks]], quota.picks
+    # A share that is sent whole still needs a good set, to tell what one is worth.
+    sends_all = len(vectors) <= budget.picks
+    picks, finalist, sites = leaf_picks(
+        problem, codes, demand, len(vectors) // 4 + 1 if sends_all else budget.picks, budget.leaves
+    )
+    evidence = problem.evidence(
+        earned(codes[np.setdiff1d(finalist, held_out)], trial, threads), given_share(opening, weight)
+    )
+    if sends_all or (
+        opening.left and evidence.hub * opening.effective_rows < TUNING.evidence and not evidence.is_safe
+    ):
+        picks = everything
+    elif not evidence.is_safe:
+        found = hubs(
+            codes,
+            demand,
+            finalist,
+            evidence.hub * opening.left,
+            evidence.radius,
+            problem.effort(_pairs(problem.k, len(codes), budget.leaves)),
         )
-        if not evidence.is_safe:
-            hubs = greedy.possible_hubs(evidence.among(opening), left)
-            picks = None if hubs is None else _distinct([picks, hubs, greedy.seeds], len(vectors))
-    picks = everything if picks is None else picks
+        picks = _distinct([picks, found, finalist], len(vectors))
 
-    sharp = min(TUNING.sharp_rows, TUNING.sharp_numbers // vectors.shape[1])
-    count = max(
-        quota.rows,
-        -(-evidence.rows // quota.leaves),
-        sharp // quota.leaves * (not problem.objective.smooth),
+    served = opening.served(codes[finalist[:64]], threads)
+    urn, count = (
+        sample_urn(opening, served),
+        max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves)),
     )
-    sampled, rows = _draw(problem, opening, greedy.seeded, count, quota.judges)
-    rows["weight"] *= unit
-    held_out = spread(held_out, TUNING.trial_rows)
-    near = opening.take(held_out)
-    edges = quota.edges / max(min(count, opening.urn.count), 1) / quota.pool
-    rivals = [edges, min(TUNING.phantom_picks / k, edges)]
-    rows["ceiling"], rows["phantom"] = losses_beaten_by(rivals, opening, sampled, held_out, chosen, threads)
+    draws = urn.draw(count, problem.salt(5)), urn.draw(budget.judges, problem.salt(6))
+    sampled, times = map(np.concatenate, zip(*draws, strict=True))
+    rows, home = np.zeros(len(sampled), ROW), slice(len(draws[0][0]))
+    rows["number"], rows["role"][home.stop :] = np.arange(len(rows)) * leaves + leaf, Role.JUDGE
+    rows["weight"], rows["opening"] = opening.weight[sampled] * times * opening.unit, opening.loss[sampled]
+    rows["ceiling"][home] = _ceilings(
+        opening, sampled[home], sites, TUNING.ceiling_depth / problem.k, threads
+    )
+    twins = np.full(len(vectors), NO_TWIN, np.uint32)
+    twins[sampled[home]] = np.where(times[home] > 1, rows["number"][home], NO_TWIN)
 
     # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
     is_fine = space is shared and shared.centre is not None and (evidence.is_safe or problem.objective.smooth)
     wire = shared if is_fine else Space(shared.unit, None)
-    codes = opening.codes[sampled] if is_fine else wire.encode(vectors[sampled], threads)
-    is_rough = is_fine and evidence.is_safe and problem.objective.smooth
-    bits = _fewest_bits(near, opening, chosen) if is_rough else 8
-    return Coreset(picks, finalist, Sample(codes, wire, rows), bits, evidence, left * unit)
+    sent = codes[sampled] if is_fine else wire.encode(vectors[sampled], threads)
+    bits = (
+        _fewest_bits(trial.codes, codes[spread(sites, 4096)]) if is_fine and problem.objective.smooth else 8
+    )
+    return Coreset(picks, finalist, Sample(sent, wire, rows), twins, bits, evidence, opening)
 
 
-def _seed_count(k: int) -> int:
-    few, many = TUNING.picks_per_seed
-    return min(max(k - TUNING.unseeded_picks, 0) // few, max(k // many, TUNING.many_seeds))
+def leaf_picks(
+    problem: Problem, candidates: Codes, demand: Demand, count: int, leaves: int
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """`count` picks or all; the best k; and those that greedy chose on merit, best first."""
+    k, everything = problem.k, np.arange(len(candidates))
+    effort = problem.effort(_pairs(k, len(candidates), leaves))
+    stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // 32)
+    stand, left = stand_ins(candidates, demand, stand_in_count, 2 * GREEDY.rows_per_entry * count, effort)
+    chosen = shortlist(candidates, left, k, count, effort)
+    best = chosen
+    if len(chosen) > 2 * k:
+        # Rivals for one place serve the same rows.
+        best = chosen[
+            shortlist(candidates[chosen], left.among(chosen, len(candidates)), k, k, effort.times(1 / 4))
+        ]
+    sent = spread(stand, min(-(-_STAND_IN_COPIES * len(stand) // leaves), count // 4))
+    picks = _distinct([sent, chosen, stand, everything[:count]], count)
+    return picks, _distinct([stand, best, chosen, everything[:k]], k), best if len(best) > 8 else picks
+
+
+def _pairs(k: int, rows: int, leaves: int) -> int:
+    """The best of many rough searches is good, but the best of a few is not."""
+    least, most = TUNING.leaf_pairs
+    return rows * min(math.isqrt(least * max(k, least, least * 64 // max(leaves, 8))), most)
 
 
 def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
@@ -114,48 +152,43 @@ def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
     return rows[np.sort(np.unique(rows, return_index=True)[1])[:count]]
 
 
-def _earned(
-    problem: Problem,
-    vectors: np.ndarray,
-    opening: Residual,
-    held_out: np.ndarray,
-    times: np.ndarray,
-    picks: np.ndarray,
-) -> float:
-    """The share of what is left that the picks gain on rows that had no say in them."""
-    if not len(held_out):
-        return 1.0
-    trial = opening.take(held_out, times)
-    found = search.top(trial.codes, opening.codes[picks], 2, problem.threads)[0]
-    nearest = np.where(picks[found[:, 0]] == held_out, found[:, 1], found[:, 0])
-    loss = np.where(nearest < 0, 1, problem.true_loss(vectors[held_out], vectors[picks[nearest]]))
-    return math.fsum((trial.weight * np.maximum(trial.loss - loss, 0)).tolist()) / math.fsum(
-        trial.at_stake.tolist()
-    )
+def _ceilings(opening: Demand, rows: np.ndarray, sites: np.ndarray, share: float, threads: int) -> np.ndarray:
+    """For each of the rows, the loss that about that share of good picks would beat.
+
+    It starts from the row's two nearest sites, so a cluster with only one does not pass for well served. For a
+    smaller share that distance shrinks as it does for the median row, from its eighth site to its second.
+    """
+    sites = sites[: int(1 / share / 2) + 64]
+    if len(sites) < 9 or not len(rows) or not opening.objective.smooth:
+        return opening.loss[rows]
+
+    def nearest(rows: np.ndarray, count: int, pairs: float) -> np.ndarray:
+        codes, among = opening.codes[rows], opening.codes[sites]
+        found, distance = Search.of(codes, among, pairs, threads).top(among, count + 1)
+        distance[sites[found] == rows[:, None]] = np.inf
+        return np.sort(distance, axis=1)[:, :count]
+
+    spacing = np.add(*nearest(rows, 2, max(len(rows), _LEAST_ROWS) * _CEILING_PAIRS).T)
+    places = spread(np.arange(len(rows)), TUNING.trial_rows)
+    trial = nearest(rows[places], 8, math.inf)
+    steps = ((trial[:, 1:] + 1e-30) / (trial[:, :-1] + 1e-30) - 1) * np.arange(1, 8, dtype=np.float32)
+    slope = min(float(np.sort(steps, axis=None)[steps.size // 2]), 2)
+    missed = total((trial[:, 0] + trial[:, 1] + 1e-30) / (spacing[places] + 1e-30)) / len(trial)
+    step, rank, stretch = 1 / (1 + slope / 2), 1.5, missed / 2
+    while rank > 1.19 * share * len(sites):
+        rank, stretch = rank / math.sqrt(2), stretch * step
+    while rank < share * len(sites) / 1.19:
+        rank, stretch = rank * math.sqrt(2), stretch / step
+    return np.minimum(opening.loss[rows], opening.objective.loss(spacing * np.float32(stretch)))
 
 
-def _draw(
-    problem: Problem, opening: Residual, seeded: Residual, count: int, judges: int
-) -> tuple[np.ndarray, np.ndarray]:
-    """The demand, then the judges."""
-    urn = demand_urn(opening, seeded)
-    draws = urn.draw(count, problem.salt(5)), urn.draw(judges, problem.salt(6))
-    sampled, times = map(np.concatenate, zip(*draws, strict=True))
-    rows = np.zeros(len(sampled), ROW)
-    rows["role"][len(draws[0][0]) :] = Role.JUDGE
-    rows["weight"], rows["opening"] = opening.weight[sampled] * times, opening.loss[sampled]
-    return sampled, rows
-
-
-def _fewest_bits(trial: Residual, opening: Residual, picks: np.ndarray) -> int:
+def _fewest_bits(trial: Codes, picks: Codes) -> int:
     if len(picks) < 2 or not len(trial):
         return 8
-    found, distance = search.top(trial.codes, opening.codes[picks], 2)
-    sites, true = opening.codes[picks[found[:, 1]]], distance[:, 1].astype(np.float64)
+    found, distance = search.top(trial, picks, 2)
+    sites, true = picks[found[:, 1]], distance[:, 1].astype(np.float64)
     for bits in (2, 4):
-        error = (search.row_distances(coarse.rounded(trial.codes, bits), sites) - true) / np.maximum(
-            true, 1e-30
-        )
-        if math.fsum(np.minimum(error * error, 1).tolist()) <= TUNING.coarse_error**2 * len(trial):
+        error = (search.row_distances(coarse.rounded(trial, bits), sites) - true) / np.maximum(true, 1e-30)
+        if total(np.minimum(error * error, 1)) <= TUNING.coarse_error**2 * len(trial):
             return bits
     return 8

@@ -1,80 +1,144 @@
-"""The middle level: greedy on the leaves' picks of one region, or on a random part of them."""
+"""The middle level: greedy on the leaves' picks of one region, or on a random part of them.
 
-from collections.abc import Callable
+Each offer comes with its *edges*: the sampled rows that it would take below their ceilings, and by how much.
+A row has the same number in every region, so the root sees where offers overlap across borders.
+"""
+
 from dataclasses import dataclass, replace
-from functools import partial
 
+import msgspec
 import numpy as np
 
-from medoid.greedy.budget import Care
-from medoid.greedy.greedy import Demand, Picks, greedy
-from medoid.kernels.codes import Codes
-from medoid.kernels.objectives import Objective
+from medoid.greedy.cells import Search
+from medoid.greedy.demand import Demand
+from medoid.greedy.graph import Graph
+from medoid.greedy.settle import rescuers
+from medoid.greedy.shortlist import Effort, hubs, shortlist
+from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, scramble
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.problem import Problem
-from medoid.tree.solve import Solution, solve
 from medoid.tree.tuning import TUNING
 
-_GROWTH = 4
+OFFER = np.dtype(
+    [
+        ("worth", "<f8"),  # what it adds to the offers before it
+        ("weight", "<f8"),  # of the region's own rows that are nearest to it
+        ("opening", "<f4"),  # their mean loss before any pick
+        ("ceiling", "<f4"),
+    ]
+)
+
+_HOME_ROWS_PER_OFFER = 4
+_LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
+_MOST_EDGES = 1 << 24
 
 
-def apart(sample: Sample, is_home: bool) -> tuple[Sample, Sample]:
-    """A merger's demand, with each row once, and the judges that it passes on. The sample is in order."""
-    is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
-    is_judge = sample.rows["role"] == Role.JUDGE
-    demand = sample.where(is_first & ~is_judge)
-    if not is_home:
-        demand.rows["role"] = Role.VISITOR
-    return demand, sample.where(is_first & is_judge & is_home)
+class Wanted(msgspec.Struct, frozen=True, array_like=True):
+    unit: float
+    """Of all weights and gains here and in the offers: a power of two that no row's weight exceeds."""
+    hub: float
+    radius: float
+    """What a hub gains, from rows within that squared distance. Zero if none is searched for."""
+    places: int = 0
+    """About so many of the offers will be picked."""
+    count: int = 0
+    most: int = 0
+    """The usual number of offers, and the most if they are hubs."""
 
 
 @dataclass(frozen=True)
-class Wanted:
-    count: int
-    """Offers or, while the last is worth more than `bar`, more."""
-    first: int
-    """About so many will be taken."""
-    bar: float
-    has_edges: bool
+class Offers:
+    """Best first."""
+
+    index: np.ndarray
+    facts: np.ndarray
+    """Of type OFFER."""
+    counts: np.ndarray
+    """Offer i has the next counts[i] edges."""
+    rows: np.ndarray
+    gains: np.ndarray
 
 
 def offers(
-    problem: Problem, candidates: Candidates, sample: Sample, wanted: Wanted, care: Care | None
-) -> tuple[Solution, np.ndarray]:
-    """And what each is worth, which never rises. The root takes a prefix, so an offer is worth as much as any
-    after it.
-    """
-    is_plain = care is None and problem.objective.smooth
-    effort = _effort(problem, len(candidates) / max(wanted.count, 1), wanted.has_edges, is_plain)
+    problem: Problem, candidates: Candidates, twins: np.ndarray, sample: Sample, wanted: Wanted
+) -> Offers:
+    opening, space = sample.demand(problem, twins)
+    codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
+    demand, scale = (
+        replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss)),
+        opening.unit / wanted.unit,
+    )
+    is_home = sample.rows["role"] == Role.HOME
+    effort = problem.effort(
+        max(int(np.count_nonzero(is_home)), _LEAST_ROWS_PER_PLACE * wanted.places) * TUNING.edge_pairs
+    )
 
-    def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
-        search = partial(greedy, objective=objective, effort=effort, care=care, threads=problem.threads)
-        if objective.smooth:
-            return enough(lambda count: search(codes, demand, k=count))
-        # Under a threshold the first picks are the ones that count, and a long search hurries over them.
-        head = search(codes, demand, k=min(wanted.first, wanted.count))
-        rest = np.delete(np.arange(len(codes)), head.index)
-        others, left = codes[rest], replace(demand, loss=head.loss)
+    sites = np.arange(len(codes))
+    if (listed := count * 3 // 2) < len(codes):
+        listing = effort.times(1 / 2).at_least(len(codes) * TUNING.merger_pairs)
+        sites = np.sort(shortlist(codes, demand, wanted.places, listed, listing))
+        if wanted.radius:
+            sites = np.union1d(
+                sites, hubs(codes, demand, sites[:0], wanted.hub / scale, wanted.radius, listing)
+            )
+    effort = effort.at_least(GREEDY.least_pairs / 4)
+    thinned, graph = _edges(codes, sites, demand, sample.rows["number"], effort, wanted.radius)
+    picks = graph.copy().greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
+    kept = max(count, int(np.count_nonzero(picks.gain * scale > GREEDY.price * wanted.hub)))
+    index, gain = sites[picks.index[:kept]], picks.gain[:kept]
 
-        def after_head(count: int) -> Picks:
-            more = search(others, left, k=count - len(head.index))
-            return head.then(replace(more, index=rest[more.index]))
+    # The ceilings are only promises. What the region's own rows lose above them counts too.
+    home = (
+        replace(opening, floor=demand.loss).take(np.flatnonzero(is_home)).drawn(_HOME_ROWS_PER_OFFER * count)
+    )
+    index = np.append(index, rescuers(codes, home, index, count, effort).index)
+    index = np.append(index, np.delete(np.arange(len(codes)), index)[: max(count - len(index), 0)])
+    facts = _facts(codes[index], home, threads)
+    facts["worth"][: len(gain)] += gain
+    facts["worth"], facts["weight"] = facts["worth"] * scale, facts["weight"] * scale
+    order = np.argsort(-facts["worth"], kind="stable")[:kept]
+    index, facts = index[order], facts[order]
 
-        return enough(after_head)
+    lacking = np.setdiff1d(index, sites)
+    more = _edges(codes, lacking, thinned, sample.rows["number"], effort.times(1 / 4), wanted.radius)[1]
+    place = np.empty(len(codes), np.int64)
+    place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
+    graph = graph.joined(more).only(place[index])
+    gains = (
+        np.maximum(demand.loss[graph.row] - graph.loss, 0) * (thinned.weight * np.float32(scale))[graph.row]
+    )
+    return Offers(index, facts, graph.end - graph.begin, sample.rows["number"][graph.row], gains)
 
-    def enough(make: Callable[[int], Picks]) -> Picks:
-        picks = make(wanted.count)
-        while len(picks.index) < min(problem.k, len(candidates)) and picks.gain[-1] > wanted.bar:
-            picks = make(min(_GROWTH * len(picks.index), problem.k))
-        return picks
 
-    found = solve(problem, candidates, sample, wanted.count, run, head=-(-wanted.first // 2))
-    return found, np.maximum.accumulate(found.picks.gain[::-1])[::-1]
+def _edges(
+    codes: Codes, sites: np.ndarray, demand: Demand, numbers: np.ndarray, effort: Effort, radius: float
+) -> tuple[Demand, Graph]:
+    """Those below the rows' losses. If there are too many, the rows are thinned alike in every region."""
+    near, times = Search.of(demand.codes, codes[sites], effort.pairs, effort.threads, radius), np.uint64(1)
+    while (graph := Graph.of(codes, sites, demand, demand.limit, _MOST_EDGES, near, is_sharp=True)) is None:
+        times *= np.uint64(2)
+        demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, 2 * demand.weight, 0))
+    return demand, graph
 
 
-def _effort(problem: Problem, choice: float, has_edges: bool, is_plain: bool) -> float:
-    """`choice` is the candidates for each offer."""
-    usual = TUNING.merger_effort
-    if not has_edges and problem.k <= TUNING.small_pool:
-        return usual if is_plain and problem.k <= TUNING.quick_picks else 2 * usual
-    return min(max(choice / TUNING.wide_choice, usual / 2), usual) if is_plain and has_edges else usual
+def _facts(offers: Codes, home: Demand, threads: int) -> np.ndarray:
+    """The worth is what each offer, after those before it, gains the rows above their floors."""
+    assert home.floor is not None
+    facts, owner, least = (
+        np.zeros(len(offers), OFFER),
+        np.zeros(len(home), np.int32),
+        np.full(len(home), np.inf, np.float32),
+    )
+    start, rows = 0, home
+    while start < len(offers):
+        nearest, distance = search.nearest(home.codes, offers[start : (stop := 4 * start + 1)], threads)
+        after = rows.capped(distance)
+        facts["worth"] += np.bincount(nearest + start, rows.at_stake - after.at_stake, len(offers))
+        owner, least = np.where(distance < least, nearest + start, owner), np.minimum(distance, least)
+        start, rows = stop, after
+    facts["weight"] = weight = np.bincount(owner, home.weight, len(offers))
+    for name, loss in (("opening", home.loss), ("ceiling", home.floor)):
+        facts[name] = np.bincount(owner, home.weight * loss, len(offers)) / np.maximum(weight, 1e-300)
+    return facts

@@ -1,19 +1,22 @@
 """What every task of one job knows."""
 
-import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from medoid.greedy.demand import Demand, Residual
+from medoid.greedy.cells import near
+from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Evidence
+from medoid.greedy.greedy import earned
+from medoid.greedy.shortlist import Effort
 from medoid.kernels import search
-from medoid.kernels.codes import Space, scramble, spread
+from medoid.kernels.codes import Codes, Space, scramble, spread, total
 from medoid.kernels.objectives import Objective
-from medoid.kernels.resolution import fit_space, resolves, too_coarse
-from medoid.tree.tuning import TUNING
+from medoid.kernels.resolution import TRIAL_ROWS, fit_space, resolves, too_coarse
 
-_TRIAL_PICKS = 4096
 _BLOCK = 1 << 14
+_GIVEN_PAIRS = 8192  # for each row, and an eighth of the given points
+_HIDDEN_SHARE = 0.05  # of what random picks earn: outliers may hold so much
 
 
 @dataclass(frozen=True)
@@ -29,56 +32,70 @@ class Problem:
         """For one of the job's random draws."""
         return int(scramble(np.array([self.seed]), purpose)[0]) >> 40
 
+    def effort(self, pairs: float) -> Effort:
+        return Effort(pairs, self.salt(1), self.threads)
+
+    def evidence(self, earned: float, given: float) -> Evidence:
+        return Evidence(self.objective, self.k, earned, given)
+
     def shuffled(self, count: int) -> np.ndarray:
         """An order that only the seed decides. It settles the last ties."""
         places = np.arange(count, dtype=np.uint64)
         return (np.sort(scramble(places, self.salt(0)) >> 32 << 32 | places) & 0xFFFFFFFF).astype(np.int64)
 
-    def opening(self, vectors: np.ndarray, weight: np.ndarray | None, space: Space) -> tuple[Residual, float]:
-        """Rows with the loss that the given points leave them, and the unit of their weights."""
-        codes, loss = space.encode(vectors, self.threads), None
-        if self.given is not None and len(self.given):
-            given = search.nearest(codes, space.encode(self.given, self.threads), self.threads)[0]
-            parts = [slice(start, start + _BLOCK) for start in range(0, len(vectors) + 1, _BLOCK)]
-            loss = np.concatenate([self.true_loss(vectors[part], self.given[given[part]]) for part in parts])
-        return Residual.of(Demand(codes, weight, loss), self.objective)
+    def encode(self, space: Space, vectors: np.ndarray) -> Codes:
+        """Rounding can carry a pair across a threshold, so there the codes keep their vectors."""
+        return (space.encode if self.objective.smooth else space.traced)(vectors, self.threads)
 
-    def true_loss(self, vectors: np.ndarray, picks: np.ndarray) -> np.ndarray:
-        """Of each stored vector under the same row of `picks`, with no rounding to int8."""
-        space = Space(self.objective.unit, None)
-        return self.objective.loss(search.row_distances(space.encode(vectors), space.encode(picks)))
+    def opening(self, vectors: np.ndarray, weight: np.ndarray | None, space: Space) -> Demand:
+        """Rows with the loss that the given points leave them."""
+        codes, loss = self.encode(space, vectors), None
+        if self.given is not None and len(self.given):
+            pairs = len(codes) * (_GIVEN_PAIRS + len(self.given) / 8)
+            given = near(codes, space.encode(self.given, self.threads), pairs, self.threads)[0]
+            exact = Space(space.unit, None)
+            distance = [
+                search.row_distances(exact.encode(vectors[part]), exact.encode(self.given[given[part]]))
+                for part in (slice(start, start + _BLOCK) for start in range(0, len(vectors) + 1, _BLOCK))
+            ]
+            loss = self.objective.loss(np.concatenate(distance))
+        return Demand.of(self.objective, codes, weight, loss)
 
     def fitted_opening(
         self, vectors: np.ndarray, weight: np.ndarray | None, shared: Space | None
-    ) -> tuple[Residual, float, Space]:
+    ) -> tuple[Demand, Space]:
         """The same, in the shared space if that is fine enough for the rows that have something to gain."""
-        objective, k, threads = self.objective, self.k, self.threads
-        space = shared or fit_space(spread(vectors, TUNING.space_rows), objective, k, threads)
-        opening, unit = self.opening(vectors, weight, space)
-        if space.centre is None:
-            return opening, unit, space
-        trial = vectors[opening.urn.draw(TUNING.space_rows)[0]]
-        if not resolves(space, trial, objective, k, threads):
-            space = fit_space(trial, objective, k, threads)
-            opening, unit = self.opening(vectors, weight, space)
-        if space.centre is None or not self.may_hide_hubs(opening):
-            return opening, unit, space
-        space = Space(space.unit, None)
-        return *self.opening(vectors, weight, space), space
+        space = shared or fit_space(spread(vectors, TRIAL_ROWS), self.objective, self.k, self.threads)
+        return self.refitted(self.opening(vectors, weight, space), vectors, space)
 
-    def may_hide_hubs(self, rounded: Residual) -> bool:
+    def refitted(self, rows: Demand, vectors: np.ndarray, space: Space) -> tuple[Demand, Space]:
+        """The rows, which are those vectors in that space, in a finer one if they need it."""
+        objective, k, threads = self.objective, self.k, self.threads
+        if space.centre is not None:
+            trial = vectors[rows.urn.draw(TRIAL_ROWS)[0]]
+            if not resolves(space, trial, objective, k, threads):
+                space = fit_space(trial, objective, k, threads)
+                rows = replace(rows, codes=self.encode(space, vectors))
+        if space.centre is not None and self._may_hide_hubs(rows):
+            space = Space(space.unit, None)
+            rows = replace(rows, codes=self.encode(space, vectors))
+        return rows, space
+
+    def _may_hide_hubs(self, rows: Demand) -> bool:
         """Whether the rows that int8 is too coarse for hold a good part of what random picks earn.
 
         Rounding grows with the distance from the centre. So it can suit nearly every row, and any trial of
         them, and still ruin the few that a hub serves.
         """
-        hidden = math.fsum(rounded.at_stake[too_coarse(rounded.codes, self.objective, rounded.loss)].tolist())
-        if not hidden:
+        if not (hidden := total(rows.at_stake[too_coarse(rows.codes, self.objective, rows.loss)])):
             return False
-        rows, times = rounded.urn.draw(TUNING.trial_rows, self.salt(8))
-        picks = np.setdiff1d(rounded.urn.draw(min(self.k, _TRIAL_PICKS), self.salt(9))[0], rows)
-        before = rounded.take(rows, times)
-        after = before.served(rounded.codes[picks], self.threads)[0] if len(picks) else before
-        own_row = math.fsum(before.at_stake.tolist()) / rounded.urn.count
-        earned = math.fsum((before.at_stake - after.at_stake).tolist())
-        return hidden > TUNING.hidden_share * (earned + own_row)
+        trial, times = rows.urn.draw(256, self.salt(8))
+        picks = np.setdiff1d(rows.urn.draw(min(self.k, 4096), self.salt(9))[0], trial)
+        share = earned(rows.codes[picks], rows.take(trial, times), self.threads) + 1 / rows.urn.count
+        return hidden > _HIDDEN_SHARE * share * rows.left
+
+
+def given_share(opening: Demand, weight: np.ndarray | None) -> float:
+    """The share of all the weight that the given points earn."""
+    everything = len(opening) if weight is None else total(weight)
+    return max(1 - opening.left * opening.unit / everything, 0) if everything else 0.0

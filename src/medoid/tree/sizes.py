@@ -8,10 +8,11 @@ import numpy as np
 from medoid.errors import BadRequest
 from medoid.tree.costs import pick_memory
 from medoid.tree.frame import cell_count
-from medoid.tree.leaf import Quota
+from medoid.tree.leaf import LeafBudget
 from medoid.tree.tuning import TUNING
 
 _MAX_MEMORY = 8 << 30  # for one task's picks, whatever the request allows
+_REGION_ROWS = 800_000  # regions are fixed before the leaves run, and must do even if these send every row
 _MAX_MERGERS = 8192
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 _HASH_BUCKETS = 16  # for each merger
@@ -51,90 +52,62 @@ class Sizes:
         return min(TUNING.whole_rows, TUNING.whole_numbers // self.dim, self.capacity)
 
     @property
+    def total(self) -> int:
+        return int(self.shares.sum())
+
+    @property
     def rows(self) -> int:
         """The sampled demand, unless hubs call for more."""
-        small = min(TUNING.small_rows_per_pick[self.k > TUNING.quick_picks] * self.k, TUNING.small_rows)
-        half = max(int(self.shares.sum()) // 2, TUNING.least_rows_per_pick * self.k)
-        if self.k <= TUNING.root_picks:
-            small = min(small, half)
-        return max(min(TUNING.rows_per_pick * self.k, TUNING.most_rows, half), small, TUNING.least_rows)
+        (few, many), (least, most) = TUNING.rows_per_pick, TUNING.rows
+        wanted = max(few * self.k, min(many * self.k, TUNING.small_rows))
+        return max(min(wanted, most, max(self.total // 2, 64 * self.k, TUNING.small_rows)), least)
 
     @property
     def pool(self) -> int:
         """By region: the offers that the root takes."""
-        most = min(max(self.rows // TUNING.rows_per_offer, TUNING.quick_pool), TUNING.small_pool)
-        small = max(min(TUNING.small_pool_per_pick * self.k, most), TUNING.least_pool)
-        return min(self.capacity, max(int(TUNING.pool_per_pick * self.k), small))
-
-    @property
-    def edges(self) -> int:
-        """By region: the edges that come with the pool."""
-        return max(int(TUNING.edges_per_row * min(self.rows, int(self.shares.sum()))), TUNING.least_edges)
+        return min(
+            self.capacity, int(TUNING.pool_per_pick * self.k) + min(16 * self.k + 256, TUNING.least_pool)
+        )
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""
         return int(np.minimum(self.shares, limit).sum())
 
-    def quota(self, leaves: int) -> Quota:
+    def budget(self, leaves: int) -> LeafBudget:
         """For each of so many leaves that hold the eligible rows."""
-        k, largest = self.k, int(self.shares.max())
-        most = k + bisect.bisect(range(k + 1, largest + 1), self.room, key=self.sent)
-        small = min(TUNING.small_candidates_per_pick * k, TUNING.small_candidates)
-        wanted = max(TUNING.candidates_per_pick * k, small, TUNING.least_candidates)
-        few = max(TUNING.shortlist_per_pick * k, min(TUNING.long_shortlist * k, int(self.shares.sum()) // 4))
-        enough = max(leaves * k, few + TUNING.shortlist_extra, TUNING.least_candidates)
-        picks = min(most, -(-min(wanted, enough) // leaves))
-        whole = largest if self.shares.sum() <= self.whole else min(most, self.whole // leaves)
-        rows, judges, edges = (-(-count // leaves) for count in (self.rows, TUNING.judge_rows, self.edges))
-        visits = TUNING.visits[self.needs_edges(self.rows + TUNING.judge_rows)]
-        return Quota(leaves, whole, picks, rows, judges, visits, self.pool, edges)
+        k, (few, many) = self.k, TUNING.candidates_per_pick
+        most = k + bisect.bisect(range(k + 1, int(self.shares.max()) + 1), self.room, key=self.sent)
+        wanted = max(min(leaves, many) * k, few * k, TUNING.least_candidates)
+        picks, rows, judges = (-(-count // leaves) for count in (wanted, self.rows, TUNING.judge_rows))
+        return LeafBudget(leaves, min(picks, most), rows, judges)
 
-    def buckets(self, quota: Quota) -> int:
+    def buckets(self, budget: LeafBudget) -> int:
         """What a leaf sorts its picks into. Zero if the root will surely take every row itself."""
-        if self.shares.sum() <= self.whole:
+        if self.total <= self.whole:
             return 0
         if not self.by_region:
             return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
-        most = TUNING.regions[1]
-        picks, rows = self.sent(quota.picks), int(self.shares.sum())
-        wanted = min(max(picks // TUNING.merger_picks, rows // TUNING.region_rows, self._least_mergers), most)
-        return min(max(wanted, 2 * picks // self.capacity), cell_count(rows, self.dim))
-
-    def is_flat(self, eligible: int, picks: int, rows: int) -> bool:
-        """Whether the root takes the leaves' picks itself. `rows` is their sampled demand."""
-        return picks <= self.capacity and (
-            eligible <= self.whole
-            or picks + rows <= TUNING.flat_rows
-            or self.most_mergers < 2
-            or not self.by_region
+        picks = self.sent(budget.picks)
+        wanted = min(
+            max(self._mergers(picks), self.total * self.dim // 64 // _REGION_ROWS), TUNING.regions[1]
         )
-
-    def needs_edges(self, rows: int) -> bool:
-        """Whether the sample is too large for the root, so that the mergers must list the edges."""
-        is_large = min(rows, int(self.shares.sum())) > TUNING.root_rows or self.k > TUNING.root_picks
-        return self.by_region and is_large
+        return min(max(wanted, 2 * picks // self.capacity), cell_count(self.total, self.dim))
 
     def merger_picks(self, picks: int, buckets: int) -> int:
         """What a merger should take, of `picks` in all. Each part of a bucket takes all its demand."""
-        most = TUNING.regions[1]
-        wanted = min(
-            max(picks // TUNING.merger_picks, self._least_mergers), most, self.most_mergers // 2, buckets
-        )
+        wanted = min(self._mergers(picks), TUNING.regions[1], self.most_mergers // 2, buckets)
         return min(self.capacity, -(-picks // max(wanted, 2)))
 
     def most_merger_picks(self, buckets: int) -> int:
         """What one task may have to take if the leaves send every row."""
-        rows = int(self.shares.sum())
-        return min(rows, self.capacity, 2 * self.merger_picks(rows, buckets) if self.by_region else rows)
+        rows = 2 * self.merger_picks(self.total, buckets) if self.by_region else self.total
+        return min(self.total, self.capacity, rows)
 
-    @property
-    def _least_mergers(self) -> int:
-        """Listing the edges is much work, and all cores should share it."""
-        most = cell_count(int(self.shares.sum()), self.dim) // TUNING.cells_per_region
-        most = min(most, max(TUNING.regions_per_leaf * len(self.shares), TUNING.few_regions))
-        return max(
-            TUNING.regions[0], min(self.k // TUNING.picks_per_region, most) * self.needs_edges(self.rows)
-        )
+    def _mergers(self, picks: int) -> int:
+        """Listing the edges is much work, and all cores should share it. But few leaves mean few cores."""
+        most = min(max(2 * len(self.shares), 16), cell_count(self.total, self.dim) // 16)
+        for_edges = min(self.k // TUNING.picks_per_region, most) * self.by_region
+        return max(picks // TUNING.merger_picks, for_edges, TUNING.regions[0])
 
     def fits(self, picks: int) -> bool:
         return picks <= self.room

@@ -1,34 +1,34 @@
-"""Picking from one set of rows, the candidates, to represent another, the target.
+"""Picking for demand that the candidates' own shares say nothing about: a target, or a few heavy rows.
 
-A share of the candidates says nothing about the demand. So every leaf runs greedy for one shared sample of
-the target. *Anchors* are greedy's picks inside the target: their nearest candidates are a finalist.
+So every leaf runs greedy for one shared sample of that demand.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
-import pyarrow as pa
 
-from medoid.greedy.demand import Demand, Residual, Urn
-from medoid.greedy.greedy import Picks, greedy
+from medoid.greedy.cells import near
+from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Evidence
+from medoid.greedy.greedy import earned, greedy, is_small, sample_urn
+from medoid.greedy.shortlist import hubs
+from medoid.greedy.urn import Urn
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, Space, spread, total
-from medoid.kernels.objectives import Objective
-from medoid.tree import finalists, root
-from medoid.tree.coreset import ROW, Candidates, Sample, demand_urn
-from medoid.tree.evidence import Evidence
-from medoid.tree.problem import Problem
-from medoid.tree.solve import solve
+from medoid.kernels.codes import Space, spread, total
+from medoid.kernels.resolution import TRIAL_ROWS
+from medoid.tree import leaf, root
+from medoid.tree.coreset import Candidates
+from medoid.tree.finalists import finalists
+from medoid.tree.problem import Problem, given_share
 from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
-_SEEDS = 256
-_NEIGHBOURS = 8
+_STAND_IN_PAIRS = 4096  # for each row
 
 
 @dataclass(frozen=True)
 class Target:
-    """Rows of the target, or a sample whose weighted sums estimate theirs without bias."""
+    """Rows of the demand, or a sample whose weighted sums estimate theirs without bias."""
 
     vectors: np.ndarray
     weight: np.ndarray
@@ -36,107 +36,82 @@ class Target:
     def __len__(self) -> int:
         return len(self.vectors)
 
-    def opening(self, problem: Problem, sites: int) -> tuple[Residual, float, Space]:
+    def opening(self, problem: Problem, sites: int) -> tuple[Demand, Space]:
         """For a search of so many sites. Centred on the target, since only candidates near it matter."""
         space = Space(problem.objective.unit, None)
-        if self.vectors.size * sites > _FLOAT_WORK:
-            space = Space.around(spread(self.vectors, TUNING.space_rows), space.unit)
+        if self.vectors.size * (sites + (0 if problem.given is None else len(problem.given))) > _FLOAT_WORK:
+            space = Space.around(spread(self.vectors, TRIAL_ROWS), space.unit)
         return problem.fitted_opening(self.vectors, self.weight, space)
 
-    def drawn(self, problem: Problem, count: int, purpose: int) -> "Target":
-        """About `count` rows, or all."""
+    def draw(self, problem: Problem, count: int, purpose: int) -> tuple[np.ndarray, np.ndarray]:
+        """About `count` rows, or all, and how many rows each stands for."""
         if len(self) <= count:
-            return self
-        opening, _, _ = self.opening(problem, len(self))
+            return np.arange(len(self)), np.ones(len(self))
+        opening, _ = self.opening(problem, len(self))
         urn = opening.urn
         if urn.count > count:
-            seeds = opening.codes[urn.draw(min(problem.k, _SEEDS), problem.salt(1))[0]]
-            urn = demand_urn(opening, opening.served(seeds, problem.threads)[0])
-        rows, times = urn.draw(count, problem.salt(purpose))
+            first = opening.codes[urn.draw(min(problem.k, 256), problem.salt(1))[0]]
+            urn = sample_urn(opening, opening.served(first, problem.threads))
+        return urn.draw(count, problem.salt(purpose))
+
+    def take(self, rows: np.ndarray, times: np.ndarray) -> "Target":
         return Target(self.vectors.take(rows, axis=0), self.weight[rows] * times)
 
 
-def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray) -> tuple[float, float]:
-    """The weight that is left to gain, and how much of it the picks earn on other rows than their own."""
-    rows, times = Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4))
-    some = Target(target.vectors[rows], target.weight[rows] * times)
+def trial(
+    problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray
+) -> tuple[float, float, float]:
+    """Of other rows than the picks' own: their weight, what is left to gain, and what the picks earn."""
+    some = target.take(*Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4)))
     if not len(some):
-        return 0.0, 0.0
-    sites = len(picks) + (0 if problem.given is None else len(problem.given))
-    opening, unit, space = some.opening(problem, sites)
-    after = (
-        opening.served(space.encode(picks, problem.threads), problem.threads)[0] if len(picks) else opening
-    )
-    return total(opening.at_stake) * unit, total(opening.at_stake - after.at_stake) * unit
-
-
-def anchors(problem: Problem, target: Target) -> np.ndarray:
-    """The vectors of up to k rows."""
-    if not len(target):
-        return target.vectors
-    sample, _ = _sample(problem, target, len(target))
-    rows = Candidates(pa.nulls(len(target)), target.vectors)
-    return target.vectors[root.choose(problem, rows, sample, is_paired=True)[0].index]
+        return 0.0, 0.0, 0.0
+    opening, space = some.opening(problem, len(picks))
+    left = opening.left * opening.unit
+    return total(some.weight), left, left * earned(problem.encode(space, picks), opening, problem.threads)
 
 
 def leaf_picks(
-    problem: Problem, vectors: np.ndarray, target: Target, anchors: np.ndarray, count: int, evidence: Evidence
+    problem: Problem,
+    vectors: np.ndarray,
+    target: Target,
+    stand_ins: np.ndarray,
+    count: int,
+    leaves: int,
+    evidence: Evidence,
 ) -> np.ndarray:
-    """`count` rows by greedy, and up to as many that are nearest to an anchor."""
-    everything, threads = np.arange(len(vectors)), problem.threads
-    if len(vectors) <= 2 * count or not len(target):
-        return everything[: 2 * count]
-    sample, space = _sample(problem, target, len(vectors))
-    found, distance = search.top(
-        space.encode(anchors, threads), space.encode(vectors, threads), _NEIGHBOURS, threads
-    )
-    nearest = found[:, 0]
-    if count < problem.k:
-        # One that is far nearer than the next is the likeliest to be the nearest of all.
-        lead = (distance[:, 0] + 1e-30) / (distance[:, min(_NEIGHBOURS, len(vectors)) - 1] + 1e-30)
-        nearest = nearest[np.argsort(lead, kind="stable")[:count]]
-
-    def run(codes: Codes, demand: Demand, objective: Objective) -> Picks:
-        rows, _ = Residual.of(demand, objective)
-        if count < problem.k:
-            # All leaves would pick near the same few centres. So these stand in for the other leaves' picks.
-            rows, _ = rows.served(codes[np.unique(found[:, 0])], threads)
-        demand, effort = Demand(rows.codes, rows.weight, rows.loss), TUNING.merger_effort
-        return greedy(codes, demand, objective, count, effort=effort, care=evidence.care(), threads=threads)
-
-    candidates = Candidates(pa.nulls(len(vectors)), vectors)
-    return np.union1d(solve(problem, candidates, sample, problem.k, run).picks.index, nearest)
+    """`count` rows by greedy, and any hubs. The `stand_ins` are candidates of all leaves, which the root has."""
+    if len(vectors) <= count or not len(target):
+        return np.arange(min(len(vectors), count))
+    opening, space = target.opening(problem, len(vectors))
+    codes, demand = problem.encode(space, vectors), opening
+    if len(stand_ins) and count < problem.k:
+        # Or every leaf would spend its picks on the rows that all can serve.
+        sites = space.encode(stand_ins, problem.threads)
+        demand = opening.capped(
+            near(opening.codes, sites, len(opening) * _STAND_IN_PAIRS, problem.threads)[1]
+        )
+    picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8))
+    if evidence.is_safe or not opening.left:
+        return picks
+    effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
+    found = hubs(codes, demand, finalist[:0], evidence.hub * opening.left, evidence.radius, effort)
+    return np.union1d(picks, found[: max(count, 2 * problem.k)])
 
 
 def choose(
-    problem: Problem, candidates: Candidates, target: Target, known_anchors: np.ndarray | None = None
+    problem: Problem, candidates: Candidates, target: Target, given: float | None = None
 ) -> tuple[dict[str, Candidates], Evidence]:
-    """The finalists, ranked, and what greedy's set earns."""
+    """The finalists, ranked, and what greedy's set earns. `given` is the share that the given points earn."""
     if not len(candidates) or not len(target):
-        first = np.arange(min(problem.k, len(candidates)))
-        return {"root": candidates[first]}, Evidence(problem.objective, problem.k, 1.0)
-    sample, space = _sample(problem, target, len(candidates))
-    picks, judges = root.choose(problem, candidates, sample)
-    places = anchors(problem, target) if known_anchors is None else known_anchors
-    nearest = _nearest(space.encode(places, problem.threads), candidates, space, problem.threads)
-    sets = finalists.contenders(
-        problem, {"root": candidates[picks.index], "nearest": candidates[nearest]}, judges
-    )
-    for name in sets.keys() - ({"root"} if picks.is_exact else set()):
-        sets[name] = finalists.ranked(problem, sets[name], judges)
-    opening, _ = Residual.of(sample.demand(), problem.objective)
-    left, before = total(replace(opening, loss=picks.loss).at_stake), total(opening.at_stake)
-    return sets, Evidence(problem.objective, problem.k, 1 - left / before if before else 1.0)
-
-
-def _nearest(places: Codes, candidates: Candidates, space: Space, threads: int) -> np.ndarray:
-    rows = search.nearest(places, space.encode(candidates.vectors, threads), threads)[0]
-    return rows[np.sort(np.unique(rows, return_index=True)[1])]
-
-
-def _sample(problem: Problem, target: Target, sites: int) -> tuple[Sample, Space]:
-    """The target as demand, and the space that suits it."""
-    opening, _, space = target.opening(problem, sites)
-    rows = np.zeros(len(target), ROW)
-    rows["weight"], rows["opening"] = target.weight, opening.loss
-    return root.unrounded(problem, target.vectors, Sample(opening.codes, space, rows)), space
+        return {"root": candidates[np.arange(min(problem.k, len(candidates)))]}, problem.evidence(1.0, 0.0)
+    opening, space = target.opening(problem, len(candidates))
+    given = given_share(opening, target.weight) if given is None else given
+    sets, threads = {"root": root.of_demand(problem, candidates, opening, space, given)}, problem.threads
+    share = earned(problem.encode(space, sets["root"].vectors), opening.drawn(TRIAL_ROWS), threads)
+    if is_small(opening.codes, opening):
+        # Plain greedy can lose to the candidates that are nearest to its picks inside the target.
+        inside = opening.codes[greedy(opening.codes, opening, problem.k, threads)]
+        nearest = search.nearest(inside, space.encode(candidates.vectors, threads), threads)[0]
+        sets["nearest"] = candidates[nearest[np.sort(np.unique(nearest, return_index=True)[1])]]
+    judges = root.Judges(opening.drawn(2 * TUNING.judge_rows, problem.salt(6)), space)
+    return finalists(problem, sets, judges), problem.evidence(share, given)

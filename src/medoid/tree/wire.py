@@ -1,7 +1,5 @@
 """Core-sets as a table with a row for each bucket. A merger joins a thousand such rows in a few copies."""
 
-from collections.abc import Sequence
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,7 +11,7 @@ from medoid.tree.coreset import ROW, Candidates, Role, Sample
 
 FLOAT_BITS = 32
 _LARGE_CHUNK = 1 << 20
-_SHORT = ("weight", "opening", "ceiling", "phantom")
+_SHORT = ("weight", "opening", "ceiling")
 _ROLE_SHIFT = 14  # a loss is at most 1, so the top two bits of its short form are free
 
 
@@ -55,8 +53,8 @@ def unblob(column: pa.ChunkedArray, dtype: np.dtype | str) -> tuple[np.ndarray, 
 class Packer:
     """Packs one task's buckets. The sample's rows are rounded once, however many buckets each goes to."""
 
-    def __init__(self, candidates: Candidates, sample: Sample, bits: int) -> None:
-        self._candidates, self._roles = candidates, sample.rows["role"]
+    def __init__(self, candidates: Candidates, twins: np.ndarray | None, sample: Sample, bits: int) -> None:
+        self._candidates, self._twins, self._roles = candidates, twins, sample.rows["role"]
         self._bits = FLOAT_BITS if sample.space.centre is None else bits
         self._unit = float(np.ldexp(1.0, np.frexp(sample.rows["weight"].max(initial=0))[1]))
         values, scale = coarse.pack(sample.codes, self._bits)
@@ -72,37 +70,39 @@ class Packer:
     def routed(self, picks: np.ndarray, rows: np.ndarray, roles: np.ndarray, counts: np.ndarray) -> pa.Table:
         """For each row of `counts`, a bucket of so many picks and then one of so many rows of the sample."""
         pick_counts, row_counts = ((counts * part).ravel() for part in ([1, 0], [0, 1]))
-        return self._table(self._candidates[picks], pick_counts, rows, roles, row_counts, np.empty(0))
+        return self._table(picks, pick_counts, rows, roles, row_counts, None)
 
-    def buckets(
-        self, picks: Sequence[np.ndarray | None], own: np.ndarray | None = None, sample_at: int | None = None
+    def bucket(
+        self, picks: np.ndarray | None, weight: np.ndarray | None = None, has_sample: bool = False
     ) -> pa.Table:
-        """A bucket for each list of picks; None is all. With `own` weights, the first are demand too."""
-        tables = []
-        for place, chosen in enumerate(picks):
-            candidates = self._candidates if chosen is None else self._candidates[chosen]
-            rows = np.arange(len(self._roles) if place == sample_at else 0)
-            weights = own if own is not None and place == 0 else np.empty(0)
-            counts = np.array([[len(candidates)], [len(rows)]])
-            tables.append(self._table(candidates, counts[0], rows, self._roles[rows], counts[1], weights))
-        return pa.concat_tables(tables)
+        """None is all the candidates. With a `weight` for each, they are demand too."""
+        rows, count = (
+            np.arange(len(self._roles) * has_sample),
+            len(self._candidates if picks is None else picks),
+        )
+        return self._table(picks, np.array([count]), rows, self._roles[rows], np.array([len(rows)]), weight)
 
     def _table(
         self,
-        chosen: Candidates,
+        picks: np.ndarray | None,
         pick_counts: np.ndarray,
         rows: np.ndarray,
         roles: np.ndarray,
         row_counts: np.ndarray,
-        own: np.ndarray,
+        weight: np.ndarray | None,
     ) -> pa.Table:
+        chosen = self._candidates if picks is None else self._candidates[picks]
+        twins = np.empty(0, np.uint32) if self._twins is None or picks is None else self._twins[picks]
         records = self._records.take(rows)
         records["opening"] |= roles.astype(np.uint16) << _ROLE_SHIFT
         return pa.table(
             {
                 "ids": pa.LargeListArray.from_arrays(np.append(0, pick_counts).cumsum(), chosen.ids),
                 "vectors": blobs(chosen.vectors, pick_counts),
-                "own": blobs(own, pick_counts * (len(own) > 0)),
+                "twins": blobs(twins, pick_counts * (len(twins) > 0)),
+                "weights": blobs(
+                    np.empty(0) if weight is None else weight, pick_counts * (weight is not None)
+                ),
                 "rows": blobs(records, row_counts),
                 "bits": np.full(len(row_counts), self._bits, np.uint8),
                 "unit": np.full(len(row_counts), self._unit),
@@ -115,11 +115,12 @@ def candidates_in(table: pa.Table, schema: Schema) -> Candidates:
     return Candidates(ids, unblob(table["vectors"], schema.vector_type)[0].reshape(-1, schema.dim))
 
 
-def own_weights_in(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
-    """The candidates that are their own demand, and their weights."""
-    weights, counts = unblob(table["own"], "<f8")
-    sizes = table["ids"].combine_chunks().value_lengths().to_numpy()
-    return np.flatnonzero(np.repeat(counts > 0, sizes)), weights
+def twins_in(table: pa.Table) -> np.ndarray:
+    return unblob(table["twins"], "<u4")[0]
+
+
+def weights_in(table: pa.Table) -> np.ndarray:
+    return unblob(table["weights"], "<f8")[0]
 
 
 def sample_in(table: pa.Table, space: Space, dim: int, in_order: bool = False) -> Sample:
@@ -154,7 +155,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) 
     rows["number"], rows["role"] = records["number"], records["opening"] >> _ROLE_SHIFT
     rows["weight"] = _lengthen(records["weight"]) * unit
     rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
-    rows["ceiling"], rows["phantom"] = _lengthen(records["ceiling"]), _lengthen(records["phantom"])
+    rows["ceiling"] = _lengthen(records["ceiling"])
     values = coarse.unpack(records["values"], bits)
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
 

@@ -33,6 +33,22 @@ inline void require(bool condition, const char* message) {
   if (!condition) throw std::invalid_argument(message);
 }
 
+// Whether all the numbers lie from `low` up to `high`. With no early exit, the loop is vectorised.
+template <class Number>
+bool within(const Number* numbers, int64_t count, int64_t low, int64_t high) {
+  Number least = std::numeric_limits<Number>::max(), most = std::numeric_limits<Number>::min();
+  for (int64_t i = 0; i < count; i++) least = std::min(least, numbers[i]), most = std::max(most, numbers[i]);
+  return !count || (low <= least && most < high);
+}
+
+// Candidate c has the edges from begin[c] up to end[c], which no other has, each to one of so many rows.
+// Their order is free, and a row may come twice.
+inline void require_graph(const int64_t* begin, const int64_t* end, int64_t candidates, const int32_t* row, int64_t edges,
+                          int64_t rows) {
+  require(within(row, edges, 0, rows), "an edge leads to no row");
+  for (int64_t i = 0; i < candidates; i++) require(0 <= begin[i] && begin[i] <= end[i] && end[i] <= edges, "wrong edges");
+}
+
 constexpr int64_t divide_up(int64_t a, int64_t b) { return (a + b - 1) / b; }
 
 // Hands each of the numbers below `count` to exactly one thread.

@@ -1,30 +1,44 @@
-// The pairs of a point and a site that are nearer than the point's limit, listed by site.
+// Searches in which a point meets only the sites of some cells: for all near pairs, or for its nearest sites.
+#include <numeric>
+
 #include "tile.h"
 
 MEDOID_BEGIN
 
-// A run of sites within one cell.
-struct Run {
-  int64_t cell, first;
-  int count;
-};
+// Who meets whom. Sites are sorted by cell, and each row of `probes` names a point's cells, or -1.
+struct Meetings {
+  // Sites of one cell, few enough for a panel.
+  struct Run {
+    int64_t cell, first;
+    int count;
+  };
+  std::vector<Run> runs;
+  std::vector<int64_t> start;     // of each cell's visitors
+  std::vector<int32_t> visitors;  // cell after cell, in order
 
-// Most words have few bits, so the first four are taken without asking how many there are.
-int64_t list_set_bits(const uint8_t* bits, int64_t count, std::vector<int32_t>& list) {
-  int64_t size = 0;
-  for (int64_t first = 0; first < count; first += 64) {
-    if (size + 64 > int64_t(list.size())) list.resize(2 * size + 64);
-    uint64_t word;
-    std::memcpy(&word, bits + first / 8, 8);
-    int32_t* to = list.data() + size;
-    size += __builtin_popcountll(word);
-    do {
-      MEDOID_UNROLL for (int i = 0; i < 4; i++, word &= word - 1) *to++ = first + __builtin_ctzll(word | 1ull << 63);
-    } while (word);
+  Meetings(const In<int64_t>& cell_start, const In<int16_t, 2>& probes, int64_t points, int64_t sites, int64_t most) {
+    const int64_t cells = int64_t(cell_start.size()) - 1, width = probes.shape(1);
+    require(cells >= 0 && cell_start(0) == 0 && cell_start(cells) == sites &&
+                std::is_sorted(cell_start.data(), cell_start.data() + cells + 1), "cells must divide the sites");
+    require(int64_t(probes.shape(0)) == points && within(probes.data(), probes.size(), -1, cells), "wrong probes");
+    for (int64_t cell = 0; cell < cells; cell++) {
+      const int64_t stop = cell_start(cell + 1), size = stop - cell_start(cell);
+      const int64_t even = size ? divide_up(size, divide_up(size, most) * kBlock) * kBlock : 1;
+      for (int64_t first = cell_start(cell); first < stop; first += even)
+        runs.push_back({cell, first, int(std::min(even, stop - first))});
+    }
+    // A counting sort. The visits to -1 come first, and belong to no cell.
+    const int16_t* probe = probes.data();
+    start.assign(cells + 2, 0);
+    for (int64_t i = 0; i < points * width; i++) start[probe[i] + 1]++;
+    std::exclusive_scan(start.begin(), start.end(), start.begin(), int64_t{0});
+    visitors.resize(points * width);
+    for (int32_t point = 0; point < points; point++)
+      for (int64_t i = 0; i < width; i++) visitors[start[*probe++ + 1]++] = point;
   }
-  while (size && list[size - 1] >= count) size--;
-  return size;
-}
+  const int32_t* begin(const Run& run) const { return visitors.data() + start[run.cell]; }
+  const int32_t* end(const Run& run) const { return visitors.data() + start[run.cell + 1]; }
+};
 
 // What one panel has found, in order of point.
 struct Found {
@@ -95,9 +109,12 @@ struct Sheet {
 
 // Stops early once there are more than `room` pairs.
 template <class Code>
-void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count, const float* limit,
-            int64_t room, Found& found) {
+void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count,
+            const float* limit, int64_t room, Found& found) {
   const Codes<Code>& points = strip.codes;
+  panel.fill(run.first, run.count);
+  // Lanes that only pad the last block must find nothing.
+  for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
   Sheet sheet;
   found.count = 0;
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
@@ -128,49 +145,29 @@ void search(const Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitor
   }
 }
 
-// Sites are sorted by cell, and a point meets those of the cells that it visits. Site s gets the places from
-// begin[s] up to end[s], in order of point.
-// Returns how many pairs there are, or -1 if they do not fit.
+// The pairs that are nearer than the point's limit. Site s gets the places from begin[s] up to end[s], in order
+// of point. Returns how many pairs there are, or -1 if they do not fit.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-              In<float> site_scale, In<float> site_norm, In<float> limit, In<int64_t> cell_start, In<uint8_t, 2> visits,
+              In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int16_t, 2> probes, In<float> limit,
               Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out, Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
-  const int64_t cells = int64_t(cell_start.size()) - 1, room = point_out.size();
+  const int64_t room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
   require(int64_t(limit.size()) == points.rows, "one limit for each point");
-  require(int64_t(visits.shape(0)) == cells && int64_t(visits.shape(1)) == divide_up(points.rows, 64) * 8,
-          "one bit for each cell and point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
           "wrong output shape");
-  require(cells >= 0 && cell_start(0) == 0 && cell_start(cells) == sites.rows &&
-              std::is_sorted(cell_start.data(), cell_start.data() + cells + 1), "cells must divide the sites");
-
-  const int64_t most = panel_rows(sites.rows, threads);
-  std::vector<Run> runs;
-  for (int64_t cell = 0; cell < cells; cell++) {
-    const int64_t stop = cell_start(cell + 1), size = stop - cell_start(cell);
-    if (!size) continue;
-    const int64_t even = divide_up(size, divide_up(size, most) * kBlock) * kBlock;
-    for (int64_t first = cell_start(cell); first < stop; first += even)
-      runs.push_back({cell, first, int(std::min(even, stop - first))});
-  }
+  const Meetings meetings(cell_start, probes, points.rows, sites.rows, panel_rows(sites.rows, threads));
 
   std::atomic<int64_t> used{0};
-  parallel(runs.size(), threads, [&](Tasks& tasks) {
+  parallel(meetings.runs.size(), threads, [&](Tasks& tasks) {
     Panel<Code> panel(sites);
     Strip<Code> strip(points);
     Found found;
-    std::vector<int32_t> visitors;
-    int64_t listed = -1, visiting = 0;
     for (int64_t task; tasks.next(task);) {
-      const Run run = runs[task];
-      panel.fill(run.first, run.count);
-      if (listed != run.cell) visiting = list_set_bits(visits.data() + run.cell * visits.shape(1), points.rows, visitors);
-      listed = run.cell;
-      // Lanes that only pad the last block must find nothing.
-      for (int lane = run.count; lane < kPanel; lane++) panel.hide(lane);
-      search(panel, strip, visitors.data(), visiting, limit.data(), room - used, found);
+      const Meetings::Run run = meetings.runs[task];
+      const int32_t* visitors = meetings.begin(run);
+      search(run, panel, strip, visitors, meetings.end(run) - visitors, limit.data(), room - used, found);
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 
@@ -196,6 +193,46 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
   return used > room ? -1 : used.load();
 }
 
+// Each point's nearest sites among those that it meets, in order, and the first in a tie. Spare places hold -1.
+// Each thread takes a range of points through every cell.
+template <class Code>
+void top_in_cells(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
+                  In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int16_t, 2> probes,
+                  Out<int32_t, 2> index, Out<float, 2> distance, int threads) {
+  const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
+  const int64_t wanted = index.shape(1), range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, 1 << 15);
+  require(points.width == sites.width, "points and sites differ in width");
+  require(wanted > 0 && int64_t(index.shape(0)) == points.rows && distance.size() == index.size(), "wrong output shape");
+  const Meetings meetings(cell_start, probes, points.rows, sites.rows, kBlock);
+  std::fill_n(index.data(), index.size(), -1);
+  std::fill_n(distance.data(), distance.size(), kInfinity);
+  std::vector<float> limit(points.rows, kInfinity);
+  parallel(divide_up(points.rows, range), threads, [&](Tasks& tasks) {
+    Panel<Code> panel(sites);
+    Strip<Code> strip(points);
+    Found found;
+    for (int64_t task; tasks.next(task);)
+      for (const Meetings::Run& run : meetings.runs) {
+        const int32_t* first = std::lower_bound(meetings.begin(run), meetings.end(run), task * range);
+        const int32_t* last = std::lower_bound(first, meetings.end(run), (task + 1) * range);
+        search(run, panel, strip, first, last - first, limit.data(), range * kBlock, found);
+        for (int64_t i = 0; i < found.count; i++) {
+          const auto [point, value] = found.pairs[i];
+          if (!(value < limit[point])) continue;
+          float* best = distance.data() + point * wanted;
+          int32_t* site = index.data() + point * wanted;
+          int64_t rank = wanted - 1;
+          for (; rank && value < best[rank - 1]; rank--) best[rank] = best[rank - 1], site[rank] = site[rank - 1];
+          best[rank] = value, site[rank] = run.first + found.lanes[i];
+          limit[point] = best[wanted - 1];
+        }
+      }
+  });
+}
+
 MEDOID_END
 
-MEDOID_BIND(module) { module.def("pairs", pairs<int8_t>, ReleaseGil()).def("pairs", pairs<float>, ReleaseGil()); }
+MEDOID_BIND(module) {
+  module.def("pairs", pairs<int8_t>, ReleaseGil()).def("pairs", pairs<float>, ReleaseGil());
+  module.def("top_in_cells", top_in_cells<int8_t>, ReleaseGil()).def("top_in_cells", top_in_cells<float>, ReleaseGil());
+}

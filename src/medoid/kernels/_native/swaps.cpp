@@ -133,6 +133,8 @@ void swap_picks(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<flo
                 In<float> loss, Out<int32_t> picks, int passes, int threads) {
   require(end.size() == begin.size() && edge_loss.size() == edge_row.size() && loss.size() == weight.size(), "wrong shape");
   const int32_t candidates = begin.size(), slots = picks.size();
+  require_graph(begin.data(), end.data(), candidates, edge_row.data(), edge_row.size(), loss.size());
+  require(within(picks.data(), slots, 0, candidates), "a pick is no candidate");
   if (!slots) return;
   Search search{begin.data(), end.data(), edge_row.data(), edge_loss.data(), picks.data(), slots, std::vector<Row>(loss.size()), {}};
 

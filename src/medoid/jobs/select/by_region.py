@@ -1,0 +1,107 @@
+"""The default tree: a merger for each region, and a root that takes their best offers with their edges."""
+
+import bisect
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs.select import mergers
+from medoid.jobs.select.common import costs_of, for_scoring, frame_of, problem_of, sizes_of, task_of
+from medoid.jobs.select.leaves import Leaves, check_intake
+from medoid.jobs.select.mergers import MergeOrder, MergeReport
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
+from medoid.rows.ipc import decode_table
+from medoid.tree import edge_wire, merge, root, wire
+from medoid.tree.coreset import Candidates
+from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
+from medoid.tree.finalists import finalists
+from medoid.tree.packing import best_first, dues
+from medoid.tree.tuning import TUNING
+
+_LEAST_OFFERS = 256  # for each merger, unless k is less
+_HUB_SHARE = 0.5  # of a hub's gain, which is what an average pick has
+
+
+class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
+    intake: tuple[int, int]
+    """The offers and the edges that it must receive."""
+    mergers: int
+    candidates: int
+
+    def run(self, job: Job, inputs: Inputs) -> Output:
+        problem, space = problem_of(job, inputs), frame_of(job, inputs).space
+        tables = [pull[0] for pull in inputs.pulled[: self.mergers]]
+        table = pa.concat_tables(tables)
+        offers, facts = Candidates.of(table), wire.unblob(table["facts"], merge.OFFER)[0]
+        counts, rows, losses = edge_wire.edges_in(tables, problem.threads)
+        check_intake(self.intake, len(offers), len(rows))
+        packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
+        judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
+        sets = {
+            "root": root.of_edges(problem, offers, facts, counts, rows, losses, judges.space),
+            "merger": offers[best_first(facts["worth"].astype(np.float32))[: problem.k]],
+            "leaf": wire.candidates_in(inputs.pulled[self.mergers][0], job.schema),
+        }
+        return for_scoring(finalists(problem, sets, judges), self.candidates, 3)
+
+
+def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:
+    if "merge" not in reports:
+        return mergers.stage(job, leaves, _work(job, leaves), reason)
+    offers = [msgspec.msgpack.decode(report, type=MergeReport) for report in reports["merge"]]
+    taken = _pool(job, leaves, offers).tolist()
+    edges = sum(int(each.edges[:count].sum()) for each, count in zip(offers, taken, strict=True))
+    pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
+    order = RootOrder((sum(taken), edges), len(offers), leaves.count("candidates"))
+    cost = costs_of(job).root_of_graph(sum(taken), edges, leaves.count("sampled"))
+    reason = (
+        f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a sample of "
+        f"{leaves.count('sampled'):,} rows"
+    )
+    task = task_of(job, 0, [*pulls, leaves.finalist], order, cost)
+    return Stage(name="root", round=3, tasks=(task,), picks=sum(taken), demand=edges, reason=reason)
+
+
+def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
+    sizes, counts = sizes_of(job), np.stack([leaf.counts for leaf in leaves.reports])
+    loads, demand = mergers.loads_of(job, leaves, counts), counts[:, :, 1].sum(axis=0, dtype=np.int64)
+    offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
+    usual = mergers.wanted(leaves)
+    for load, due in zip(loads, dues(loads, counts[:, :, 0], leaves.needs), strict=True):
+        first, stop = load.buckets
+        pulls = [leaves.routed(2 * first, 2 * stop)]
+        if load.leaves != (0, len(counts)):
+            # The leaves split these picks at random, and every part meets all of the demand.
+            pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
+            pulls += [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
+        count = min(load.rows, max(int(offered * due) + 1, min(sizes.k, _LEAST_OFFERS)))
+        wanted = msgspec.structs.replace(usual, places=int(sizes.k * due) + 1, count=count, most=load.rows)
+        intake = load.rows, int(demand[first:stop].sum())
+        work.append((pulls, MergeOrder(intake, len(pulls), wanted, load.buckets not in homes)))
+        homes.add(load.buckets)
+    return work
+
+
+def _pool(job: Job, leaves: Leaves, offers: list[MergeReport]) -> np.ndarray:
+    """How many offers the root takes from each merger: the best, and every one that may be a hub."""
+    sizes, costs, offered = sizes_of(job), costs_of(job), np.array([len(each.worth) for each in offers])
+    # Every merger's first offer is taken, because it may bring judges.
+    worth = np.concatenate([each.worth for each in offers])
+    worth[offered.cumsum() - offered] = np.inf
+    best = best_first(worth)
+    edges = np.concatenate([each.edges for each in offers])[best].cumsum(dtype=np.int64)
+
+    def memory(last: int) -> int:
+        return costs.root_of_graph(last + 1, int(edges[last]), leaves.count("sampled"))[0]
+
+    def most(limit: int) -> int:
+        return bisect.bisect(range(len(best)), limit, key=memory)
+
+    # A wide cluster is offered by every region that it touches, and its copies must not crowd out a hub.
+    hubs = np.count_nonzero(worth > mergers.wanted(leaves).hub * _HUB_SHARE)
+    count = min(
+        max(sizes.pool, hubs), sizes.capacity, max(most(USUAL_MEMORY), min(2 * sizes.k, most(TASK_MEMORY)))
+    )
+    merger = np.repeat(np.arange(len(offers)), offered)
+    return np.bincount(merger[best[: max(count, sizes.k, len(offers))]], minlength=len(offers))

@@ -1,0 +1,116 @@
+"""What all routes share."""
+
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible, lookup
+from medoid.jobs.parts import pack
+from medoid.jobs.request import objective_of
+from medoid.jobs.score import Round
+from medoid.jobs.sweep import check_whole
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Task
+from medoid.rows.schema import VECTOR, to_matrix
+from medoid.tree.coreset import Candidates
+from medoid.tree.costs import Costs
+from medoid.tree.flat import Flat
+from medoid.tree.frame import Frame
+from medoid.tree.problem import Problem
+from medoid.tree.sizes import Sizes
+
+OUTPUT = Pull("root", (0, 1))
+
+
+class Scan(msgspec.Struct, frozen=True, array_like=True):
+    """The start of the report of a task on a partition."""
+
+    partition: int
+    scanned: int
+
+
+S = TypeVar("S", bound=Scan)
+
+
+def given_pulls(job: Job) -> tuple[Pull, ...]:
+    return (lookup.OUTPUT,) if job.attachments.get("given") else ()
+
+
+def problem_of(job: Job, inputs: Inputs) -> Problem:
+    given = lookup.given_of(job, inputs)
+    vectors = None if given is None else to_matrix(given[VECTOR])
+    return Problem(objective_of(job.request), job.request.k, job.request.seed, vectors, inputs.threads)
+
+
+def frame_of(job: Job, inputs: Inputs) -> Frame:
+    return Frame.of(inputs.attachments["frame"], objective_of(job.request).unit)
+
+
+def sizes_of(job: Job) -> Sizes:
+    request, shares = job.request, np.array(job.rows, np.int64)
+    assert request.merge_capacity is not None
+    return Sizes(request.k, request.routing == "region", request.merge_capacity, shares, job.schema.dim)
+
+
+def flat_sizes(job: Job, k: int, rows: int, largest: int) -> Flat:
+    assert job.request.merge_capacity is not None
+    return Flat(k, job.schema.dim, job.request.merge_capacity, rows, largest)
+
+
+def costs_of(job: Job) -> Costs:
+    return Costs(job.schema.dim, job.attachments.get("given", 0))
+
+
+def task_of(
+    job: Job,
+    index: int,
+    pulls: Iterable[Pull],
+    order: object,
+    cost: tuple[int, float],
+    is_framed: bool = True,
+) -> Task:
+    """One that reads no partition. `cost` is in bytes and seconds."""
+    pulls, params = (*pulls, *given_pulls(job)), msgspec.msgpack.encode(order)
+    frame = ("frame",) if is_framed else ()
+    return Task(index=index, pulls=pulls, attachments=frame, params=params, memory=cost[0], seconds=cost[1])
+
+
+def on_partitions(
+    job: Job,
+    costs: Iterable[tuple[int, float]],
+    pulls: tuple[Pull, ...] = (),
+    order: object = None,
+    attachments: tuple[str, ...] = (),
+) -> tuple[Task, ...]:
+    """A task for each partition's cost."""
+    pulls, attachments = (*pulls, *given_pulls(job)), (*attachments, *eligible.id_lists(job))
+    params = msgspec.msgpack.encode(order)
+    return tuple(
+        Task(index=p, partition=p, pulls=pulls, attachments=attachments, params=params, memory=m, seconds=s)
+        for p, (m, s) in enumerate(costs)
+    )
+
+
+def scans(job: Job, reports: Sequence[bytes], kind: type[S]) -> list[S]:
+    """Refuses to go on unless they stand for every row, once."""
+    found = [msgspec.msgpack.decode(report, type=kind) for report in reports]
+    check_whole(
+        job, pa.table({"partition": [s.partition for s in found], "rows": [s.scanned for s in found]})
+    )
+    return found
+
+
+def joined(pulled: Sequence[Sequence[pa.Table]]) -> pa.Table:
+    return pa.concat_tables([table for pull in pulled for table in pull])
+
+
+def for_scoring(sets: dict[str, Candidates], candidates: int, round: int) -> Output:
+    """The root's output."""
+    report = Round(
+        candidates=candidates, picks=len(next(iter(sets.values()))), finalists=len(sets), number=round
+    )
+    return Output(
+        pack({name: picks.to_table() for name, picks in sets.items()}), msgspec.msgpack.encode(report)
+    )

@@ -1,0 +1,54 @@
+"""Two rounds: one root takes every eligible row or, if those are too many, every leaf's core-set."""
+
+import msgspec
+
+from medoid.jobs.select.common import costs_of, for_scoring, frame_of, joined, problem_of, sizes_of, task_of
+from medoid.jobs.select.leaves import Leaves, Part, check_intake
+from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage
+from medoid.tree import root, wire
+from medoid.tree.finalists import finalists
+
+
+class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
+    intake: tuple[int, int]
+    """The picks and the sampled rows that it must receive."""
+    candidates: int
+    is_whole: bool
+    given: float
+
+    def run(self, job: Job, inputs: Inputs) -> Output:
+        problem, received = problem_of(job, inputs), joined(inputs.pulled[:1])
+        candidates = wire.candidates_in(received, job.schema)
+        if self.is_whole:
+            check_intake(self.intake, len(candidates), 0)
+            picks, judges = root.of_rows(problem, candidates, wire.weights_in(received))
+            return for_scoring(finalists(problem, {"root": picks}, judges), self.candidates, 2)
+        sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
+        check_intake(self.intake, len(candidates), len(sample))
+        sets = {
+            "root": root.of_coresets(problem, candidates, wire.twins_in(received), sample, self.given),
+            "leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),
+        }
+        return for_scoring(finalists(problem, sets, root.Judges.of(problem, sample)), self.candidates, 2)
+
+
+def takes_rows(job: Job, leaves: Leaves) -> bool:
+    return leaves.all("has_rows") and leaves.count("candidates") <= sizes_of(job).whole
+
+
+def cost(job: Job, leaves: Leaves) -> tuple[int, float]:
+    return costs_of(job).picking(*_intake(job, leaves), 1.5, leaves.count("is_unrounded") > 0)
+
+
+def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:
+    is_whole, (picks, rows) = takes_rows(job, leaves), _intake(job, leaves)
+    pulls = [leaves.pull(Part.ROWS)] if is_whole else [leaves.pull(Part.PICKS, Part.SAMPLE), leaves.finalist]
+    order = RootOrder((picks, rows), leaves.count("candidates"), is_whole, leaves.evidence.given)
+    task = task_of(job, 0, pulls, order, cost(job, leaves), not is_whole)
+    return Stage(name="root", round=2, tasks=(task,), picks=picks, demand=rows or picks, reason=reason)
+
+
+def _intake(job: Job, leaves: Leaves) -> tuple[int, int]:
+    if takes_rows(job, leaves):
+        return leaves.count("candidates"), 0
+    return leaves.count("picks"), leaves.count("sampled")

@@ -1,0 +1,283 @@
+"""The route on which a sample of the demand goes to every leaf: for `candidates` or `represent`, and for demand
+that lies in a few rows.
+
+target       each partition samples its rows of the target, and adds its candidates if they are few
+target.end   thins those samples, or the leaves' heavy rows, to one that all leaves receive
+leaf         greedy on each partition's candidates, for that sample ("leaf.target" if the leaves have run before)
+root         greedy on the leaves' picks, for the first samples
+
+If every partition added its candidates, the root follows at once.
+"""
+
+import math
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.errors import TooLarge
+from medoid.greedy.evidence import Evidence
+from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs import eligible, least_gain
+from medoid.jobs.parts import pack, unpack
+from medoid.jobs.request import objective_of
+from medoid.jobs.score import Round
+from medoid.jobs.select.common import (
+    Scan,
+    costs_of,
+    flat_sizes,
+    joined,
+    on_partitions,
+    problem_of,
+    scans,
+    task_of,
+)
+from medoid.jobs.select.leaves import Leaves, Part, check_intake, stand_in_count
+from medoid.jobs.sweep import share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
+from medoid.tree import target, wire
+from medoid.tree.coreset import Candidates, Sample
+from medoid.tree.target import Target
+from medoid.tree.tuning import TUNING
+
+_SHARED = Pull("target.end", (0, 1))
+_LEAF_AGAIN = "leaf.target"
+STAGES = (_SHARED.stage, _LEAF_AGAIN)
+"""Those that only this route has, after other leaves."""
+
+
+class _Seen(Scan, frozen=True):
+    """The report of a task of the stage "target". Its buckets are its sample, its first candidates and the rest."""
+
+    points: int
+    allowed: int
+    """Rows that pass the filter for candidates, given or not."""
+    candidates: int
+    open: int
+    """Points that are not given."""
+    sampled: int
+    is_sent: bool
+    weight: float
+    left: float
+    earned: float
+    """The part of the weight `left` that the first k candidates earn."""
+
+
+class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
+    picks: int
+    earned: float
+    given: float
+
+
+class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
+    round: Round
+    intake: tuple[int, int]
+    given: float
+    seen_rows: int | None
+    """The sample for which the leaves dropped candidates, if it was not the whole target."""
+
+    def run(self, job: Job, inputs: Inputs) -> Output:
+        problem, demand = problem_of(job, inputs), _target_in(job, inputs)
+        candidates = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema)
+        check_intake(self.intake, len(candidates), len(demand))
+        sets, evidence = target.choose(problem, candidates, demand, self.given)
+        if self.seen_rows and evidence.rows(TUNING.evidence) > self.seen_rows:
+            raise TooLarge(
+                f"the picks reach only {evidence.earned:.2g} of the target, so the {self.seen_rows:,} rows "
+                "of it that a leaf can take may hide much better ones. Narrow the target or the candidates, or "
+                "let each pick reach further"
+            )
+        parts = {name: picks.to_table() for name, picks in sets.items()}
+        if self.round.thinned:
+            points = pa.table({VECTOR: from_matrix(demand.vectors)})
+            parts = least_gain.thinned(job, inputs, parts, points, demand.weight)
+        round = msgspec.structs.replace(
+            self.round, picks=min(problem.k, len(candidates)), finalists=len(parts)
+        )
+        return Output(pack(parts), msgspec.msgpack.encode(round))
+
+
+@dataclass(frozen=True)
+class _Plan:
+    """The stages after the first, which has sampled the demand."""
+
+    job: Job
+    sample: Pull
+    stand_ins: Pull
+    sampled: int
+    is_exact: bool
+    """Whether the sample is all of the demand."""
+    candidates: list[int]
+    evidence: Evidence
+    round: Round
+
+    def through_leaves(self, reports: Reports, name: str, reason: str) -> Stage:
+        job, costs, candidates = self.job, costs_of(self.job), sum(self.candidates)
+        sizes = flat_sizes(job, job.request.k, candidates, max(self.candidates))
+        shared = min(sizes.shared(self.evidence.rows(GREEDY.rows_per_hub)), self.sampled)
+        if _SHARED.stage not in reports:
+            reason += "; one task thins the sample for the leaves"
+            return self._alone(_SHARED.stage, 1, self.stand_ins, shared, job.request.k, reason)
+        if name not in reports:
+            needs = [costs.picking(count, shared, effort=0.5) for count in self.candidates]
+            needs = [(m + share_bytes(job, shared + n), s) for (m, s), n in zip(needs, job.rows, strict=True)]
+            order = _LeafOrder(sizes.target_picks, self.evidence.earned, self.evidence.given)
+            reason = (
+                f"every leaf receives the same {shared:,} rows of the demand from {_SHARED.stage}, and sends "
+                f"{sizes.target_picks:,} greedy picks for them"
+            )
+            tasks = on_partitions(job, needs, (_SHARED,), order)
+            return Stage(name=name, round=2, tasks=tasks, demand=shared, reason=reason)
+        picks = sum(msgspec.msgpack.decode(report, type=int) for report in reports[name])
+        has_seen_all = picks == candidates or (self.is_exact and shared == self.sampled)
+        reason = f"the leaves' picks of {candidates:,} candidates, judged on the first sample of the demand"
+        return self.root(3, Pull(name, (0, len(job.rows))), picks, None if has_seen_all else shared, reason)
+
+    def root(self, rounds: int, pull: Pull, picks: int, seen_rows: int | None, reason: str) -> Stage:
+        thins = bool(self.job.request.min_gain) and rounds == 3 and self.is_exact
+        round = msgspec.structs.replace(self.round, number=rounds, thinned=thins)
+        order = RootOrder(round, (picks, self.sampled), self.evidence.given, seen_rows)
+        return self._alone("root", rounds, pull, order, picks, reason)
+
+    def _alone(self, name: str, round: int, pull: Pull, order: object, picks: int, reason: str) -> Stage:
+        memory, seconds = costs_of(self.job).picking(picks, self.sampled, effort=2)
+        cost = memory + 2 * share_bytes(self.job, self.sampled), seconds
+        task = task_of(self.job, 0, [self.sample, pull], order, cost, is_framed=False)
+        return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
+
+
+def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:
+    plan = _Plan(
+        job=job,
+        sample=leaves.pull(Part.HEAVY),
+        stand_ins=leaves.pull(Part.STAND_INS),
+        sampled=leaves.count("heavy_rows"),
+        is_exact=False,
+        candidates=[leaf.candidates for leaf in leaves.reports],
+        evidence=leaves.evidence,
+        round=Round(candidates=leaves.count("candidates"), picks=0),
+    )
+    return plan.through_leaves(reports, _LEAF_AGAIN, reason)
+
+
+def next_stage(job: Job, reports: Reports) -> Stage:
+    costs, count = costs_of(job), len(job.rows)
+    if "target" not in reports:
+        sizes = flat_sizes(job, job.request.k, sum(job.rows), max(job.rows))
+        reason = (
+            f"each partition sends its part of {sizes.sampled:,} rows of the target, or more if hubs may hide"
+        )
+        needs = [(costs.leaf(rows, 0)[0], costs.sending(rows)[1]) for rows in job.rows]
+        return Stage(name="target", round=1, tasks=on_partitions(job, needs), reason=reason)
+
+    seen = scans(job, reports["target"], _Seen)
+    points, allowed, candidates, open_points, sampled = (
+        sum(getattr(each, name) for each in seen)
+        for name in ("points", "allowed", "candidates", "open", "sampled")
+    )
+    eligible.check_matched(job, points, allowed)
+    weight, left, earned = (
+        math.fsum(getattr(each, name) for each in seen) for name in ("weight", "left", "earned")
+    )
+    evidence = Evidence.of(objective_of(job.request), job.request.k, weight, left, earned)
+    plan = _Plan(
+        job=job,
+        sample=Pull("target", (0, count), (0, 1)),
+        stand_ins=Pull("target", (0, count), (1, 2)),
+        sampled=sampled,
+        is_exact=sampled == open_points,
+        candidates=[each.candidates for each in seen],
+        evidence=evidence,
+        round=Round(candidates=candidates, picks=0, points=points),
+    )
+    if all(each.is_sent for each in seen):
+        reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
+        return plan.root(2, Pull("target", (0, count), (1, 3)), candidates, None, reason)
+    return plan.through_leaves(reports, "leaf", str(evidence))
+
+
+def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    if stage_name == "root":
+        return msgspec.msgpack.decode(task.params, type=RootOrder).run(job, inputs)
+    return {"target": _sample, _SHARED.stage: _share_out}.get(stage_name, _leaf)(job, task, inputs)
+
+
+def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
+    share, problem, leaves = inputs.share, problem_of(job, inputs), len(job.rows)
+    assert share is not None and task.partition is not None
+    counted, allowed, given = (
+        eligible.counted(job, inputs),
+        eligible.allowed(job, inputs),
+        eligible.given(inputs),
+    )
+    is_open, rows = counted & ~given, np.flatnonzero(allowed & ~given)
+    points, weight = Candidates.of(eligible.points(share, is_open)), eligible.weights(job, share, is_open)
+    whole = Target(points.vectors, np.ones(len(points)) if weight is None else weight)
+
+    first, is_first = rows[: problem.k], np.zeros(len(share), bool)
+    is_first[first] = True
+    weighed, left, earned = target.trial(
+        problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open]
+    )
+    evidence = Evidence.of(problem.objective, problem.k, weighed, left, earned)
+    sizes = flat_sizes(job, problem.k, sum(job.rows), max(job.rows))
+    wanted = max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub))
+    if job.request.min_gain and len(whole) * leaves <= sizes.most_sampled:
+        wanted = sizes.most_sampled  # with all of the target, the root knows the exact gains
+    drawn, times = whole.draw(problem, -(-min(wanted, sizes.most_sampled) // leaves), 5)
+
+    is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
+    stand_ins, none = stand_in_count(job), Sample.none(job.schema.dim)
+    sent = Candidates.of(share.select([ID, VECTOR]).take(rows if is_sent else rows[:stand_ins]))
+    packer, places = wire.Packer(sent, None, none, 8), np.arange(len(sent))
+    buckets = (
+        wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
+        packer.bucket(places[:stand_ins]),
+        packer.bucket(places[stand_ins:]),
+    )
+    seen = _Seen(
+        *(
+            task.partition,
+            len(share),
+            int(counted.sum()),
+            int(allowed.sum()),
+            len(rows),
+            len(whole),
+            len(drawn),
+        ),
+        *(is_sent, weighed, left, earned),
+    )
+    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(seen), np.arange(4))
+
+
+def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:
+    whole, count = _target_in(job, inputs), msgspec.msgpack.decode(task.params, type=int)
+    shared = whole.take(*whole.draw(problem_of(job, inputs), count, 7))
+    stand_ins = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema).vectors
+    parts = {
+        "target": pa.table({VECTOR: from_matrix(shared.vectors), "weight": shared.weight}),
+        "stand-ins": pa.table({VECTOR: from_matrix(stand_ins)}),
+    }
+    return Output(pack(parts))
+
+
+def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert inputs.share is not None
+    order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
+    rows = Candidates.of(
+        eligible.points(inputs.share, eligible.allowed(job, inputs) & ~eligible.given(inputs))
+    )
+    parts = unpack(inputs.pulled[0][0])
+    shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
+    stand_ins, evidence = to_matrix(parts["stand-ins"][VECTOR]), problem.evidence(order.earned, order.given)
+    picks = target.leaf_picks(problem, rows.vectors, shared, stand_ins, order.picks, len(job.rows), evidence)
+    picks = np.union1d(picks, np.arange(min(stand_in_count(job), len(rows))))
+    table = wire.Packer(rows, None, Sample.none(job.schema.dim), 8).bucket(picks)
+    return Output(table, msgspec.msgpack.encode(len(picks)))
+
+
+def _target_in(job: Job, inputs: Inputs) -> Target:
+    table = joined(inputs.pulled[:1])
+    return Target(wire.candidates_in(table, job.schema).vectors, wire.weights_in(table))

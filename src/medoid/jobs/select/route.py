@@ -1,0 +1,114 @@
+"""The one decision on how a select goes on from its leaves, and the dispatch of each route's stages and tasks.
+
+direct      one root takes every row, or every leaf's core-set
+by_region   mergers take a region each, and send the root their best offers with their edges
+by_hash     mergers take random picks, and all of them and the root take the whole sample
+for_target  a sample of the demand goes to every leaf
+"""
+
+from enum import Enum
+
+import msgspec
+
+from medoid.errors import TooLarge
+from medoid.jobs.request import has_target
+from medoid.jobs.select import by_hash, by_region, direct, for_target, leaves, mergers
+from medoid.jobs.select.common import costs_of, sizes_of
+from medoid.jobs.select.leaves import Leaves
+from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.tree.costs import TASK_MEMORY
+from medoid.tree.tuning import TUNING
+
+_LEAST_KEPT = 0.4  # of the rows that a hub needs. Stars of three then still give 0.6 of greedy
+
+
+class Route(Enum):
+    DIRECT, BY_REGION, BY_HASH, FOR_TARGET = range(4)
+
+
+_PLANS = {
+    Route.DIRECT: direct,
+    Route.BY_REGION: by_region,
+    Route.BY_HASH: by_hash,
+    Route.FOR_TARGET: for_target,
+}
+
+
+def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
+    """And the reason."""
+    sizes, candidates, picks = sizes_of(job), totals.count("candidates"), totals.count("picks")
+    if direct.takes_rows(job, totals):
+        return Route.DIRECT, f"one task can take all {candidates:,} eligible rows"
+    # A sample of that size has enough rows for a small k even if half of the demand is spread out.
+    enough = 0.5 if 64 * sizes.k <= leaves.HEAVY_ROWS else 0.9
+    if picks < candidates and totals.total("heavy") > enough * totals.total("left"):
+        return Route.FOR_TARGET, "most of the demand lies in a few rows, too few for each leaf to judge by"
+    if totals.kept < _LEAST_KEPT:
+        raise _blind(job, totals)
+    reason = str(totals.evidence)
+    if totals.kept < 0.995:
+        reason += f", for want of memory with only {totals.kept:.0%} of their rows"
+    if totals.all("has_coreset") and picks <= sizes.capacity:
+        is_small = picks + totals.count("sampled") <= TUNING.flat_rows
+        # A least gain needs the mergers' round to score again.
+        is_wanted = job.request.min_gain and direct.cost(job, totals)[0] <= TASK_MEMORY * 3 // 4
+        if is_small or is_wanted or not sizes.by_region or sizes.most_mergers < 2:
+            return Route.DIRECT, f"{reason}; one task can take the picks of all {candidates:,} rows"
+    return Route.BY_REGION if sizes.by_region else Route.BY_HASH, reason
+
+
+def next_stage(job: Job, reports: Reports) -> Stage:
+    if has_target(job.request):
+        return for_target.next_stage(job, reports)
+    if leaves.NAME not in reports:
+        return leaves.stage(job)
+    totals = Leaves.of(job, reports)
+    is_short = totals.count("picks") < min(job.request.k, totals.count("candidates"))
+    if is_short and totals.stage != leaves.AGAIN and not direct.takes_rows(job, totals):
+        # Only a list made from the placement itself leaves its rows in so few partitions.
+        return leaves.stage(job, leaves.AGAIN)
+    route, reason = decide(job, totals)
+    return _PLANS[route].after_leaves(job, totals, reports, reason)
+
+
+def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    if has_target(job.request) or stage_name in for_target.STAGES:
+        return for_target.run_task(job, stage_name, task, inputs)
+    if stage_name in (leaves.NAME, leaves.AGAIN):
+        return leaves.run_task(job, task, inputs)
+    order = msgspec.msgpack.decode(task.params, type=_Order)
+    return order.run(job, inputs)
+
+
+_Order = (
+    direct.RootOrder | mergers.MergeOrder | by_region.RootOrder | by_hash.RootOrder | for_target.RootOrder
+)
+
+
+def check_capacity(job: Job) -> None:
+    """Refuses a request that two levels cannot meet. One that drops rows waits for the leaves' counts."""
+    sizes, keeps_all = sizes_of(job), job.request.where is None and not job.attachments.get("exclude")
+    if keeps_all and not sizes.fits(sizes.sent(sizes.k)):
+        raise sizes.refusal(sizes.sent(sizes.k))
+
+
+def least_root(job: Job, candidates: int) -> Stage:
+    """The root's memory at its least, if so many rows are eligible."""
+    sizes, costs = sizes_of(job), costs_of(job)
+    picks = candidates if sizes.total <= sizes.whole else min(sizes.k, candidates)
+    memory = costs.picking(picks, 0, 0)[0]
+    if sizes.total > sizes.whole:
+        memory = min(memory, costs.root_of_graph(picks, 0, 0)[0])
+    return Stage(name="root", round=2, tasks=(Task(index=0, memory=memory),))
+
+
+def _blind(job: Job, totals: Leaves) -> TooLarge:
+    """Refuses a job that could fall below half of greedy."""
+    advice = {"coverage": ["a lower threshold (or auto)"], "rbf": ["a lower gamma (or auto)"]}.get(
+        str(job.request.objective), []
+    )
+    advice += ["routing by region"] * (job.request.routing == "hash") + ["a filter that keeps fewer rows"]
+    return TooLarge(
+        f"ordinary picks earn only {totals.evidence.earned:.2g} of what there is to gain, and the search for "
+        f"better ones among {totals.count('candidates'):,} rows would not fit in memory; try {', or '.join(advice)}"
+    )

@@ -1,0 +1,69 @@
+"""Routing by region, the default. A pick goes to its region's merger. A sampled row goes there too, and
+visits the regions nearby, so that borders hide little of a pick's worth.
+"""
+
+import math
+
+import numpy as np
+
+from medoid.greedy.cells import enough, spokes
+from medoid.greedy.evidence import Evidence
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, spread
+from medoid.tree.coreset import Role
+from medoid.tree.frame import Frame
+from medoid.tree.tuning import TUNING
+
+_BLOCK = 4096
+
+
+class Router:
+    def __init__(self, frame: Frame, regions: int, threads: int) -> None:
+        self._centres, self._region = frame.centres(), frame.regions(regions)
+        self._used, self._place = np.unique(self._region, return_inverse=True)
+        self._threads = threads
+
+    def home(self, codes: Codes) -> np.ndarray:
+        return self._region[search.nearest(codes, self._centres, self._threads)[0]]
+
+    def margin(self, rows: Codes, picks: Codes, evidence: Evidence) -> float:
+        """How much further than its own a region may be from a row that visits it.
+
+        Most rows are to meet their nearest pick, as far as the usual number of visits allows. In a search for
+        hubs most spokes must meet theirs, whatever that takes.
+        """
+        if not len(rows) or len(picks) < 2:
+            return 0.0
+        trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
+        # The nearest may be the row itself.
+        needs = np.sort(self._needs(picks[search.top(trial, picks, 2, self._threads)[0][:, 1]], trial))
+        excess = np.sort(self._excess(trial), axis=None)
+        most = int(min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used)) * len(trial))
+        margin = float(min(needs[int(TUNING.meeting * (len(needs) - 1))], excess[most - 1]))
+        if not evidence.radius:
+            return margin
+        # Under a threshold nothing further out than the hubs' radius counts.
+        return max(margin * evidence.objective.smooth, enough(self._needs(*spokes(rows, evidence.radius))))
+
+    def _needs(self, picks: Codes, rows: Codes) -> np.ndarray:
+        """The margin with which each row would meet that pick."""
+        return self._excess(rows)[self._excess(picks).argmin(axis=0), np.arange(len(rows))]
+
+    def visits(
+        self, codes: Codes, roles: np.ndarray, margin: float
+    ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The region, the row and the role of each visit, by region."""
+        margins = np.where(roles == Role.JUDGE, np.float32(-1), np.float32(margin))
+        home, marks = np.empty(len(codes), np.int64), np.empty((len(self._used), len(codes)), bool)
+        for start in range(0, len(codes), _BLOCK):
+            part = slice(start, start + _BLOCK)
+            excess = self._excess(codes[part])
+            home[part], marks[:, part] = excess.argmin(axis=0), excess <= margins[part]
+        marks[home, np.arange(len(codes))] = True
+        visited, row = np.divmod(np.flatnonzero(marks), max(len(codes), 1))
+        return self._used[visited], row, np.where(visited == home[row], roles[row], Role.VISITOR)
+
+    def _excess(self, codes: Codes) -> np.ndarray:
+        """For each region and row, how much further the region is than the row's own."""
+        distance = search.group_distances(codes, self._centres, self._place, self._threads)
+        return distance - distance.min(axis=0)
