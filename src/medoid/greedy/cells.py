@@ -14,7 +14,7 @@ _MOST_CELLS = 4096
 _MOST_VISITS = 64
 _TRAINING_ROWS, _ROUNDS = 24, 3
 _CROWDED = 16  # times the mean size
-_TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 512, 4096, 32
+_TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 256, 2048, 16
 
 
 @dataclass(frozen=True)
@@ -110,16 +110,17 @@ def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
     A spoke lies as a neighbour would, if it were tied to the hub more closely. The neighbours are those just
     past the radius, so each part of the data gives its own spread.
     """
-    hubs, others = (
-        points[scramble(np.arange(count), count) % np.uint64(len(points))]
-        for count in (_TRIAL_HUBS, _TRIAL_POINTS)
-    )
-    distance = search.distances(hubs, others)
-    nearest = np.where(distance > radius, distance, np.inf).argsort(axis=1, kind="stable")[:, :_NEIGHBOURS]
-    typical = np.maximum(np.take_along_axis(distance, nearest, 1)[:, _NEIGHBOURS // 2], radius)
+    order = np.argsort(scramble(np.arange(min(len(points), 4 * _TRIAL_POINTS))))
+    some = spread(np.arange(len(points)), len(order))[order]
+    hubs, others = points[some[:_TRIAL_HUBS]], points[some[-_TRIAL_POINTS:]]
+    distance, count = search.distances(hubs, others), min(_NEIGHBOURS, len(others))
+    # The bits of a distance sort as it does, and no two keys are equal.
+    keys = np.where(distance > radius, distance, np.float32(np.inf)).view(np.int32).astype(np.int64) << 32
+    nearest = np.sort(np.partition(keys | np.arange(len(others)), count - 1, axis=1)[:, :count]) & 0xFFFFFFFF
+    typical = np.maximum(distance[np.arange(len(hubs)), nearest[:, count // 2]], np.float32(radius))
     tie = (1 - np.float32(radius) / typical)[:, None]
-    middle = others[nearest.ravel()].means(np.arange(len(hubs)).repeat(_NEIGHBOURS), len(hubs)).floats()
-    across = others[nearest[:, -1]].floats() - others[nearest[:, _NEIGHBOURS // 2]].floats()
+    middle = others[nearest.ravel()].means(np.arange(len(hubs)).repeat(count), len(hubs)).floats()
+    across = others[nearest[:, -1]].floats() - others[nearest[:, count // 2]].floats()
     return hubs, hubs.like(middle + tie * (hubs.floats() - middle) + np.sqrt((1 - tie * tie) / 2) * across)
 
 

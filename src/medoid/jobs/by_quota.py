@@ -126,9 +126,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         assert budget is not None
         candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
         place_among = task.partition, len(job.rows)
-        core = coreset(
-            problem, candidates.vectors, own_weight, budget, frame_of(job, inputs).space, *place_among
-        )
+        core = coreset(problem, candidates.vectors, own_weight, budget, frame_of(job, inputs), *place_among)
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)

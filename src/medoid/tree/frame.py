@@ -11,10 +11,10 @@ import pyarrow as pa
 from medoid.greedy.cells import near, recentred
 from medoid.greedy.demand import Demand
 from medoid.greedy.shortlist import Effort, shortlist, stand_ins
+from medoid.kernels.axes import enough_axes, main_axes, narrowed
 from medoid.kernels.codes import Codes, Space, embed
 from medoid.kernels.objectives import Rbf
 from medoid.kernels.search import top
-from medoid.rows.schema import from_matrix, to_matrix
 from medoid.tree.tuning import TUNING
 
 _ROUNDS = 3
@@ -36,40 +36,33 @@ def sample_size(rows: int, dim: int) -> int:
 
 
 def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
-    """Objectives see either directions or the vectors as stored. One set of cells does for both if they
-    agree.
-    """
-    if not len(sample):
-        empty = {
-            "unit": np.empty(0, bool),
-            "centre": from_matrix(embed(sample, False)),
-            "rows": np.empty(0, int),
-        }
-        return pa.table(empty)
-    lengths_differ = np.abs(embed(sample[:4096], True) - embed(sample[:4096], False)).max() > 0.01
-    views = (True, False) if lengths_differ else (True,)
+    """A row for each view. Objectives see directions or the vectors as stored, and one does if they agree."""
+    lengths_differ = np.abs(embed(sample[:4096], True) - embed(sample[:4096], False)).max(initial=0) > 0.01
+    views = (True, False)[: (1 + lengths_differ) * (len(sample) > 0)]
     fits = [_fit(sample, unit, cells, threads) for unit in views]
-    centres, counts = map(np.concatenate, zip(*fits, strict=True))
-    unit = np.repeat(views, [len(each) for each, _ in fits])
-    return pa.table({"unit": unit, "centre": from_matrix(centres), "rows": counts})
+    return pa.table({"unit": pa.array(views, pa.bool_()), "arrays": pa.array(fits, pa.list_(pa.binary()))})
 
 
 @dataclass(frozen=True)
 class Frame:
     space: Space
-    vectors: np.ndarray
+    axes: Codes
+    """The main ones, if the vectors are long."""
+    centres: Codes
+    """On as many of the axes as they are wide or, if they are wider, in the space itself."""
     counts: np.ndarray
     """The sampled rows in each cell."""
 
     @staticmethod
     def of(table: pa.Table, unit: bool) -> "Frame":
-        for_unit = table["unit"].to_numpy()
-        view = table.filter(for_unit == (unit or for_unit.all()))
-        centres = to_matrix(view["centre"])
-        return Frame(Space(unit, Space.around(centres, False).centre), centres, view["rows"].to_numpy())
+        arrays = [each.as_buffer() for each in table["arrays"][0 if unit else len(table) - 1]]
+        centre, counts = np.frombuffer(arrays[0], np.float32), np.frombuffer(arrays[1], np.int64)
+        return Frame(Space(unit, centre), _codes(*arrays[2:5]), _codes(*arrays[5:]), counts)
 
-    def centres(self) -> Codes:
-        return self.space.encode_means(self.vectors)
+    def placed(self, codes: Codes, threads: int) -> Codes:
+        """Codes of the space, as the centres are."""
+        width = self.centres.values.shape[1]
+        return narrowed(codes, self.axes[:width], threads) if width <= len(self.axes) else codes
 
     def regions(self, count: int) -> np.ndarray:
         """The region of each cell: runs with about as many rows in each."""
@@ -77,21 +70,31 @@ class Frame:
         return np.minimum(middles * count // max(2 * self.counts.sum(), 1), count - 1)
 
 
-def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> tuple[np.ndarray, np.ndarray]:
-    """Centres, neighbours side by side, and how many rows each has."""
+def _codes(*arrays: pa.Buffer) -> Codes:
+    values, scale, norm = map(np.frombuffer, arrays, (np.int8, np.float32, np.float32))
+    return Codes(values.reshape(len(scale), len(values) // max(len(scale), 1)), scale, norm)
+
+
+def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes]:
+    """The arrays of a frame."""
     space = Space.around(sample, unit)
     codes = space.encode(sample, threads)
-    gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))
-    # Greedy's picks lie where a job's picks will, so more rows share a cell with theirs than under plain k-means.
-    few = codes[: len(codes) // 2 + 1]
+    axes = main_axes(codes)
+    codes = narrowed(codes, enough_axes(axes, codes[1::2], codes[::2], threads)[0], threads)
+    # Greedy's picks lie where a job's will, so more rows share a cell with theirs than under plain k-means.
+    few, gentle = (
+        codes[: len(codes) // 2 + 1],
+        Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30)),
+    )
     effort = Effort(len(few) * _PAIRS, 0, threads)
     stand, left = stand_ins(few, Demand.of(gentle, few).paired(0), cells // 8 + 1, len(few), effort)
     centres = few[np.union1d(stand, shortlist(few, left, cells, max(cells - len(stand), 1), effort))[:cells]]
     for _ in range(_ROUNDS):
         centres = recentred(codes, *near(codes, centres, len(codes) * _PAIRS, threads), threads)
     counts = np.bincount(near(codes, centres, len(codes) * _PAIRS, threads)[0], minlength=len(centres))
-    order = _joined(centres, np.maximum(counts, 1), threads)
-    return space.decode(centres)[order], counts[order]
+    order = np.array(_joined(centres, np.maximum(counts, 1), threads))
+    assert space.centre is not None
+    return [each.tobytes() for each in (space.centre, counts[order], *axes.arrays, *centres[order].arrays)]
 
 
 def _joined(centres: Codes, sizes: np.ndarray, threads: int) -> list[int]:

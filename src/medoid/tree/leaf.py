@@ -10,7 +10,6 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
-from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned, sample_urn
@@ -18,12 +17,13 @@ from medoid.greedy.shortlist import hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Codes, Space, spread, total
+from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
+from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem, given_share
 from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
-_CEILING_PAIRS, _LEAST_ROWS = 1000, 65_536
 
 
 class LeafBudget(msgspec.Struct, frozen=True, array_like=True):
@@ -56,68 +56,58 @@ def coreset(
     vectors: np.ndarray,
     weight: np.ndarray | None,
     budget: LeafBudget,
-    shared: Space,
+    frame: Frame,
     leaf: int,
     leaves: int,
 ) -> Coreset:
-    """`shared` is the frame's space, and this is that one of so many leaves."""
-    threads, everything = problem.threads, np.arange(len(vectors))
-    opening, space = problem.fitted_opening(vectors, weight, shared)
-    codes, (held_out, times) = (
-        opening.codes,
-        opening.urn.draw(min(TUNING.trial_rows, len(vectors) // 4 + 1), problem.salt(4)),
-    )
-    trial, rest = opening.take(held_out, times), opening.weight.copy()
+    """Of that one of so many leaves."""
+    threads, size = problem.threads, len(vectors)
+    opening, space = problem.fitted_opening(vectors, weight, frame.space)
+    held_out, times = opening.urn.draw(min(TUNING.trial_rows, size // 4 + 1), problem.salt(4))
+    codes, trial, rest = opening.codes, opening.take(held_out, times), opening.weight.copy()
     rest[held_out] = 0
     demand = replace(opening, weight=rest).paired(1 / budget.leaves)
+    rough, rough_demand = (
+        problem.narrow(codes, demand, frame.axes) if space is frame.space else (codes, demand)
+    )
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
-    sends_all = len(vectors) <= budget.picks
-    picks, finalist, sites = leaf_picks(
-        problem, codes, demand, len(vectors) // 4 + 1 if sends_all else budget.picks, budget.leaves
-    )
-    evidence = problem.evidence(
-        earned(codes[np.setdiff1d(finalist, held_out)], trial, threads), given_share(opening, weight)
-    )
-    if sends_all or (
-        opening.left and evidence.hub * opening.effective_rows < TUNING.evidence and not evidence.is_safe
-    ):
-        picks = everything
-    elif not evidence.is_safe:
-        found = hubs(
-            codes,
-            demand,
-            finalist,
-            evidence.hub * opening.left,
-            evidence.radius,
-            problem.effort(_pairs(problem.k, len(codes), budget.leaves)),
-        )
-        picks = _distinct([picks, found, finalist], len(vectors))
+    count = budget.picks if budget.picks < size else size // 4 + 1
+    picks, finalist, sites = leaf_picks(problem, rough, rough_demand, count, budget.leaves)
+    share = earned(codes[np.setdiff1d(finalist, held_out)], trial, threads)
+    evidence = problem.evidence(share, given_share(opening, weight))
+    if budget.picks >= size or evidence.rows(TUNING.evidence) > opening.effective_rows:
+        picks = np.arange(size)
+    elif evidence.radius:
+        effort = problem.effort(_pairs(problem.k, size, budget.leaves))
+        found = hubs(codes, demand, finalist, evidence.hub * opening.left, evidence.radius, effort)
+        picks = _distinct([picks, found, finalist], size)
 
-    served = opening.served(codes[finalist[:64]], threads)
-    urn, count = (
-        sample_urn(opening, served),
-        max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves)),
-    )
+    urn = sample_urn(opening, opening.capped(search.nearest(rough, rough[finalist[:64]], threads)[1]))
+    count = max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves))
     draws = urn.draw(count, problem.salt(5)), urn.draw(budget.judges, problem.salt(6))
     sampled, times = map(np.concatenate, zip(*draws, strict=True))
     rows, home = np.zeros(len(sampled), ROW), slice(len(draws[0][0]))
     rows["number"], rows["role"][home.stop :] = np.arange(len(rows)) * leaves + leaf, Role.JUDGE
     rows["weight"], rows["opening"] = opening.weight[sampled] * times * opening.unit, opening.loss[sampled]
-    rows["ceiling"][home] = _ceilings(
-        opening, sampled[home], sites, TUNING.ceiling_depth / problem.k, threads
-    )
-    twins = np.full(len(vectors), NO_TWIN, np.uint32)
+    rows["ceiling"][home] = ceilings(opening, rough, sampled[home], sites, problem.k, threads)
+    twins = np.full(size, NO_TWIN, np.uint32)
     twins[sampled[home]] = np.where(times[home] > 1, rows["number"][home], NO_TWIN)
 
     # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
-    is_fine = space is shared and shared.centre is not None and (evidence.is_safe or problem.objective.smooth)
-    wire = shared if is_fine else Space(shared.unit, None)
-    sent = codes[sampled] if is_fine else wire.encode(vectors[sampled], threads)
-    bits = (
-        _fewest_bits(trial.codes, codes[spread(sites, 4096)]) if is_fine and problem.objective.smooth else 8
-    )
-    return Coreset(picks, finalist, Sample(sent, wire, rows), twins, bits, evidence, opening)
+    if space is not frame.space or not (evidence.is_safe or problem.objective.smooth):
+        space = Space(space.unit, None)
+        return Coreset(
+            picks,
+            finalist,
+            Sample(space.encode(vectors[sampled], threads), space, rows),
+            twins,
+            8,
+            evidence,
+            opening,
+        )
+    bits = _fewest_bits(trial.codes, codes[spread(sites, 4096)]) if problem.objective.smooth else 8
+    return Coreset(picks, finalist, Sample(codes[sampled], space, rows), twins, bits, evidence, opening)
 
 
 def leaf_picks(
@@ -150,36 +140,6 @@ def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
     """The first `count` different rows."""
     rows = np.concatenate(lists)
     return rows[np.sort(np.unique(rows, return_index=True)[1])[:count]]
-
-
-def _ceilings(opening: Demand, rows: np.ndarray, sites: np.ndarray, share: float, threads: int) -> np.ndarray:
-    """For each of the rows, the loss that about that share of good picks would beat.
-
-    It starts from the row's two nearest sites, so a cluster with only one does not pass for well served. For a
-    smaller share that distance shrinks as it does for the median row, from its eighth site to its second.
-    """
-    sites = sites[: int(1 / share / 2) + 64]
-    if len(sites) < 9 or not len(rows) or not opening.objective.smooth:
-        return opening.loss[rows]
-
-    def nearest(rows: np.ndarray, count: int, pairs: float) -> np.ndarray:
-        codes, among = opening.codes[rows], opening.codes[sites]
-        found, distance = Search.of(codes, among, pairs, threads).top(among, count + 1)
-        distance[sites[found] == rows[:, None]] = np.inf
-        return np.sort(distance, axis=1)[:, :count]
-
-    spacing = np.add(*nearest(rows, 2, max(len(rows), _LEAST_ROWS) * _CEILING_PAIRS).T)
-    places = spread(np.arange(len(rows)), TUNING.trial_rows)
-    trial = nearest(rows[places], 8, math.inf)
-    steps = ((trial[:, 1:] + 1e-30) / (trial[:, :-1] + 1e-30) - 1) * np.arange(1, 8, dtype=np.float32)
-    slope = min(float(np.sort(steps, axis=None)[steps.size // 2]), 2)
-    missed = total((trial[:, 0] + trial[:, 1] + 1e-30) / (spacing[places] + 1e-30)) / len(trial)
-    step, rank, stretch = 1 / (1 + slope / 2), 1.5, missed / 2
-    while rank > 1.19 * share * len(sites):
-        rank, stretch = rank / math.sqrt(2), stretch * step
-    while rank < share * len(sites) / 1.19:
-        rank, stretch = rank * math.sqrt(2), stretch / step
-    return np.minimum(opening.loss[rows], opening.objective.loss(spacing * np.float32(stretch)))
 
 
 def _fewest_bits(trial: Codes, picks: Codes) -> int:

@@ -18,6 +18,7 @@ from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, scramble
 from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
@@ -62,7 +63,7 @@ class Offers:
 
 
 def offers(
-    problem: Problem, candidates: Candidates, twins: np.ndarray, sample: Sample, wanted: Wanted
+    problem: Problem, candidates: Candidates, twins: np.ndarray, sample: Sample, wanted: Wanted, frame: Frame
 ) -> Offers:
     opening, space = sample.demand(problem, twins)
     codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
@@ -77,8 +78,9 @@ def offers(
 
     sites = np.arange(len(codes))
     if (listed := count * 3 // 2) < len(codes):
-        listing = effort.times(1 / 2).at_least(len(codes) * TUNING.merger_pairs)
-        sites = np.sort(shortlist(codes, demand, wanted.places, listed, listing))
+        listing = problem.effort(max(len(codes), _LEAST_ROWS_PER_PLACE * wanted.places) * TUNING.merger_pairs)
+        rough = problem.narrow(codes, demand, frame.axes) if space is frame.space else (codes, demand)
+        sites = np.sort(shortlist(*rough, wanted.places, listed, listing))
         if wanted.radius:
             sites = np.union1d(
                 sites, hubs(codes, demand, sites[:0], wanted.hub / scale, wanted.radius, listing)

@@ -15,16 +15,17 @@ from medoid.tree.frame import Frame
 from medoid.tree.tuning import TUNING
 
 _BLOCK = 4096
+_TRIAL_PICKS = 16_384
 
 
 class Router:
     def __init__(self, frame: Frame, regions: int, threads: int) -> None:
-        self._centres, self._region = frame.centres(), frame.regions(regions)
+        self._frame, self._region = frame, frame.regions(regions)
         self._used, self._place = np.unique(self._region, return_inverse=True)
         self._threads = threads
 
     def home(self, codes: Codes) -> np.ndarray:
-        return self._region[search.nearest(codes, self._centres, self._threads)[0]]
+        return self._region[search.nearest(self._placed(codes), self._frame.centres, self._threads)[0]]
 
     def margin(self, rows: Codes, picks: Codes, evidence: Evidence) -> float:
         """How much further than its own a region may be from a row that visits it.
@@ -36,7 +37,9 @@ class Router:
             return 0.0
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
         # The nearest may be the row itself.
-        needs = np.sort(self._needs(picks[search.top(trial, picks, 2, self._threads)[0][:, 1]], trial))
+        needs = np.sort(
+            self._needs(picks[search.top(trial, picks[:_TRIAL_PICKS], 2, self._threads)[0][:, 1]], trial)
+        )
         excess = np.sort(self._excess(trial), axis=None)
         most = int(min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used)) * len(trial))
         margin = float(min(needs[int(TUNING.meeting * (len(needs) - 1))], excess[most - 1]))
@@ -65,5 +68,10 @@ class Router:
 
     def _excess(self, codes: Codes) -> np.ndarray:
         """For each region and row, how much further the region is than the row's own."""
-        distance = search.group_distances(codes, self._centres, self._place, self._threads)
+        distance = search.group_distances(
+            self._placed(codes), self._frame.centres, self._place, self._threads
+        )
         return distance - distance.min(axis=0)
+
+    def _placed(self, codes: Codes) -> Codes:
+        return self._frame.placed(codes, self._threads)

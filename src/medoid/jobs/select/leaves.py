@@ -178,7 +178,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         return Output(table, msgspec.msgpack.encode(report), np.arange(2))
 
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
-    core = coreset(problem, share.vectors, weights, order.budget, frame.space, task.partition, leaves)
+    core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves)
     if by_hash:
         # Another key than the placement's, or a leaf's picks would stay together.
         bucket = partition_of(mix(rows[HASH].to_numpy()[core.picks], ~problem.seed), order.buckets)

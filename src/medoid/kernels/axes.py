@@ -1,0 +1,78 @@
+"""Narrow codes, on the data's main axes. A rough search of long vectors takes a fraction of the time on them."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, Space, spread, total
+from medoid.kernels.threads import map_in_threads
+
+WIDTHS = (64, 128, 192, 256, 384)
+_FITTED_ROWS, _ROUNDS = 4096, 3
+_TRIAL_ROWS, _TRIAL_SITES = 512, 4096
+_REGRET = 0.1
+_ONE = 2.0**20  # products of such integers add up exactly, so BLAS gives the same bits on any CPU
+_OFFSET = np.float32(2.5)  # more than twice any cosine
+_BLOCK = 4096
+
+
+def main_axes(codes: Codes) -> Codes:
+    """Of int8 codes, largest first, by orthogonal iteration. There are none if the codes are short or few."""
+    count = max((width for width in WIDTHS if 2 * width <= min(codes.values.shape[1], len(codes))), default=0)
+    rows = spread(codes.values, _FITTED_ROWS).astype(np.float64)
+    axes = rows[:count]
+    for _ in range(_ROUNDS * (count > 0)):
+        axes = _integers(_integers(axes @ rows.T) @ rows)
+        for place in range(count):
+            done = axes[:place]
+            left = axes[place] - np.rint(np.rint(done @ axes[place] / _ONE) @ done / _ONE)
+            axes[place] = np.rint(left * (_ONE / np.sqrt(max(left @ left, 1))))
+    return codes.like(axes / _ONE)
+
+
+def narrowed(codes: Codes, axes: Codes, threads: int) -> Codes:
+    """Each row is stretched back to its length, which keeps far more of the order of its neighbours."""
+    if not len(axes):
+        return codes
+    space, axes = Space(False, np.full(len(axes), _OFFSET)), replace(axes, norm=np.zeros_like(axes.norm))
+
+    def of_block(start: int) -> Codes:
+        rows = codes[start : start + _BLOCK]
+        length = np.sqrt(rows.norm) + np.float32(1e-30)
+        # With these norms a distance is the offset, less twice the cosine to an axis.
+        found = space.encode(
+            search.distances(Codes(rows.values, rows.scale / length, np.full_like(length, _OFFSET)), axes)
+        )
+        square = np.einsum("ij,ij->i", found.values, found.values, dtype=np.int32).astype(np.float32)
+        scale = length / np.sqrt(np.maximum(square, 1))
+        return Codes(found.values, scale, square * (scale * scale))
+
+    return Codes.concatenate(map_in_threads(of_block, range(0, max(len(codes), 1), _BLOCK), threads))
+
+
+def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int) -> tuple[Codes, float]:
+    """The first axes on which the rows still find good sites, or none; and what they make of near distances.
+
+    A wrong choice of site may add only a small part of what dropping three sites in four would.
+    """
+    rows, sites = (
+        each[spread(np.arange(len(each)), most)]
+        for each, most in ((rows, _TRIAL_ROWS), (sites, _TRIAL_SITES))
+    )
+    if not len(axes) or len(sites) < _TRIAL_ROWS or rows.values.dtype != np.int8:
+        return axes[:0], 1.0
+    true = search.distances(rows, sites, threads)
+    is_same = true == 0
+    true[is_same] = true.max()
+    best, fewer = total(true.min(axis=1)), total(true[:, ::4].min(axis=1))
+    for width in (width for width in WIDTHS if width <= len(axes)):
+        seen = search.distances(narrowed(rows, axes[:width], threads), narrowed(sites, axes[:width], threads))
+        seen[is_same] = seen.max()
+        if total(true[np.arange(len(rows)), seen.argmin(axis=1)]) - best < _REGRET * (fewer - best):
+            return axes[:width], (total(seen.min(axis=1)) or best) / best
+    return axes[:0], 1.0
+
+
+def _integers(rows: np.ndarray) -> np.ndarray:
+    return np.rint(rows * (_ONE / np.maximum(np.abs(rows).max(axis=1, keepdims=True), 1)))

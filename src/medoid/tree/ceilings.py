@@ -1,0 +1,52 @@
+"""A leaf's guess at a loss that the final picks will nearly always beat, for each sampled row.
+
+It starts from the row's two nearest of the leaf's picks, so a cluster with only one does not pass for well
+served. The final picks are more, so that distance is shrunk as distances shrink from rank to rank.
+"""
+
+import math
+
+import numpy as np
+
+from medoid.greedy.cells import Search
+from medoid.greedy.demand import Demand
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, spread, total
+from medoid.tree.tuning import TUNING
+
+_PAIRS, _LEAST_ROWS = 1000, 65_536
+_RANKS = 8
+_TINY = 1e-30
+
+
+def ceilings(
+    opening: Demand, rough: Codes, rows: np.ndarray, picks: np.ndarray, k: int, threads: int
+) -> np.ndarray:
+    """`picks` are rows of `opening`, best first, and `rough` has codes of all that are cheaper to search."""
+    picks, codes = picks[: k // 4 + 64], opening.codes
+    if len(picks) <= _RANKS or not len(rows) or not opening.objective.smooth:
+        return opening.loss[rows]
+
+    def nearest(among: Codes, rows: np.ndarray, count: int, pairs: float) -> np.ndarray:
+        """Other than the row itself. A row that meets too few is given the last pick."""
+        sites = among[picks]
+        found = picks[Search.of(among[rows], sites, pairs, threads).top(sites, count + 1)[0]]
+        others = np.take_along_axis(
+            found, (found == rows[:, None]).argsort(axis=1, kind="stable")[:, :count], 1
+        )
+        own = codes[rows]
+        return np.stack([search.row_distances(own, codes[each]) for each in others.T], axis=1) + _TINY
+
+    spacing = np.add(*nearest(rough, rows, 2, max(len(rows), _LEAST_ROWS) * _PAIRS).T)
+    places = spread(np.arange(len(rows)), TUNING.trial_rows)
+    trial = nearest(codes, rows[places], _RANKS, math.inf)
+    stretch = total((trial[:, 0] + trial[:, 1]) / spacing[places]) / len(trial) / 2  # for what cells missed
+    # A gap between clusters spoils one step of a row, and a median does not see it.
+    steps = (trial[:, 1:] / trial[:, :-1] - 1) * np.arange(1, _RANKS, dtype=np.float32)
+    step = 1 + min(float(np.sort(steps, axis=None)[steps.size // 2]), 2) / 2  # for a rank of √2 times as much
+    rank, wanted = 1.5, TUNING.ceiling_depth * len(picks) / k
+    while rank > 1.19 * wanted:
+        rank, stretch = rank / math.sqrt(2), stretch / step
+    while rank < wanted / 1.19:
+        rank, stretch = rank * math.sqrt(2), stretch * step
+    return np.minimum(opening.loss[rows], opening.objective.loss(spacing * np.float32(stretch)))
