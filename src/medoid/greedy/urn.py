@@ -13,6 +13,7 @@ class Urn:
     """Draws rows in proportion to their importance, in integers.
 
     A draw is systematic: it takes evenly spaced places in the running total, so no stretch of rows is missed.
+    The rows must come in an order that has no period, as they do when sorted by a hash.
     """
 
     def __init__(self, importance: np.ndarray) -> None:

@@ -16,9 +16,9 @@ from medoid.jobs.select import by_hash, by_region, direct, for_target, leaves, m
 from medoid.jobs.select.common import costs_of, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
-from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.tuning import TUNING
 
+_ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
 _LEAST_KEPT = 0.4  # of the rows that a hub needs. Stars of three then still give 0.6 of greedy
 
 
@@ -48,11 +48,11 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     reason = str(totals.evidence)
     if totals.kept < 0.995:
         reason += f", for want of memory with only {totals.kept:.0%} of their rows"
-    if totals.all("has_coreset") and picks <= sizes.capacity:
+    if totals.all("has_coreset"):
         is_small = picks + totals.count("sampled") <= TUNING.flat_rows
+        is_enough = picks <= sizes.capacity and (is_small or not sizes.by_region or sizes.most_mergers < 2)
         # A least gain needs the mergers' round to score again.
-        is_wanted = job.request.min_gain and direct.cost(job, totals)[0] <= TASK_MEMORY * 3 // 4
-        if is_small or is_wanted or not sizes.by_region or sizes.most_mergers < 2:
+        if is_enough or (job.request.min_gain and direct.cost(job, totals)[0] <= _ROOT_MEMORY):
             return Route.DIRECT, f"{reason}; one task can take the picks of all {candidates:,} rows"
     return Route.BY_REGION if sizes.by_region else Route.BY_HASH, reason
 
