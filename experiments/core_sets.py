@@ -18,9 +18,11 @@ import numpy as np
 import pyarrow as pa
 
 from bench.corpus import Corpus
-from medoid.jobs import framing, picking
+from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs import framing
 from medoid.jobs.parts import unpack
 from medoid.jobs.request import Request, objective_of, resolve
+from medoid.jobs.select import route
 from medoid.jobs.tasks import Inputs, Job, Output, Stage
 from medoid.kernels.exact import cover
 from medoid.rows.placement import mix
@@ -53,15 +55,15 @@ def run_task(index: int) -> tuple[Output, float, float, int]:
     rows = None if task.partition is None else share(task.partition)
     inputs = Inputs(rows, pulled, {"frame": frame}, min(CORES, 8) if len(stage.tasks) == 1 else 1)
     cpu, wall = time.process_time(), time.time()
-    output = (framing if job.kind == "frame" else picking).run_task(job, stage.name, task, inputs)
+    output = (framing if job.kind == "frame" else route).run_task(job, stage.name, task, inputs)
     cpu, wall = time.process_time() - cpu, time.time() - wall
     return output, cpu, wall, sum(table.nbytes for pull in pulled for table in pull)
 
 
 def run(planner: object) -> Output:
     global stage
-    while stage := planner.next_stage(
-        job, {name: [o.report for o in outs] for name, outs in outputs.items()}
+    while "root" not in outputs and (
+        stage := planner.next_stage(job, {name: [o.report for o in outs] for name, outs in outputs.items()})
     ):
         if len(stage.tasks) == 1:
             done = [run_task(0)]
@@ -93,8 +95,9 @@ def exact_value(picks: np.ndarray) -> float:
 def tune(settings: dict[str, str]) -> dict[str, object]:
     """Returns the settings that belong to the request."""
     values = {name: text if text.isalpha() else ast.literal_eval(text) for name, text in settings.items()}
-    for name in values.keys() & vars(TUNING).keys():
-        object.__setattr__(TUNING, name, values.pop(name))
+    for tuning in TUNING, GREEDY:
+        for name in values.keys() & vars(tuning).keys():
+            object.__setattr__(tuning, name, values.pop(name))
     return values
 
 
@@ -115,7 +118,7 @@ if __name__ == "__main__":
     print(f"random: {value(np.asarray(DATA[np.random.default_rng(2).choice(ROWS, K, replace=False)])):,.0f}")
     for trial in TRIALS:
         tune(trial)
-        for name, picks in unpack(run(picking).table).items():
+        for name, picks in unpack(run(route).table).items():
             print(
                 f"{trial} {name}: {(exact_value if IS_EXACT else value)(to_matrix(picks[VECTOR])):,.0f}",
                 flush=True,

@@ -14,9 +14,9 @@ import pyarrow as pa
 
 from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
-from medoid.jobs import picking
-from medoid.jobs.orders import LeafReport
 from medoid.jobs.request import Request, resolve
+from medoid.jobs.select import route
+from medoid.jobs.select.leaves import LeafReport
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.placement import mix
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
@@ -37,12 +37,10 @@ share = pa.table({ID: ids, HASH: mix(ids, 1), VECTOR: from_matrix(data[ids])})
 schema = Schema(dim=DIM, vector_type=data.dtype.name)
 request = resolve(Request(**OPTIONS), "select", schema)
 job = Job(kind="select", request=request, schema=schema, rows=(len(ids),) * PARTITIONS)
-output = picking.run_task(
-    job, "leaf", picking.next_stage(job, {}).tasks[0], Inputs(share, [], attachments, 2)
-)
+output = route.run_task(job, "leaf", route.next_stage(job, {}).tasks[0], Inputs(share, [], attachments, 2))
 report = msgspec.msgpack.decode(output.report, type=LeafReport)
 reports = [msgspec.msgpack.encode(msgspec.structs.replace(report, partition=p)) for p in range(PARTITIONS)]
-stage = picking.next_stage(job, {"leaf": reports})
+stage = route.next_stage(job, {"leaf": reports})
 print(f"{stage.name}: {stage.picks:,} picks and {stage.demand:,} rows of demand; {stage.reason}")
 print(f"the leaves hold {output.table.nbytes * PARTITIONS / 1e9:,.0f} GB for it")
 print(f"its largest task needs {max(task.memory for task in stage.tasks) / 2**30:.1f} GiB")

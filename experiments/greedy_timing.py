@@ -11,21 +11,20 @@ from unittest import mock
 import numpy as np
 
 from bench.corpus import Corpus
-from medoid.greedy.greedy import Demand, greedy
+from medoid.greedy.demand import Demand
+from medoid.greedy.greedy import greedy
 from medoid.kernels import search
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine
 
-# Candidates, demand rows, picks, effort, threads.
+# Candidates, demand rows, picks, threads.
 SHAPES = [
-    (200_000, 200_000, 50, 0.25, 1),
-    (200_000, 200_000, 2000, 0.25, 1),
-    (800_000, 800_000, 1200, 0.25, 1),
-    (200_000, 200_000, 50, 1, 1),
-    (200_000, 200_000, 5000, 1, 1),
-    (200_000, 1_000_000, 50_000, 1, 8),
-    (200_000, 1_000_000, 50_000, 1, 32),
+    (200_000, 200_000, 50, 1),
+    (200_000, 200_000, 5000, 1),
+    (800_000, 800_000, 1200, 1),
+    (200_000, 1_000_000, 50_000, 8),
+    (200_000, 1_000_000, 50_000, 32),
 ]
 
 
@@ -54,18 +53,12 @@ def time_greedy():
     vectors = Corpus(1_000_000, dtype="float16")[:]
     vectors = vectors[np.random.default_rng(0).permutation(len(vectors))]
     codes = Space.around(vectors, True).encode(vectors)
-    for candidates, rows, k, effort, threads in SHAPES:
-        arguments = codes[:candidates], Demand(codes[:rows]), Cosine(), k
-        picks, seconds = timed(
-            greedy,
-            *arguments,
-            is_paired=candidates == rows,
-            improve=effort >= 1,
-            effort=effort,
-            threads=threads,
-        )
-        distance = search.nearest(codes[: rows : rows // 50_000], codes[picks.index], 8)[1]
-        print(f"{candidates:>7} x {rows:<7} k {k:<5} effort {effort:<4} threads {threads:<2}", end="")
+    for candidates, rows, k, threads in SHAPES:
+        demand = Demand.of(Cosine(), codes[:rows])
+        demand = demand.paired() if candidates == rows else demand
+        picks, seconds = timed(greedy, codes[:candidates], demand, k, threads)
+        distance = search.nearest(codes[: rows : rows // 50_000], codes[picks], 8)[1]
+        print(f"{candidates:>7} x {rows:<7} k {k:<5} threads {threads:<2}", end="")
         print(f" {seconds:5.2f} s  mean score {Cosine().score(distance).mean():.4f}")
 
 

@@ -22,7 +22,7 @@ would do, only fewer pairs. Scoring and ranking, which the peer does not do at a
 ## Candidates from k-means: wrong
 
 Under a squared distance, a cluster's best member is the one nearest to its mean. So k-means was expected to give a shortlist almost for free.
-All these lists were finished in the same way, by the one graph described below. `experiments/k_means_shortlist.py` has the first three.
+All these lists were finished in the same way, by the one graph described below. `experiments/k_means_shortlist.py`, at commit 8bbf326, has the first three.
 
 | shortlist, k = 1,000 | seconds | corpus | text | blobs | uniform |
 |---|---|---|---|---|---|

@@ -194,7 +194,7 @@ def test_planted_instances_reach_half(family, options):
 
 
 def test_a_target_too_thin_for_the_leaves_is_refused(monkeypatch):
-    monkeypatch.setattr(flat, "_MOST_SHARED_NUMBERS", 64 * 100)
+    monkeypatch.setattr(flat.Flat, "shared", lambda self, for_hubs: 100)
     with pytest.raises(medoid.Error, match="may hide much better ones"):
         select(5, candidates="row >= 150", objective="coverage", threshold=0.99, **TIGHT)
 
@@ -225,7 +225,7 @@ def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity
 
 @pytest.mark.parametrize("options", [REQUESTS[1], TARGET])
 def test_a_least_gain_ends_the_list_if_no_task_can_know_the_gains(monkeypatch, options):
-    monkeypatch.setattr(flat, "_MOST_SAMPLED_NUMBERS", 64 * 150)
+    monkeypatch.setattr(flat.Flat, "most_sampled", 150)
     options = options | EXTRAS | TIGHT | {"partitions": 2}
     whole = select(30, min_gain=1e-9, **options)
     result = select(30, min_gain=(least := np.median(whole.gains)), **options)

@@ -2,7 +2,6 @@
 
 import os
 import tracemalloc
-from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -10,15 +9,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from medoid.greedy import budget
-from medoid.greedy.demand import Residual
-from medoid.greedy.greedy import Demand, greedy
-from medoid.greedy.settle import settle
-from medoid.kernels import search
+import medoid
+from medoid.greedy.demand import Demand
+from medoid.greedy.greedy import greedy
+from medoid.greedy.settle import by_greedy, by_swaps
+from medoid.greedy.shortlist import Effort
+from medoid.greedy.tuning import TUNING
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space, embed
 from medoid.kernels.objectives import Cosine, Coverage, Rbf
 from medoid.kernels.resolution import fit_space
+from tests.support.tuning import tuned
 
 OBJECTIVES = [Cosine(), Rbf(0.6), Coverage(0.6)]
 
@@ -48,26 +49,31 @@ def value(points, index, objective):
     return sum(scores(part, points[index], objective).max(1).sum() for part in np.array_split(points, 16))
 
 
-def pick(vectors, objective, k, weight=None, **options):
+def gains_of(points, index, objective):
+    covers = np.maximum.accumulate(scores(points, points[index], objective), axis=1)
+    return np.diff(covers.sum(0), prepend=0)
+
+
+def pick(vectors, objective, k, weight=None):
     codes = fit_space(vectors, objective, k).encode(vectors)
-    picks = greedy(
-        codes, Demand(codes, weight), objective, k, **{"is_paired": True, "improve": True} | options
-    )
-    assert len(set(picks.index)) == len(picks.index) == len(picks.gain) == min(k, len(vectors))
+    picks = greedy(codes, Demand.of(objective, codes, weight).paired(), k)
+    assert len(set(picks)) == len(picks) == min(k, len(vectors))
     return picks
 
 
+def plainly():
+    return tuned(TUNING, exact_pairs=1 << 40)
+
+
 def exact(vectors, objective, k):
-    with mock.patch.object(budget.Budget, "exact", True):
+    with plainly():
         return pick(vectors, objective, k)
 
 
-def shrunk(**more):
-    """Budgets so small that a few thousand points take every path that millions do."""
-    sizes = {"least_edges": 3000, "least_pairs": 1 << 16, "pairs_per_row": 200, "least_rows": 256}
-    sizes |= {"shortlist_extra": 50, "shortlist_pairs_per_candidate": 400}
-    sizes |= {"settled_picks": (30, 600), "survey_pairs_per_candidate": 400, "settled_pairs_per_row": 50}
-    return mock.patch.object(budget, "TUNING", replace(budget.TUNING, **sizes, **more))
+def shrunk(least_pairs=1 << 19):
+    """Efforts so small that a few thousand points take every path that millions do."""
+    sizes = {"exact_pairs": 1000, "least_pairs": least_pairs, "least_rows": 256, "rows_per_pick": 20}
+    return tuned(TUNING, **sizes, shortlist_pairs=400, settling_pairs=50, cell_size=8)
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES[:2])
@@ -79,8 +85,8 @@ def test_small_inputs_match_apricot(objective):
         scores(vectors, vectors, objective)
     )
     picks = pick(vectors, objective, 60)
-    assert value(vectors, picks.index, objective) == pytest.approx(peer.gains.sum(), rel=1e-9)
-    assert picks.gain == pytest.approx(peer.gains, rel=1e-4)
+    assert value(vectors, picks, objective) == pytest.approx(peer.gains.sum(), rel=1e-9)
+    assert gains_of(vectors, picks, objective) == pytest.approx(peer.gains, rel=1e-4)
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
@@ -96,26 +102,29 @@ def test_each_pick_has_the_highest_gain(count, rows, k, objective, seed):
     candidates, points, start = (unit(rng.standard_normal((size, 4))) for size in (count, rows, seed % 3))
     weight, space = rng.integers(0, 5, rows) * 10.0 ** rng.integers(-60, 60), Space(objective.unit, None)
     opening = (1 - scores(points, start, objective).max(1, initial=0)).clip(0).astype(np.float32)
-    picks = greedy(space.encode(candidates), Demand(space.encode(points), weight, opening), objective, k)
+    picks = greedy(space.encode(candidates), Demand.of(objective, space.encode(points), weight, opening), k)
 
     offers, cover = scores(points, candidates, objective), scores(points, start, objective).max(1, initial=0)
     slack = 1e-5 * weight.max(initial=0)
-    assert len(set(picks.index)) == min(k, count)
-    for index, gain in zip(picks.index, picks.gain, strict=True):
+    assert len(set(picks)) == len(picks) == min(k, count)
+    for index in picks:
         gains = weight @ (offers - cover[:, None]).clip(0)
-        assert gain == pytest.approx(gains[index], abs=slack)
-        assert gain == pytest.approx(gains.max(), abs=slack)
+        assert gains[index] == pytest.approx(gains.max(), abs=slack)
         cover = np.maximum(cover, offers[:, index])
-    owned = np.flatnonzero((picks.owner >= 0) & (weight > 0))  # filler picks do not take rows over
-    assert offers[owned, picks.index[picks.owner[owned]]] == pytest.approx(cover[owned], abs=1e-5)
-    assert (1 - picks.loss)[weight > 0] == pytest.approx(cover[weight > 0], abs=1e-5)
 
 
-def test_ties_go_to_the_heavier_and_then_the_earlier():
+def test_ties_go_to_the_earlier():
     codes = Space(True, None).encode(np.eye(3, dtype=np.float32)[[0, 0, 1, 1, 2, 2]])
-    picks = greedy(codes, Demand(codes, np.array([1, 1, 1, 3, 2, 2])), Cosine(), 6, is_paired=True)
-    assert picks.index.tolist() == [3, 4, 0, 5, 1, 2]
-    assert picks.gain.tolist() == [4, 4, 2, 0, 0, 0]
+    demand = Demand.of(Cosine(), codes, np.array([1, 1, 1, 3, 2, 2])).paired()
+    assert greedy(codes, demand, 6).tolist() == [2, 4, 0, 1, 3, 5]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_job_gives_ties_to_the_heavier(seed):
+    vectors, weight = np.eye(3, dtype=np.float32)[[0, 0, 1, 1, 2, 2]], np.array([1.0, 1, 1, 3, 2, 2])
+    result = medoid.Points(vectors, attributes={"w": weight}).select(6, weight="w", seed=seed)
+    assert result.ids[0] == 3 and weight[result.ids].tolist() == [3, 2, 1, 2, 1, 1]
+    assert list(result.gains) == [4, 4, 2, 0, 0, 0]
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
@@ -123,8 +132,7 @@ def test_ties_go_to_the_heavier_and_then_the_earlier():
 def test_copies_come_after_all_the_originals(objective, copies):
     vectors = np.tile(unit(np.random.default_rng(2).standard_normal((10, 64))), (copies, 1))
     picks = pick(vectors, objective, 800)
-    assert sorted(picks.index[:10] % 10) == list(range(10))
-    assert picks.gain.sum() == pytest.approx(len(vectors)) and not picks.gain[10:].any()
+    assert sorted(picks[:10] % 10) == list(range(10))
 
 
 @pytest.fixture(scope="module")
@@ -133,14 +141,12 @@ def medium():
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
-def test_the_sparse_path_closes_the_gap(medium, objective):
-    reference = exact(medium, objective, 1000).index
+def test_the_search_closes_the_gap(medium, objective):
+    reference = exact(medium, objective, 1000)
     for k in (10, 100, 1000):
         low, high = (value(medium, index, objective) for index in (np.arange(k), reference[:k]))
-        picks = pick(medium, objective, k, effort=0.5)
-        reached = value(medium, picks.index, objective)
+        reached = value(medium, pick(medium, objective, k), objective)
         assert (reached - low) / (high - low) > 0.97
-        assert picks.gain.sum() == pytest.approx(reached, rel=0.01)
 
 
 @pytest.mark.parametrize("spokes", [20, 100])
@@ -151,7 +157,7 @@ def test_planted_hubs_are_found(spokes):
     for hub, *rim in stars:
         sideways = unit(vectors[rim] - np.outer(vectors[rim] @ vectors[hub], vectors[hub]))
         vectors[rim] = 0.71 * vectors[hub] + np.sqrt(1 - 0.71**2) * sideways
-    assert len(np.intersect1d(pick(vectors, Coverage(0.7), k).index, stars[:, 0])) >= 0.95 * k
+    assert len(np.intersect1d(pick(vectors, Coverage(0.7), k), stars[:, 0])) >= 0.95 * k
 
 
 @pytest.mark.parametrize("noise", [0, 1e-4, 0.03])
@@ -165,9 +171,9 @@ def test_near_copies_take_little_memory_and_hide_nothing(noise):
     peak = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak < 250e6
-    alone = np.r_[rare[exact(rare, Cosine(), 999).index], rare[:1]]
+    alone = np.r_[rare[exact(rare, Cosine(), 999)], rare[:1]]
     assert (
-        scores(rare, vectors[picks.index], Cosine()).max(1).sum()
+        scores(rare, vectors[picks], Cosine()).max(1).sum()
         > 0.99 * scores(rare, alone, Cosine()).max(1).sum()
     )
 
@@ -178,11 +184,10 @@ def test_settling_closes_the_gap_with_weights_and_given_points(medium, objective
     codes, rng = Space.around(medium, objective.unit).encode(medium), np.random.default_rng(k)
     weight = rng.lognormal(0, 1.5, len(medium)) * (rng.random(len(medium)) < 0.8)
     given = scores(medium, medium[:50], objective).max(1)
-    demand = Demand(codes, weight, (1 - given).clip(0).astype(np.float32))
-    with mock.patch.object(budget.Budget, "exact", True):
-        best = greedy(codes, demand, objective, k).index
-    with mock.patch("medoid.greedy.greedy.Phases", side_effect=AssertionError):
-        picks = greedy(codes, demand, objective, k, is_paired=True, improve=True).index
+    demand = Demand.of(objective, codes, weight, (1 - given).clip(0).astype(np.float32))
+    with plainly():
+        best = greedy(codes, demand, k)
+    picks = greedy(codes, demand.paired(), k)
     low, high, reached = (
         weight @ np.maximum(given, scores(medium, medium[index], objective).max(1))
         for index in (np.arange(50, 50 + k), best, picks)
@@ -190,10 +195,10 @@ def test_settling_closes_the_gap_with_weights_and_given_points(medium, objective
     assert (reached - low) / (high - low) > 0.99
 
 
-def test_heavy_rows_that_outnumber_the_scaffold_are_all_picked():
+def test_heavy_rows_that_outnumber_the_stand_ins_are_all_picked():
     vectors, weight = clustered(20_000), np.ones(20_000)
     weight[::25] = 1000
-    reached = set(pick(vectors, Cosine(), 1000, weight).index)
+    reached = set(pick(vectors, Cosine(), 1000, weight))
     assert len(reached & set(range(0, 20_000, 25))) >= 795
 
 
@@ -204,17 +209,19 @@ def test_a_ceiling_does_not_stand_in_for_a_tight_clusters_pick(noise):
     label = rng.integers(k, size=3000)
     vectors = unit(rng.standard_normal((k, 64)))[label] + noise * unit(rng.standard_normal((3000, 64)))
     codes = Space.around(vectors, True).encode(vectors)
-    residual, _ = Residual.of(Demand(codes), Cosine())
-    allowed = budget.Budget(k, len(codes), len(codes), 1.0, codes.pair_cost)
-    picks = settle(codes, np.arange(len(codes)), None, residual, allowed, 1)
-    assert set(label[picks.index]) == set(label) and picks.loss.max() < 0.01
+    demand, pool, effort = Demand.of(Cosine(), codes).paired(), np.arange(len(codes)), Effort(1 << 28, 0, 1)
+    for picks in (
+        by_greedy(codes, pool, demand, k, effort)[0],
+        by_swaps(codes, pool, demand, pool[:k], k, effort, 0),
+    ):
+        assert set(label[picks]) == set(label) and demand.served(codes[picks], 1).loss.max() < 0.01
 
 
 def test_one_heavy_row_among_many_light_ones_is_served():
     vectors = clustered(60_000)
     weight = np.ones(len(vectors))
     weight[[17, 40_000]] = 1e5
-    assert {17, 40_000} <= set(pick(vectors, Cosine(), 20, weight).index)
+    assert {17, 40_000} <= set(pick(vectors, Cosine(), 20, weight))
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
@@ -227,11 +234,11 @@ def test_every_kernel_and_thread_count_picks_the_same(objective, k, apart):
     for threads, name in enumerate(reversed(KERNELS), 1):
         with shrunk(), mock.patch.dict(os.environ, MEDOID_KERNEL=name):
             codes = Space.around(vectors, objective.unit).encode(vectors, threads)
-            demand = Demand(codes)
+            demand = Demand.of(objective, codes).paired()
             if apart:
-                demand = Demand(codes[500:], 1 + np.arange(2500) % 7, np.float32(1 - np.arange(2500) % 5 / 8))
-            picks = greedy(codes, demand, objective, k, is_paired=not apart, improve=True, threads=threads)
-        outcomes.append([array.tobytes() for array in (picks.index, picks.gain, picks.owner, picks.loss)])
+                weight, loss = 1 + np.arange(2500) % 7, np.float32(1 - np.arange(2500) % 5 / 8)
+                demand = Demand.of(objective, codes[500:], weight, loss)
+            outcomes.append(greedy(codes, demand, k, threads).tolist())
     assert all(outcome == outcomes[0] for outcome in outcomes)
 
 
@@ -241,23 +248,17 @@ def test_every_kernel_and_thread_count_picks_the_same(objective, k, apart):
     st.integers(1, 3000),
     st.sampled_from([1, 2, 30, 500, 2900]),
     st.sampled_from([*OBJECTIVES, Rbf(1e4), Rbf(1e-9), Coverage(1), Coverage(-1)]),
-    st.sampled_from([0.01, 1]),
+    st.sampled_from([1 << 12, 1 << 19]),
     st.integers(0, 999),
 )
-def test_owners_and_losses_are_true_on_any_budget(distinct, rows, k, objective, effort, seed):
+def test_any_effort_gives_k_distinct_picks(distinct, rows, k, objective, pairs, seed):
     rng = np.random.default_rng(seed)
     vectors = clustered(distinct, 16, seed)[rng.integers(distinct, size=3000)]
     codes = Space.around(vectors, objective.unit).encode(vectors)
-    demand = Demand(codes if seed % 2 else codes[:rows])
-    with shrunk():
-        picks = greedy(
-            codes, demand, objective, k, effort=effort, is_paired=bool(seed % 2), improve=effort == 1
-        )
-    assert len(set(picks.index)) == k
-    owned = picks.owner >= 0
-    distance = search.row_distances(demand.codes[owned], codes[picks.index[picks.owner[owned]]])
-    assert (objective.loss(distance) == picks.loss[owned]).all() and (picks.loss[~owned] == 1).all()
-    assert picks.gain.sum() == pytest.approx((1 - picks.loss.astype(float)).sum(), rel=1e-4)
+    demand = Demand.of(objective, codes).paired() if seed % 2 else Demand.of(objective, codes[:rows])
+    with shrunk(pairs):
+        picks = greedy(codes, demand, k, is_hurried=seed % 3 == 0)
+    assert len(set(picks)) == len(picks) == k and 0 <= picks.min() <= picks.max() < len(codes)
 
 
 def test_tight_clusters_far_apart_get_float_codes():
@@ -276,11 +277,8 @@ def test_ordinary_data_gets_int8_codes(objective):
     assert fit_space(embed(vectors[np.arange(20_000) % 50], True), objective, 2000).centre is not None
 
 
-def test_a_census_finds_the_lucky_balls_in_even_data():
+def test_the_search_finds_the_lucky_balls_in_even_data():
     vectors, objective, k = unit(np.random.default_rng(3).standard_normal((12_000, 16))), Coverage(0.62), 10
-    low, high = (
-        value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k).index)
-    )
-    with shrunk(census_extra=200):
-        reached = value(vectors, pick(vectors, objective, k).index, objective)
+    low, high = (value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k)))
+    reached = value(vectors, pick(vectors, objective, k), objective)
     assert (reached - low) / (high - low) > 0.95

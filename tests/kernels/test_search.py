@@ -18,25 +18,37 @@ def with_kernel(name):
     return mock.patch.dict(os.environ, MEDOID_KERNEL=name)
 
 
+def probes_for(rng, points, sites):
+    """Eleven cells. Some sites lie in none, and some places are spare."""
+    visited = rng.random((points, 11)).argsort(axis=1)[:, :4].astype(np.int16)
+    visited[rng.random(visited.shape) < 0.3] = -1
+    return search.Probes(11, rng.integers(12, size=sites), visited)
+
+
+def triples(begin, end, point, distance):
+    """Site, point and distance, in an order that does not depend on the threads."""
+    places = search.places_of_runs(begin, end)
+    return np.repeat(np.arange(len(begin)), end - begin), point[places], distance[places]
+
+
 def everything(points, sites, unit, quantised, seed, threads):
     rng = np.random.default_rng(seed)
     space = Space.around(points, unit) if quantised else Space(unit, None)
     a, b = space.encode(points, threads), space.encode(sites, threads)
     matrix = search.distances(a, b, threads)
     limit = np.sort(np.c_[matrix, np.zeros(len(a))], axis=1)[:, len(b) // 3]
-    centres = space.encode(rng.standard_normal((11, points.shape[1])))
-    margin = np.where(limit > 0, limit / 4, -np.inf)
-    probes = search.probes(a, centres, rng.integers(12, size=len(b)), margin, len(b) // 3, threads)
+    probes = probes_for(rng, len(a), len(b))
     return [
         *a.arrays,
         matrix,
-        probes.visits,
         search.group_distances(a, b, rng.integers(5, size=len(b)), threads),
         search.row_distances(a, a[::-1]),
         *search.nearest(a, b, threads),
         *search.top(a, b, 7, threads),
-        *search.pairs(a, b, limit, 10**6, threads=threads).triples(),
-        *search.pairs(a, b, limit, 10**6, probes, threads).triples(),
+        *search.top(a, b, 1, threads, probes),
+        *search.top(a, b, 7, threads, probes),
+        *triples(*search.pairs(a, b, limit, 10**6, threads=threads)),
+        *triples(*search.pairs(a, b, limit, 10**6, probes, threads)),
         *group_sums(points, unit, rng.integers(-1, 4, len(a)), 4, rng.random(len(a)), threads),
     ]
 
@@ -107,8 +119,37 @@ def test_pairs_fit_their_room_exactly_or_not_at_all(name, threads):
     codes = Space(False, None).encode(np.zeros((700, 3), np.float32))
     limit = np.arange(700) % 2
     with with_kernel(name):
-        assert len(search.pairs(codes, codes, limit, 350 * 700, threads=threads).point) == 350 * 700
+        assert len(search.pairs(codes, codes, limit, 350 * 700, threads=threads)[2]) == 350 * 700
         assert search.pairs(codes, codes, limit, 350 * 700 - 1, threads=threads) is None
+
+
+@pytest.mark.parametrize("name", KERNELS)
+def test_a_point_meets_the_sites_of_its_cells_and_no_others(name):
+    rng = np.random.default_rng(0)
+    points, sites = (Space(False, None).encode(rng.standard_normal((size, 9))) for size in (700, 400))
+    probes, limit = probes_for(rng, 700, 400), rng.uniform(0, 20, 700).astype(np.float32)
+    meets = (probes.visited[:, :, None] == probes.cell).any(axis=1)
+    matrix = np.where(meets, search.distances(points, sites), np.inf)
+    with with_kernel(name):
+        index, distance = search.top(points, sites, 5, 3, probes)
+        site, point, found = triples(*search.pairs(points, sites, limit, 10**6, probes, 3))
+    assert (distance == np.sort(matrix)[:, :5]).all()
+    assert (index == np.where(distance < np.inf, matrix.argsort()[:, :5], -1)).all()
+    assert (
+        np.array_equal([site, point], np.nonzero(limit > matrix.T)) and (found == matrix[point, site]).all()
+    )
+
+
+@pytest.mark.parametrize("name", KERNELS[:-1])
+@pytest.mark.parametrize("visited", [[[0], [2]], [[0], [-2]], [[0]], [[0], [1], [1]]])
+def test_the_native_loops_refuse_a_probe_of_no_cell_or_of_no_point(name, visited):
+    codes = Space(False, None).encode(np.eye(2))
+    probes = search.Probes(2, np.arange(2), np.array(visited, np.int16))
+    with with_kernel(name):
+        with pytest.raises(ValueError, match="wrong probes"):
+            search.top(codes, codes, 1, 2, probes)
+        with pytest.raises(ValueError, match="wrong probes"):
+            search.pairs(codes, codes, np.ones(2), 4, probes, 2)
 
 
 def test_an_unknown_kernel_is_named():

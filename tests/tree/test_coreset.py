@@ -6,7 +6,7 @@ import pytest
 
 import medoid
 from bench.corpus import Corpus
-from medoid.greedy.demand import Residual
+from medoid.greedy.evidence import Evidence
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Space, embed
 from medoid.kernels.objectives import Cosine, Coverage, Rbf
@@ -14,17 +14,21 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import Schema
 from medoid.tree import finalists, wire
 from medoid.tree.coreset import ROW, Candidates, Role, Sample
-from medoid.tree.evidence import Evidence
-from medoid.tree.leaf import Quota, coreset
+from medoid.tree.leaf import LeafBudget, coreset
 from medoid.tree.problem import Problem
+from medoid.tree.root import Judges
 
 VECTORS = Corpus(30_000)[np.random.default_rng(0).permutation(30_000)]
 SPACE = Space.around(VECTORS, True)
-QUOTA = Quota(leaves=100, whole=0, picks=500, rows=3000, judges=300, visits=2, pool=2000, edges=30_000)
+BUDGET = LeafBudget(leaves=100, picks=500, rows=3000, judges=300)
 
 
 def coreset_of(vectors, objective, weight=None, given=None, k=200):
-    return coreset(Problem(objective, k, 0, given, 1), vectors, weight, QUOTA, SPACE)
+    return coreset(Problem(objective, k, 0, given, 1), vectors, weight, BUDGET, SPACE, 0, BUDGET.leaves)
+
+
+def home_rows(core):
+    return core.sample.where(core.sample.rows["role"] == Role.HOME)
 
 
 def sample_of(vectors, space=SPACE):
@@ -37,9 +41,9 @@ def test_the_sample_estimates_the_gain_of_points_that_the_leaf_never_saw():
     weight, given = np.random.default_rng(1).lognormal(0, 1.5, len(VECTORS)), VECTORS[:5]
     weight[::3] = 0
     core, others = coreset_of(VECTORS, Cosine(), weight, given), Corpus(50, seed=0)[:]
-    assert len(core.picks) == QUOTA.picks
+    assert len(core.picks) == BUDGET.picks
     true = weight @ np.maximum((VECTORS @ others.T).max(1) - (VECTORS @ given.T).max(1).clip(0), 0)
-    sample = core.sample.having(Role.HOME)
+    sample = home_rows(core)
     loss = Cosine().loss(search.nearest(sample.codes, SPACE.encode(others))[1])
     assert sample.rows["weight"] @ np.maximum(sample.rows["opening"] - loss, 0) == pytest.approx(
         true, rel=0.05
@@ -49,7 +53,7 @@ def test_the_sample_estimates_the_gain_of_points_that_the_leaf_never_saw():
 def test_a_leaf_that_cannot_tell_sends_every_row():
     core = coreset_of(VECTORS, Coverage(0.99))
     assert not core.evidence.is_safe
-    assert len(core.picks) == len(core.sample.having(Role.HOME)) == len(VECTORS)
+    assert len(core.picks) == len(home_rows(core)) == len(VECTORS)
 
 
 @pytest.mark.parametrize(
@@ -64,7 +68,7 @@ def test_a_leaf_that_cannot_tell_sends_every_row():
 )
 def test_half_of_greedy_is_safe_only_when_no_set_could_earn_twice_as_much(objective, earned, is_safe):
     evidence = Evidence(objective, 100, earned)
-    assert evidence.is_safe == is_safe == (evidence.care() is None)
+    assert evidence.is_safe == is_safe == (evidence.radius == 0)
 
 
 @pytest.mark.parametrize(("bits", "most_error"), [(8, 1e-6), (4, 0.04), (2, 0.13)])
@@ -83,7 +87,7 @@ def test_leaves_that_chose_different_bits_are_joined(dim):
     for place, (bits, own) in enumerate([(4, space), (8, space), (8, Space(True, None))]):
         sample = sample_of(vectors[100 * place :][:100], own)
         sample.rows["weight"], sample.rows["role"] = 1e80**place / 1e70, place
-        table = wire.Packer(candidates, sample, bits).buckets([np.array([place, 7])], sample_at=0)
+        table = wire.Packer(candidates, None, sample, bits).bucket(np.array([place, 7]), has_sample=True)
         tables.append(decode_table(encode_table(table)))
     table = pa.concat_tables(tables)
     back, picks = (
@@ -106,8 +110,9 @@ def test_only_a_finalist_that_is_surely_worse_goes_unscored():
     good = np.array(medoid.select(VECTORS, 50).ids)
     sets = {"root": np.arange(50), "merger": good, "copy": good[::-1], "leaf": np.append(good[:-1], 0)}
     sets = {name: everything[rows] for name, rows in sets.items()}
-    assert list(finalists.contenders(problem, sets, sample_of(VECTORS[-1000:]))) == ["merger", "leaf"]
-    assert list(finalists.contenders(problem, sets, sample_of(VECTORS))) == ["merger"]
+    few, many = (Judges(*sample_of(rows).demand(problem)) for rows in (VECTORS[-1000:], VECTORS))
+    assert list(finalists.contenders(problem, sets, few)) == ["merger", "leaf"]
+    assert list(finalists.contenders(problem, sets, many)) == ["merger"]
 
 
 @pytest.mark.parametrize("capacity", [None, 10_000])
@@ -128,9 +133,6 @@ def test_the_trace_says_what_each_level_sent_and_why():
     assert merge.demand and root.demand
 
 
-@pytest.mark.parametrize(("unserved", "opening"), [(0, 0.25), (2, 0.25), (10, 1.0), (4000, 1.0)])
-def test_given_points_narrow_the_search_unless_they_leave_rows_that_matter(unserved, opening):
-    loss = np.where(np.arange(4000) < unserved, 1, 0.25).astype(np.float32)
-    rows = Residual(Cosine(), Space(True, None).encode(np.ones((4000, 2))), np.ones_like(loss), loss)
-    evidence = Evidence(Cosine(), 100, 0.1)
-    assert evidence.among(rows).radius == pytest.approx(opening * evidence.radius)
+@pytest.mark.parametrize(("given", "is_safe"), [(0, False), (0.4, False), (0.6, True)])
+def test_what_the_given_points_earn_counts_toward_half(given, is_safe):
+    assert Evidence(Coverage(0.9), 100, 0.1, given).is_safe == is_safe

@@ -5,7 +5,9 @@ from dataclasses import replace
 import pytest
 
 from bench.generators.traps import Recipe, Trap
-from medoid.tree import finalists, sizes
+from medoid.tree import finalists
+from medoid.tree.tuning import TUNING
+from tests.support.tuning import tuned
 
 NEXT_TO_NOTHING = {"objective": "cosine", "cosine": 0.5, "huddle": 0.999997, "taken": 1, "noise_weight": 0.0}
 
@@ -85,9 +87,8 @@ LARGE_K_KINDS = {
 def test_the_root_of_edges_reaches_most_of_greedy(kind, monkeypatch):
     """With the pool and the regions of a large k, and no other finalist to save it."""
     monkeypatch.setattr(finalists, "contenders", lambda problem, sets, judges: {"root": sets["root"]})
-    large = {"root_picks": 0, "small_pool": 0, "least_pool": 0, "picks_per_region": 8, "cells_per_region": 4}
-    monkeypatch.setattr(sizes, "TUNING", replace(sizes.TUNING, whole_rows=1000, **large))
     recipe = Recipe(rows=80_000, k=300, partitions=16, cosine=0.6, merge_capacity=40_000)
-    share, result = Trap(replace(recipe, **LARGE_K_KINDS[kind])).run(threads=2)
+    with tuned(TUNING, whole_rows=1000, flat_rows=0, least_pool=0, picks_per_region=8):
+        share, result = Trap(replace(recipe, **LARGE_K_KINDS[kind])).run(threads=2)
     assert any("by their edges" in stage.reason for stage in result.trace)
     assert share >= 0.87

@@ -1,7 +1,5 @@
 """Whole jobs through each shape of tree: valid, repeatable, and near exact greedy."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -12,9 +10,9 @@ from bench import check
 from bench.corpus import Corpus
 from medoid.errors import BadRequest, Error
 from medoid.jobs import plan
+from medoid.jobs.select import by_hash, by_region, direct, leaves, mergers, route
 from medoid.jobs.tasks import Inputs
 from medoid.kernels._native import KERNELS
-from medoid.tree import sizes
 from tests.support.snapshot import Snapshot
 
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 1.1}, {"objective": "coverage", "threshold": 0.56}]
@@ -79,13 +77,14 @@ def test_copies_of_one_point_neither_overfill_a_merger_nor_crowd_out_the_rest(mo
     centres = rng.normal(size=(k, 32))
     cluster = np.append(np.zeros(20_000, int), np.arange(1000) % (k - 1) + 1)
     vectors = (centres[cluster] + blur * rng.normal(size=(len(cluster), 32))).astype(np.float32)
-    received, check_intake = [], tree_tasks._check
+    received = []
 
     def watched(intake, picks, rows):
         received.append(picks)
-        check_intake(intake, picks, rows)
+        leaves.check_intake(intake, picks, rows)
 
-    monkeypatch.setattr(tree_tasks, "_check", watched)
+    for module in by_hash, by_region, direct, mergers:
+        monkeypatch.setattr(module, "check_intake", watched)
     result = medoid.Points(vectors, partitions=40, threads=2).select(
         k, routing=routing, merge_capacity=capacity
     )
@@ -150,12 +149,12 @@ def test_any_job_gives_distinct_eligible_picks_or_a_refusal(
 def test_a_merge_that_lacks_a_leaf_fails():
     snapshot = Snapshot(300, 3)
     job = snapshot.job("select", k=5)
-    leaves = [
+    outputs = [
         plan.run_task(job, "leaf", task, Inputs(snapshot.share(task.partition), [], {}))
-        for task in picking.next_stage(job, {}).tasks
+        for task in route.next_stage(job, {}).tasks
     ]
-    (task,) = picking.next_stage(job, {"leaf": [leaf.report for leaf in leaves]}).tasks
-    pulled = [[leaf.slice(task.pulls[0].buckets) for leaf in leaves[1:]]]
+    (task,) = route.next_stage(job, {"leaf": [leaf.report for leaf in outputs]}).tasks
+    pulled = [[leaf.slice(task.pulls[0].buckets) for leaf in outputs[1:]]]
     with pytest.raises(Error, match="sources reported"):
         plan.run_task(job, "root", task, Inputs(None, pulled, {}))
 
@@ -178,14 +177,8 @@ def test_rows_that_all_lie_in_one_partition_still_give_k_picks():
     assert len(set(rows) - set(others.tolist())) == 9000
 
 
-@pytest.fixture
-def edges_only(monkeypatch):
-    """Every sample is too large for the root, as the main job's is."""
-    monkeypatch.setattr(sizes, "TUNING", replace(sizes.TUNING, root_rows=0, least_edges=400_000))
-
-
 @pytest.mark.parametrize("objective", OBJECTIVES, ids=["cosine", "rbf", "coverage"])
-def test_a_root_with_edges_alone_closes_most_of_the_gap(corpus, edges_only, objective):
+def test_a_root_with_edges_alone_closes_most_of_the_gap(corpus, objective):
     points = medoid.Points(corpus, partitions=4, threads=2)
     whole, through = (points.select(2000, merge_capacity=capacity, **objective) for capacity in (None, 8000))
     assert "edges" in next(stage.reason for stage in through.trace if stage.name == "root")
@@ -193,7 +186,7 @@ def test_a_root_with_edges_alone_closes_most_of_the_gap(corpus, edges_only, obje
     assert through.value >= whole.value - 0.2 * (whole.value - whole.random_value_estimate)
 
 
-def test_a_root_with_edges_alone_keeps_clusters_that_the_seeds_already_cover(edges_only):
+def test_a_root_with_edges_alone_keeps_clusters_that_the_stand_ins_already_cover():
     rng = np.random.default_rng(3)
     cluster = (500 * rng.random(20_000) ** 2).astype(int)
     vectors = (rng.normal(size=(500, 32))[cluster] + 0.1 * rng.normal(size=(20_000, 32))).astype(np.float32)

@@ -9,12 +9,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.errors import BadRequest, Error
-from medoid.jobs import picking, plan
-from medoid.jobs.orders import LeafOrder, LeafReport, MergeOrder, MergeReport
+from medoid.jobs import plan
 from medoid.jobs.request import Request, resolve
+from medoid.jobs.select import route
+from medoid.jobs.select.leaves import LeafOrder, LeafReport, Part
+from medoid.jobs.select.mergers import MergeOrder, MergeReport
 from medoid.jobs.tasks import Job
 from medoid.rows.schema import Schema
+from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.packing import deal
+from medoid.tree.tuning import TUNING
 
 
 def job_of(rows, dim=64, **request):
@@ -25,14 +29,17 @@ def job_of(rows, dim=64, **request):
 def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     """Every stage, and the picks that each task pulls. `skew` piles picks into few regions."""
     rng, reports, stages = np.random.default_rng(0), {}, {}
-    picking.check_capacity(job)
-    stage = stages["leaf"] = picking.next_stage(job, reports)
+    route.check_capacity(job)
+    stage = stages["leaf"] = route.next_stage(job, reports)
     order = msgspec.msgpack.decode(stage.tasks[0].params, type=LeafOrder)
-    quota, by_region, buckets = order.quota, job.request.routing != "hash", max(order.buckets, 1)
+    budget, by_region, buckets = order.budget, job.request.routing != "hash", max(order.buckets, 1)
     chance = 1 / rng.permutation(np.arange(1.0, buckets + 1)) ** (skew * by_region)
     eligible = (np.array(job.rows) * kept).astype(int)
-    picks = np.where(eligible > quota.whole, np.minimum(eligible, quota.picks), eligible)
-    sampled = np.minimum(eligible, sample or quota.rows) * (order.buckets > 0)
+    picks = np.minimum(eligible, budget.picks) * (order.buckets > 0)
+    sampled = np.minimum(eligible, sample or budget.rows) * (order.buckets > 0)
+    has_rows = (not order.buckets) | (eligible * len(eligible) <= 1.1 * order.whole + 100 * len(eligible))
+    has_coreset = (picks + sampled) * len(eligible) <= 4 * TUNING.flat_rows
+    has_coreset |= not by_region or order.buckets < 2
     counts = np.stack(
         [rng.multinomial(n, chance / chance.sum()) for n in (picks, 6 * sampled * by_region)], 2
     )
@@ -42,20 +49,31 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
             scanned=job.rows[p],
             candidates=int(eligible[p]),
             picks=int(picks[p]),
-            rows=int(sampled[p]),
-            is_whole=bool(eligible[p] <= quota.whole and by_region),
+            sampled=int(sampled[p]),
+            has_rows=bool(has_rows[p]),
+            has_coreset=bool(has_coreset[p]),
+            weight=float(eligible[p]),
+            left=float(eligible[p]),
+            earned=0.7 * int(eligible[p]),
             heaviest=1.0,
-        ).with_counts(row[: order.buckets], row[:, 0] * 0.5)
+            width=4,
+            packed_counts=row[: order.buckets].astype("<u4").tobytes(),
+            packed_needs=(row[:, 0] * 0.5).tobytes(),
+        )
         for p, row in enumerate(counts)
     )
     reports["leaf"] = [msgspec.msgpack.encode(leaf) for leaf in leaves]
-    stage = picking.next_stage(job, reports)
-    # Counted from the pulls, not from what the plan says of itself. `LeafBuckets` has the layout.
-    held = np.zeros((len(counts), 2 * buckets + 4), int)
+    stage = route.next_stage(job, reports)
+    # Counted from the pulls, not from what the plan says of itself. `Part` has the layout.
+    held = np.zeros((len(counts), len(Part) + 2 * buckets), int)
     if stage.name == "merge":
-        held[:, : 2 * buckets : 2] = counts[:, :, 0]
+        held[:, len(Part) :: 2] = counts[:, :, 0]
+    elif stage.tasks[0].pulls[0].buckets[0] == Part.ROWS:
+        assert has_rows.all()
+        held[:, Part.ROWS] = eligible
     else:
-        held[:, 2 * order.buckets] = picks
+        assert has_coreset.all()
+        held[:, Part.PICKS] = picks
     pulled, loads = np.zeros(held.shape, np.int8), []
     for task in stage.tasks:
         blocks = [(slice(*pull.tasks), slice(*pull.buckets)) for pull in task.pulls]
@@ -66,14 +84,21 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     if stage.name == "merge":
         stages["merge"] = stage
         orders = [msgspec.msgpack.decode(task.params, type=MergeOrder) for task in stage.tasks]
-        assert loads == [order.intake.picks for order in orders]
-        worth = [np.sort(rng.random(order.offers, "f4"))[::-1] for order in orders]
+        assert loads == [order.intake[0] for order in orders]
+        worth = [np.sort(rng.random(order.wanted.count, "f4"))[::-1] for order in orders]
         reports["merge"] = [
             msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), edges, "u4").tobytes()))
             for each in worth
         ]
-        stage = picking.next_stage(job, reports)
-        loads.append(sum(pull.buckets[1] for pull in stage.tasks[0].pulls if pull.stage == "merge"))
+        stage = route.next_stage(job, reports)
+        pulls = [pull for pull in stage.tasks[0].pulls if pull.stage == "merge"]
+        loads.append(
+            sum(
+                len(each[slice(*pull.buckets or [None])])
+                for pull in pulls
+                for each in worth[slice(*pull.tasks)]
+            )
+        )
     assert loads[-1] == stage.picks >= min(job.request.k, eligible.sum())
     stages["root"] = stage
     return stages, loads
@@ -118,9 +143,14 @@ def test_the_largest_jobs_fit_in_three_rounds(partitions, dim, k):
     assert max(task.memory for stage in stages.values() for task in stage.tasks) <= plan.TASK_MEMORY
 
 
-def test_a_root_that_would_not_fit_takes_a_smaller_pool():
-    root = simulate(job_of((200_000,) * 1000, k=200_000), sample=200_000, edges=600)[0]["root"]
-    assert 0.99 * plan.TASK_MEMORY < root.tasks[0].memory <= plan.TASK_MEMORY
+@pytest.mark.parametrize(
+    ("k", "edges", "limit"), [(200_000, 600, plan.TASK_MEMORY), (50_000, 400, USUAL_MEMORY)]
+)
+def test_a_root_that_would_not_fit_takes_a_smaller_pool(k, edges, limit):
+    root = simulate(
+        job_of((200_000,) * 1000, k=k), sample=200_000 if limit > USUAL_MEMORY else None, edges=edges
+    )[0]["root"]
+    assert 0.99 * limit < root.tasks[0].memory <= limit
 
 
 def test_a_narrow_filter_gets_a_flat_plan():
@@ -131,9 +161,9 @@ def test_a_narrow_filter_gets_a_flat_plan():
 
 def test_a_leaf_that_missed_rows_stops_the_job():
     job = job_of((10, 10), k=2)
-    reports = [LeafReport(partition=p, scanned=10 - p, candidates=5, picks=5, rows=0) for p in range(2)]
+    reports = [LeafReport(partition=p, scanned=10 - p, candidates=5, has_rows=True) for p in range(2)]
     with pytest.raises(Error, match="did not scan"):
-        picking.next_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
+        route.next_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
 
 
 def test_a_bucket_too_large_for_one_merger_is_split_by_leaves():
