@@ -125,7 +125,7 @@ def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
 
 
 def enough(needs: np.ndarray) -> float:
-    """What meets most of the needs that are not zero. Spokes that stay at home may all be of one easy kind."""
+    """What meets most of the needs that are not zero. Spokes that stay at home may all be easy ones."""
     needs = np.sort(needs[needs > 0])
     return needs[int(TUNING.recall * (len(needs) - 1))] if len(needs) else 0
 

@@ -117,7 +117,7 @@ class Graph:
         step: float = 1.0,
         price: float = 0.0,
     ) -> Picks:
-        """k picks, or fewer if no more gain over `price`. The first candidate wins ties. This uses up the graph.
+        """k picks, or fewer if no more gain over `price`. The first wins ties. This uses up the graph.
 
         With `step` below 1 a pick gives only that share of its gain, so each place draws several rival picks.
         """

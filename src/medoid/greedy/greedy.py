@@ -1,7 +1,7 @@
 """Greedy facility location on one machine, for any k.
 
-Small inputs get plain greedy. For large ones a few candidates for each pick are shortlisted, greedy picks among
-those, and swaps improve its answer. If that is not worth enough to prove half of greedy, hubs are searched for.
+Small inputs get plain greedy. For large ones a few candidates for each pick are shortlisted, greedy picks
+among those, and swaps improve its answer. If that does not prove half of greedy, hubs are searched for.
 """
 
 import math
@@ -32,7 +32,7 @@ def is_small(candidates: Codes, demand: Demand) -> bool:
 def greedy(
     candidates: Codes, demand: Demand, k: int, threads: int = 1, given: float = 0.0, is_hurried: bool = False
 ) -> np.ndarray:
-    """min(k, candidates) distinct picks. Those that gain nothing come last, and the first candidate wins ties.
+    """min(k, candidates) distinct picks. Those that gain nothing come last, and the first wins ties.
 
     `given` is the share of all the weight that earlier picks earn. One of many small searches `is_hurried`.
     """
@@ -50,7 +50,7 @@ def greedy(
 
 
 def sample_urn(opening: Demand, served: Demand) -> Urn:
-    """Rows that some stand-ins serve well, as in a huge cluster, get fewer draws. None that can gain gets none."""
+    """Rows that some stand-ins serve well, as in a huge cluster, get fewer draws, but never none."""
     before, after = (each.at_stake.astype(np.float64) for each in (opening, served))
     return Urn(after + before * (served.left / opening.left if served.left else 1))
 

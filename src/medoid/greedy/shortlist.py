@@ -1,7 +1,7 @@
 """Draws up a shortlist: the candidates that greedy is likely to want, without a graph of them all.
 
 The demand is first served about as well as it will be in the end, by *stand-ins* for the final picks. Few
-pairs can beat those, and the candidates that gain most over them are the ones that would serve well in the end.
+pairs can beat those, and the candidates that gain most over them are those that would serve well in the end.
 """
 
 from dataclasses import dataclass, replace
@@ -39,7 +39,7 @@ class Effort:
 def stand_ins(
     candidates: Codes, demand: Demand, count: int, rows: int, effort: Effort
 ) -> tuple[np.ndarray, Demand]:
-    """Candidates drawn where the loss is, as k-means++ does but many at a time, and the demand that they leave.
+    """Candidates drawn by loss, as k-means++ does but many at a time, and the demand that they leave.
 
     That demand may be a sample of `rows` rows or more.
     """
@@ -84,7 +84,7 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
 def hubs(
     candidates: Codes, demand: Demand, picks: np.ndarray, hub: float, radius: float, effort: Effort
 ) -> np.ndarray:
-    """The candidates that a sample does not show to add less than `hub` to the picks, from rows within `radius`."""
+    """The candidates that may add `hub` to the picks, from rows within `radius`, as far as a sample shows."""
     rows = int(min(TUNING.rows_per_hub * demand.left / hub + 1, len(demand)))
     sample, sites = demand.drawn(rows, effort.salt), np.arange(len(candidates))
     if len(picks):

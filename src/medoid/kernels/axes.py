@@ -1,4 +1,4 @@
-"""Narrow codes, on the data's main axes. A rough search of long vectors takes a fraction of the time on them."""
+"""Narrow codes, on the data's main axes. A rough search of long vectors is far quicker on them."""
 
 from dataclasses import replace
 

@@ -98,7 +98,7 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
 
 
 def _joined(centres: Codes, sizes: np.ndarray, threads: int) -> list[int]:
-    """The cells, in the order in which Ward's clustering lays them out. Each round joins the cheapest pairs."""
+    """The cells, as Ward's clustering lays them out. Each round joins the cheapest pairs."""
     members = [[cell] for cell in range(len(centres))]
     while len(members) > 1:
         other, distance = top(centres, centres, min(_NEIGHBOURS, len(members)), threads)

@@ -50,7 +50,7 @@ class Problem:
         return (space.encode if self.objective.smooth else space.traced)(vectors, self.threads)
 
     def narrow(self, candidates: Codes, demand: Demand, axes: Codes) -> tuple[Codes, Demand]:
-        """For a rough search: on as few of the axes as will do, and scaled so that losses keep their meaning."""
+        """For a rough search: on as few axes as will do, and scaled so that losses keep their meaning."""
         axes, ratio = enough_axes(axes, demand.drawn(512).codes, candidates, self.threads)
         if not len(axes):
             return candidates, demand

@@ -32,7 +32,7 @@ class Judges:
 def of_rows(
     problem: Problem, rows: Candidates, weight: np.ndarray, is_hurried: bool = False
 ) -> tuple[Candidates, Judges | None]:
-    """From every eligible row. There are no judges if the picks are plain greedy's, and so in their best order."""
+    """From every eligible row. Plain greedy's picks are in their best order, and need no judges."""
     if not len(rows):
         return rows, None
     order = problem.shuffled(len(rows))
@@ -64,7 +64,7 @@ def of_coresets(
     sample: Sample,
     given: float | None = None,
 ) -> Candidates:
-    """`given` is the share that the given points earn. The sample shows less, as it lacks what they serve fully."""
+    """`given` is the share that the given points earn. By default the sample tells, which may be less."""
     sample = sample.where(sample.rows["role"] == Role.HOME)
     demand, space = sample.demand(problem, twins)
     given = given_share(demand, sample.rows["weight"]) if given is None else given

@@ -79,7 +79,7 @@ def leaf_picks(
     leaves: int,
     evidence: Evidence,
 ) -> np.ndarray:
-    """`count` rows by greedy, and any hubs. The `stand_ins` are candidates of all leaves, which the root has."""
+    """`count` rows by greedy, and any hubs. The `stand_ins` are of all leaves, and the root has them."""
     if len(vectors) <= count or not len(target):
         return np.arange(min(len(vectors), count))
     opening, space = target.opening(problem, len(vectors))

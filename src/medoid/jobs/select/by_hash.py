@@ -1,4 +1,4 @@
-"""The tree of the literature: each pick goes to a random merger, and every merger and the root take the sample."""
+"""The tree of the literature: picks go to random mergers, and each merger and the root take the sample."""
 
 import msgspec
 import numpy as np

@@ -56,8 +56,8 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     order = RootOrder((sum(taken), edges), len(offers), leaves.count("candidates"))
     cost = costs_of(job).root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
-        f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a sample of "
-        f"{leaves.count('sampled'):,} rows"
+        f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
+        f"sample of {leaves.count('sampled'):,} rows"
     )
     task = task_of(job, 0, [*pulls, leaves.finalist], order, cost)
     return Stage(name="root", round=3, tasks=(task,), picks=sum(taken), demand=edges, reason=reason)

@@ -1,9 +1,9 @@
-"""The route on which a sample of the demand goes to every leaf: for `candidates` or `represent`, and for demand
-that lies in a few rows.
+"""The route on which a sample of the demand goes to every leaf: for `candidates` or `represent`, and for
+demand that lies in a few rows.
 
 target       each partition samples its rows of the target, and adds its candidates if they are few
 target.end   thins those samples, or the leaves' heavy rows, to one that all leaves receive
-leaf         greedy on each partition's candidates, for that sample ("leaf.target" if the leaves have run before)
+leaf         greedy on each partition's candidates, for that sample ("leaf.target" after other leaves)
 root         greedy on the leaves' picks, for the first samples
 
 If every partition added its candidates, the root follows at once.
@@ -49,7 +49,7 @@ STAGES = (_SHARED.stage, _LEAF_AGAIN)
 
 
 class _Seen(Scan, frozen=True):
-    """The report of a task of the stage "target". Its buckets are its sample, its first candidates and the rest."""
+    """The report of a task of "target", whose buckets are its sample, its first candidates and the rest."""
 
     points: int
     allowed: int
@@ -86,8 +86,8 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
         if self.seen_rows and evidence.rows(TUNING.evidence) > self.seen_rows:
             raise TooLarge(
                 f"the picks reach only {evidence.earned:.2g} of the target, so the {self.seen_rows:,} rows "
-                "of it that a leaf can take may hide much better ones. Narrow the target or the candidates, or "
-                "let each pick reach further"
+                "of it that a leaf can take may hide much better ones. Narrow the target or the "
+                "candidates, or let each pick reach further"
             )
         parts = {name: picks.to_table() for name, picks in sets.items()}
         if self.round.thinned:

@@ -1,4 +1,4 @@
-"""The first stage of every route but a target's. A leaf prepares for each route that the totals may call for."""
+"""The first stage of every route but a target's. A leaf prepares for each one that may be chosen."""
 
 import math
 from dataclasses import dataclass, replace
@@ -271,8 +271,8 @@ def _rationed(
 ) -> tuple[Coreset, Visits, float]:
     """Thins the rows that go to a merger with too little room, which adds noise but no bias.
 
-    A merger gets the usual memory while a hub keeps enough rows to stand out, and past that all that a task may
-    have. The last is the share of those rows that are left.
+    A merger gets the usual memory while a hub keeps enough rows to stand out, and past that all that a
+    task may have. The last is the share of those rows that are left.
     """
     (merger, row, role), sample, leaves = visits, core.sample, len(job.rows)
     usual, most = (

@@ -1,4 +1,4 @@
-"""The one decision on how a select goes on from its leaves, and the dispatch of each route's stages and tasks.
+"""The one decision on how a select goes on from its leaves, and each route's stages and tasks.
 
 direct      one root takes every row, or every leaf's core-set
 by_region   mergers take a region each, and send the root their best offers with their edges
@@ -110,5 +110,6 @@ def _blind(job: Job, totals: Leaves) -> TooLarge:
     advice += ["routing by region"] * (job.request.routing == "hash") + ["a filter that keeps fewer rows"]
     return TooLarge(
         f"ordinary picks earn only {totals.evidence.earned:.2g} of what there is to gain, and the search for "
-        f"better ones among {totals.count('candidates'):,} rows would not fit in memory; try {', or '.join(advice)}"
+        f"better ones among {totals.count('candidates'):,} rows would not fit in memory; "
+        f"try {', or '.join(advice)}"
     )
