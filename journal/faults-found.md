@@ -256,3 +256,78 @@ Two long waits of inserts under what counted as one fault, both without a wrong 
   inserts had probably been sent to it. That was not confirmed.
 
 Against release 0.1.0, killing the machine that drives a job now adds 1.0 to 2.1 s, where it added 3.8 to 5.9 s. Pausing it still adds over 4 s.
+
+# Faults of 0.2.0 that no random fault found
+
+They came from reading the source and aiming. 405 more random faults had broken no promise.
+
+## Subsets
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| The same snapshot and seed gave different subsets on seven threads | Leaves chose different bits, their parts were sorted apart, and the swaps took each offer's edges to be in order of row. Threads then wrote each other's rows | A native loop that assumed what nothing checked | In every test all leaves chose the same bits, the graphs were too small for the swaps to use a second thread, and the fault workload had no wide vectors |
+| A look-ahead in lazy greedy read what another thread wrote | It ran past its own chunk | The same. It only steered a prefetch | No sanitizer was ever run |
+| A changed salt changed 36 of 50 picks under quotas, unnoticed | No golden answer had a quota, a target, a least gain or `auto` | A route with no recorded answer | The cases were written before those routes |
+| Long tails of topics lost up to three quarters of their gain | See [one-search.md](one-search.md) | A number tuned on one data set | The suite had no large k on millions of rows |
+
+The swaps now take edges in any order, and the loops over graphs and probes check their input. `tests/tree/test_threads.py` compares every task's
+bytes on every route, on data that makes the leaves decide differently, and `make sanitize` runs it under the sanitizers.
+
+## Importers and files
+
+- **Two importers lost rows.** An import was known by path, size and time, and a part by its number, so one share's parts counted as the other's. Kind: a name that does not name the content. Siblings: a part sent again with other rows was acknowledged and dropped; a second run cut other parts once the collection had wider vectors; one path in two archives or hosts counted as one file. The earlier test of two machines used files of different sizes, and a test of the coordinator asserted that a part's second body is ignored.
+- **`--id-from-path` replaced other files' rows.** Names were checked within one import only, and the docs left the rest to the user. No test imported twice with one prefix.
+- **An exit in a progress function finished an import with rows missing.** The thread pool swallowed what was no `Exception`, and nothing added the rows up. Tests killed the process, and never ended one thread.
+- **Files were misread, and ordinary folders refused.** Each cure was a list of names, for the format in which the fault was seen, and Python had its own choice of column. Each test was one example in one format, and none had a folder with things in it that nobody had listed. The tests now cross each rule with every format and with Python.
+- **pandas' index was lost.** A range is stored only in the metadata, and a frame's index was dropped for row numbers, so `loc` found other rows. The tests' frames all had the default index, or one of scattered values in a file.
+- **SIGABRT at exit.** Arrow's I/O thread could be the last to hold our CSV handler, and freeing it needs the GIL, which ends the thread inside a C++ destructor once Python is exiting. `Result.read` did the same with a Python file's bytes. Tests run commands within one long-lived process, so none met the exit.
+
+## Purges
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| A backup made during a purge kept a result with the purged row | Clean segments were taken to mean clean results | Inferring instead of looking | No test made a backup inside a purge. The fault workload searched the disks only for vectors, which results did not hold |
+| A row written between a purge's seal and its commit was deleted, not erased | The bound was read before the delete committed, with no compare | A read and a commit that nothing ties | The eraser is its rows' only writer, and never writes while it asks for a purge |
+| A frame could outlast the erasing | Its delete compares, could lose to repair, and was not checked | The same | It needs a repair within milliseconds |
+| IDs that match nothing were reported as gone | Nothing counted them | A success that was not measured | Every test purged rows that it had written |
+| The purge's list of IDs stayed for 30 s, for as long as a node was away, and came back with a late copy of the request. Refusals and logs quoted IDs, and a kept result's groups can hold one row's value | The list of places had only what holds rows | A place that was not listed | The tests searched for vectors and attributes everywhere, but for IDs only in segments |
+| A sound but misplaced file gave the purge internal errors, and repair could copy it | A hold has no digests, so its files were checked only against themselves | A read with no digest | The faults flip bits, which a file's own digests catch |
+| One purge ruined a collection's backups, and erased kept results that never picked the row | Both were chosen | A loss that was documented instead of avoided | The tests asserted it, and the fault runs restored with `--skip-lost` |
+
+A second reader, who had not written that code, then found these.
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| A restore brought back the rows of an unfinished purge | Its only record was in etcd | A loss that was documented instead of avoided | The tests waited for every purge before they lost the catalog |
+| After a restore no purge could end | The restore kept all files, with no owner | The same | The tests asserted it, or released the backup |
+| After a second restore, files were never collected in time and a purge did not end | The clock leapt from the backup's time, and so went back | A counter that starts again | Tests restored twice within seconds, and a hold kept the files anyway |
+| A purge was accepted during a restore that was cut short, and would not have watched the rows' files | They belong to another catalog until the last step | A half-finished state that nothing checked | The test of such a restore only inserted |
+| etcd's log kept IDs that a refusal quoted | The reason was in the job's record | A place that was not listed | IDs were searched for on the nodes and in the logs only |
+| Compaction could write purged rows after a purge had noted the stray files | It read the layout before it took its stamp | A read and a fence in the wrong order | It needs 10 s of other collections' merges |
+| An importer that outlasted a restore reported rows that were lost, and a restore freed the prefixes of made IDs | Nothing compared the counts; backups lacked a table | A success that was not measured | No test restored during or after an import |
+
+## Requests that gave nonsense
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| `--balance` with a target from another source scored 0; groups with no weight got picks; a column of IDs gave picks by lot | picks that no group claimed were handed to any group | arbitrary picks | the oracle was greedy within the groups that the job had chosen, so it scored 0 too |
+| With k below the number of groups, the first names won | ties went by sort order | arbitrary picks | the test's groups nearly all differed in size |
+| `auto` gave picks that gained nothing, or 11 copies of one row | it was measured once on the whole snapshot, by a median that copies can hold | a figure measured on other rows than the job's | a test asserted that it ignores the filter, and only exact copies were tried |
+| A target's own rows were picked | `--represent` did not narrow the candidates | an unsafe default | it was documented, and tested as documented |
+| The random estimate was below the given points' value | their value was estimated again, with more noise than the picks add | an impossible figure | the test allowed 2% of the whole value |
+| The worst represented points were missing under quotas | points of groups with no pick took the places, and were dropped later | a sentence beyond what was measured | every group had a pick |
+| "The first 248 picks already match 1,000 random points" | true of the value only | the same | no test read the page's claims |
+| Labels with gaps were refused | pandas writes them as floats | a file as users save it | the tests built Arrow integers |
+| (never released) Coordinators of 0.2.0 refused every job of a new client | it sent the new lists as null | mixed releases | only the release checks mix them; they found it |
+
+## Versions and guards
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| 400 submissions at once all passed a limit of 100; purges had the same flaw; four drains at once left no machine; three coordinators each let in a whole quota | a read, then a write with no compare; coordinators did not tell each other what they had let in | check, then act | each limit was tested by requests in turn, at one coordinator |
+| Scans failed for good on etcd up to 3.4.16 | pages were bounded by keys, and its gateway passes 4 MiB | a version that is accepted but not run | the test with large records ran only on 3.4.23. It fails on 3.4.16 at 8bbf326 |
+| NumPy 2.0, msgspec 0.19 and pyarrow 21 were accepted (10 of 637 tests tried fail on the floors) | floors were never installed | the same | the tests ran on the pins alone |
+| A header that is not UTF-8 gave a 500: `Medoid-Collection`, `Expect` on every route even without a token, and the WebSocket handshake's | aiohttp keeps such bytes as surrogates, which fail when encoded | malformed input | the fuzzer varied only what OpenAPI describes |
+| A false `Content-Encoding`, a bad frame, and a bad or huge call between processes logged tracebacks | aiohttp decompressed bodies that were then refused; decoding errors were not caught | the same | no test read the logs, or sent a node nonsense |
+| Listing 2,000 collections took 8 s; reading kept jobs and imports also made a call for each | a read inside a loop | a call for each item | tests list a handful |
+| A call that outlasted its session raised RuntimeError at shutdown, or held the process for 10 s and logged a traceback | only the etcd client had been guarded | an example fixed, not its kind | no test closed a session first |

@@ -153,7 +153,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         flat = flat_sizes(job, k, rows, largest)
         # A leaf has not seen a group's target, so it cannot drop any of the group's candidates. And a least
         # gain needs the exact gains, which only all of the rows give.
-        is_wanted_whole = has_target(job.request) or (job.request.min_gain and 2 * rows <= flat.most_sampled)
+        is_wanted_whole = has_target(job.request) or (job.request.min_gain and 2 * rows <= flat.most_exact)
         quota = None if is_wanted_whole else flat.budget()
         pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
         is_whole.append(quota is None)

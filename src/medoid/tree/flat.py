@@ -43,6 +43,11 @@ class Flat:
     def most_sampled(self) -> int:
         return TUNING.whole_numbers // max(self.dim, 64)
 
+    @property
+    def most_exact(self) -> int:
+        """The demand that the root takes for a least gain. With all of it, it knows the exact gains."""
+        return 4 * TUNING.whole_numbers // max(self.dim, 64)
+
     def shared(self, for_hubs: int) -> int:
         """The rows of a target that every leaf receives."""
         return min(max(_SHARED_ROWS_PER_PICK * self.k, TUNING.judge_rows, for_hubs), self.most_sampled)

@@ -154,7 +154,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         sample=leaves.pull(Part.HEAVY),
         stand_ins=leaves.pull(Part.STAND_INS),
         sampled=leaves.count("heavy_rows"),
-        is_exact=False,
+        is_exact=leaves.all("has_all_heavy"),
         candidates=[leaf.candidates for leaf in leaves.reports],
         evidence=leaves.evidence,
         round=Round(candidates=leaves.count("candidates"), picks=0),
@@ -223,10 +223,10 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     )
     evidence = Evidence.of(problem.objective, problem.k, weighed, left, earned)
     sizes = flat_sizes(job, problem.k, sum(job.rows), max(job.rows))
-    wanted = max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub))
-    if job.request.min_gain and len(whole) * leaves <= sizes.most_sampled:
-        wanted = sizes.most_sampled  # with all of the target, the root knows the exact gains
-    drawn, times = whole.draw(problem, -(-min(wanted, sizes.most_sampled) // leaves), 5)
+    wanted = min(max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub)), sizes.most_sampled)
+    if job.request.min_gain and len(whole) * leaves <= sizes.most_exact:
+        wanted = sizes.most_exact
+    drawn, times = whole.draw(problem, -(-wanted // leaves), 5)
 
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
     stand_ins, none = stand_in_count(job), Sample.none(job.schema.dim)

@@ -77,6 +77,8 @@ class LeafReport(Scan, frozen=True):
     heavy: float = 0.0
     """The part of it in its few heaviest rows."""
     heavy_rows: int = 0
+    has_all_heavy: bool = False
+    """The size of that part of its output, and whether it has every row with something to gain."""
     heaviest: float = 0.0
     """The largest weight in its sample."""
     kept: float = 1.0
@@ -226,6 +228,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         earned=core.evidence.earned * left,
         heavy=total(np.sort(stake)[-few:]) * core.opening.unit if is_uneven else 0.0,
         heavy_rows=len(heavy),
+        has_all_heavy=len(heavy) == core.opening.urn.count and bool((times == 1).all()),
         heaviest=float(core.sample.rows["weight"].max(initial=0)),
         kept=kept,
         width=counts.itemsize,
