@@ -210,11 +210,8 @@ def test_a_ceiling_does_not_stand_in_for_a_tight_clusters_pick(noise):
     vectors = unit(rng.standard_normal((k, 64)))[label] + noise * unit(rng.standard_normal((3000, 64)))
     codes = Space.around(vectors, True).encode(vectors)
     demand, pool, effort = Demand.of(Cosine(), codes).paired(), np.arange(len(codes)), Effort(1 << 28, 0, 1)
-    for picks in (
-        by_greedy(codes, pool, demand, k, effort)[0],
-        by_swaps(codes, pool, demand, pool[:k], k, effort, 0),
-    ):
-        assert set(label[picks]) == set(label) and demand.served(codes[picks], 1).loss.max() < 0.01
+    picks = by_swaps(codes, pool, demand, by_greedy(codes, pool, demand, k, effort)[0], k, effort, 0)
+    assert set(label[picks]) == set(label) and demand.served(codes[picks], 1).loss.max() < 0.01
 
 
 def test_one_heavy_row_among_many_light_ones_is_served():

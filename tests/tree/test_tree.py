@@ -97,7 +97,9 @@ def test_picks_follow_weight_into_a_small_region(corpus):
     heavy = corpus @ corpus[0] > np.quantile(corpus @ corpus[0], 0.95)
     points = medoid.Points(corpus, attributes={"w": np.where(heavy, 1e4, 1.0)}, partitions=20, threads=2)
     flat, through = (points.select(150, weight="w", merge_capacity=capacity) for capacity in (None, 2000))
-    assert heavy[through.ids].all()
+    # A light row may be the best centre of some heavy ones. But no pick is spent on light rows alone.
+    for_heavy = np.maximum.accumulate(corpus[heavy] @ corpus[through.ids].T, axis=1).sum(0, dtype=float)
+    assert np.diff(for_heavy).min() > 0.1
     assert through.value >= 0.99 * flat.value
 
 

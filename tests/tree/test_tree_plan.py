@@ -144,7 +144,7 @@ def test_the_largest_jobs_fit_in_three_rounds(partitions, dim, k):
 
 
 @pytest.mark.parametrize(
-    ("k", "edges", "limit"), [(200_000, 600, plan.TASK_MEMORY), (50_000, 400, USUAL_MEMORY)]
+    ("k", "edges", "limit"), [(200_000, 600, plan.TASK_MEMORY), (50_000, 800, USUAL_MEMORY)]
 )
 def test_a_root_that_would_not_fit_takes_a_smaller_pool(k, edges, limit):
     root = simulate(
@@ -162,7 +162,7 @@ def test_a_narrow_filter_gets_a_flat_plan():
 def test_a_leaf_that_missed_rows_stops_the_job():
     job = job_of((10, 10), k=2)
     reports = [LeafReport(partition=p, scanned=10 - p, candidates=5, has_rows=True) for p in range(2)]
-    with pytest.raises(Error, match="did not scan"):
+    with pytest.raises(Error, match="partition 1 had 9 rows"):
         route.next_stage(job, {"leaf": [msgspec.msgpack.encode(report) for report in reports]})
 
 
