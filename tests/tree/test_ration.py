@@ -56,3 +56,13 @@ def test_a_sample_that_the_root_has_no_room_for_comes_as_edges(monkeypatch):
     assert share >= 0.95
     assert "by their edges" in reasons
     assert SHORTFALL not in reasons
+
+
+@pytest.mark.parametrize("rows", [30_000, 36_000, 42_000])
+def test_whatever_is_not_refused_gives_half(monkeypatch, rows):
+    try:
+        share, _ = run_with_room(monkeypatch, rows, star=3)
+    except TooLarge:
+        assert rows < 40_000
+    else:
+        assert share >= 0.55

@@ -28,8 +28,8 @@ THREADS = 1, 3, 16
 NOISE = ROWS, 1.0
 MOSTLY_NOISE = [NOISE, NOISE, (4, 0.1), NOISE]
 MIXES = {  # the objective; for each share, its clusters and their width; on what the leaves must disagree
-    "bits": ({}, [(8, 0.6), (20, 0.25), (40, 0.1), NOISE], {"bits", "safe"}),
-    "float32": ({}, [(8, 0.6), (2, 0.001), (40, 0.1), NOISE], {"bits", "float32", "safe"}),
+    "bits": ({}, [(8, 0.6), (20, 0.25), (3, 0.2), NOISE], {"bits", "safe"}),
+    "float32": ({}, [(8, 0.6), (2, 0.001), (3, 0.2), NOISE], {"bits", "float32", "safe"}),
     "rbf hubs": ({"objective": "rbf", "gamma": 3.0}, MOSTLY_NOISE, {"safe"}),
     "coverage hubs": ({"objective": "coverage", "threshold": 0.8}, MOSTLY_NOISE, {"float32", "safe"}),
 }
@@ -42,7 +42,11 @@ ROUTES = {  # the request, the stages, and words of their reasons
         {"merge_capacity": 1000, "candidates": "row >= 3000", "represent": "row < 3000"},
         *("target target.end leaf root", "every leaf receives"),
     ),
-    "little demand": ({"merge_capacity": 1000, "weight": "w"}, "leaf target.end leaf.target root", "a few rows"),
+    "little demand": (
+        {"merge_capacity": 1000, "weight": "w"},
+        "leaf target.end leaf.target root",
+        "a few rows",
+    ),
     "quotas": ({"merge_capacity": 1000, "balance": "label"}, "leaf root", "core-set of 4"),
 }
 
