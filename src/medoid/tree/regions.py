@@ -27,14 +27,15 @@ class Router:
     def home(self, codes: Codes) -> np.ndarray:
         return self._region[search.nearest(self._placed(codes), self._frame.centres, self._threads)[0]]
 
-    def margin(self, rows: Codes, picks: Codes, evidence: Evidence) -> float:
+    def margins(self, rows: Codes, picks: Codes, evidence: Evidence) -> list[tuple[float, float]]:
         """How much further than its own a region may be from a row that visits it.
 
         Most rows are to meet their nearest pick, as far as the usual number of visits allows. In a search for
-        hubs most spokes must meet theirs, whatever that takes.
+        hubs most spokes must meet theirs. Smaller margins then follow, in case memory is short, each with the
+        share of those spokes that it keeps.
         """
         if not len(rows) or len(picks) < 2:
-            return 0.0
+            return [(0.0, 1.0)]
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
         # The nearest may be the row itself.
         needs = np.sort(
@@ -44,9 +45,12 @@ class Router:
         most = int(min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used)) * len(trial))
         margin = float(min(needs[int(TUNING.meeting * (len(needs) - 1))], excess[most - 1]))
         if not evidence.radius:
-            return margin
+            return [(margin, 1.0)]
+        needs = np.sort(self._needs(*spokes(rows, evidence.radius)))
         # Under a threshold nothing further out than the hubs' radius counts.
-        return max(margin * evidence.objective.smooth, enough(self._needs(*spokes(rows, evidence.radius))))
+        margin = max(margin * evidence.objective.smooth, enough(needs))
+        met = int(needs.searchsorted(margin, "right"))
+        return [(margin, 1.0), *((float(needs[met * part // 10]), part / 10) for part in range(8, 3, -1))]
 
     def _needs(self, picks: Codes, rows: Codes) -> np.ndarray:
         """The margin with which each row would meet that pick."""

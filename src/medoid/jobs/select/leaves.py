@@ -1,7 +1,7 @@
 """The first stage of every route but a target's. A leaf prepares for each one that may be chosen."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import IntEnum
 from functools import cache, cached_property
 
@@ -11,8 +11,6 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
-from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.greedy.urn import Urn
 from medoid.jobs import eligible
 from medoid.jobs.request import objective_of
 from medoid.jobs.select.common import Scan, costs_of, frame_of, on_partitions, problem_of, scans, sizes_of
@@ -26,6 +24,7 @@ from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
 from medoid.tree.problem import Problem
+from medoid.tree.ration import Visits, rationed
 from medoid.tree.regions import Router
 from medoid.tree.tuning import TUNING
 
@@ -181,15 +180,9 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
 
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
     core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves)
-    if by_hash:
-        # Another key than the placement's, or a leaf's picks would stay together.
-        bucket = partition_of(mix(rows[HASH].to_numpy()[core.picks], ~problem.seed), order.buckets)
-        visits = np.zeros(len(core.sample), np.int64), np.arange(len(core.sample)), core.sample.rows["role"]
-    else:
-        bucket, visits = _by_region(problem, frame, order.buckets, share, core)
-    core, (region, row, role), kept = _rationed(job, problem, core, visits, order.merger_picks)
-    if by_hash:
-        region, row, role = _NONE, _NONE, _NONE
+    core, bucket, (region, row, role), kept = _routed(
+        job, problem, frame, order, rows[HASH].to_numpy(), share, core
+    )
     counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, region)], axis=1)
     need = (core.sample.rows["weight"] * core.sample.rows["ceiling"])[row] * (role == Role.HOME)
 
@@ -252,45 +245,33 @@ def check_intake(reported: tuple[int, int], picks: int, rows: int) -> None:
         )
 
 
-Visits = tuple[np.ndarray, np.ndarray, np.ndarray]
-"""The merger, the sampled row and its role there, by merger."""
-
-
-def _by_region(
-    problem: Problem, frame: Frame, regions: int, share: Candidates, core: Coreset
-) -> tuple[np.ndarray, Visits]:
-    """Each pick's region, and the sample's visits."""
-    router, codes = (
-        Router(frame, regions, problem.threads),
-        core.sample.moved_to(frame.space, problem.threads).codes,
-    )
-    picked = frame.space.encode(share.vectors[core.picks], problem.threads)
-    margin = router.margin(codes, picked, core.evidence)
-    return router.home(picked), router.visits(codes, core.sample.rows["role"], margin)
-
-
-def _rationed(
-    job: Job, problem: Problem, core: Coreset, visits: Visits, picks: int
-) -> tuple[Coreset, Visits, float]:
-    """Thins the rows that go to a merger with too little room, which adds noise but no bias.
-
-    A merger gets the usual memory while a hub keeps enough rows to stand out, and past that all that a
-    task may have. The last is the share of those rows that are left.
-    """
-    (merger, row, role), sample, leaves = visits, core.sample, len(job.rows)
+def _routed(
+    job: Job,
+    problem: Problem,
+    frame: Frame,
+    order: LeafOrder,
+    hashes: np.ndarray,
+    share: Candidates,
+    core: Coreset,
+) -> tuple[Coreset, np.ndarray, Visits, float]:
+    """The core-set that the mergers have room for, each pick's bucket, the visits, and `LeafReport.kept`."""
+    sample, roles = core.sample, core.sample.rows["role"]
     usual, most = (
-        0.9 * costs_of(job).most_rows(picks, sample.space.centre is None, memory) / leaves
+        costs_of(job).most_rows(order.merger_picks, sample.space.centre is None, memory)
         for memory in (costs.USUAL_MEMORY, costs.TASK_MEMORY)
     )
-    if (crowd := np.bincount(merger, minlength=1)).max() <= min(usual, most):
-        return core, visits, 1.0
-    needed = min(max(core.evidence.rows(GREEDY.rows_per_hub), 64 * problem.k) / (leaves * len(sample)), 1)
-    kept = np.ones(len(sample))
-    np.minimum.at(kept, row, np.minimum(np.maximum(usual / crowd[merger], needed), most / crowd[merger]))
-    rows, times = Urn(kept).draw(max(int(total(kept)), 1), problem.salt(10))
-    place = np.full(len(sample), -1)
-    place[rows], sample = np.arange(len(rows)), sample[rows]
-    sample.rows["weight"] *= times
-    stays = place[row] >= 0
-    share = 1.0 if core.evidence.is_safe else total(np.minimum(kept / needed, 1)) / len(kept)
-    return replace(core, sample=sample), (merger[stays], place[row[stays]], role[stays]), share
+    if job.request.routing == "hash":
+        # Another key than the placement's, or a leaf's picks would stay together.
+        bucket = partition_of(mix(hashes[core.picks], ~problem.seed), order.buckets)
+        everywhere = np.zeros(len(sample), np.int64), np.arange(len(sample)), roles
+        core, _, kept = rationed(problem, core, [(everywhere, 1.0)], (usual, most), len(job.rows))
+        return core, bucket, (_NONE, _NONE, _NONE), kept
+    router, codes = (
+        Router(frame, order.buckets, problem.threads),
+        sample.moved_to(frame.space, problem.threads).codes,
+    )
+    picked = frame.space.encode(share.vectors[core.picks], problem.threads)
+    margins = router.margins(codes, picked, core.evidence)
+    choices = ((router.visits(codes, roles, margin), recall) for margin, recall in margins)
+    core, visits, kept = rationed(problem, core, choices, (usual, most), len(job.rows))
+    return core, router.home(picked), visits, kept

@@ -19,7 +19,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.tuning import TUNING
 
 _ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
-_LEAST_KEPT = 0.4  # of the rows that a hub needs. Stars of three then still give 0.6 of greedy
+_LEAST_KEPT = 0.4  # of the rows that a hub needs. Stars of three then still give 0.7 of greedy
 
 
 class Route(Enum):
@@ -46,7 +46,7 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     if totals.kept < _LEAST_KEPT:
         raise _blind(job, totals)
     reason = str(totals.evidence)
-    if totals.kept < 0.995:
+    if totals.kept < 0.9:  # a little is lost wherever a leaf's trial was unlucky
         reason += f", for want of memory with only {totals.kept:.0%} of their rows"
     if totals.all("has_coreset"):
         is_small = picks + totals.count("sampled") <= TUNING.flat_rows
