@@ -59,6 +59,7 @@ def test_frames_are_shared_while_they_can_be_and_dropped_when_idle(cluster, monk
             await expiry.Expiry(data.context, data.clock).expire(stock)
 
     monkeypatch.setattr(expiry, "_FRAME_IDLE_FOR", 0)
+    monkeypatch.setattr(expiry, "_FRAME_BYTES_A_NUMBER", 0)  # or both would be small enough to stay
     asyncio.run(expire_idle_frames())
     assert frames(cluster) == {latest}
     subset("first", slice(1, -3))

@@ -50,10 +50,8 @@ class Graph:
 
         If `is_sharp`, a pair that rounding may have moved across a threshold is measured again.
         """
-        codes, objective = (
-            candidates if len(sites) == len(candidates) else candidates[sites],
-            demand.objective,
-        )
+        codes = candidates if len(sites) == len(candidates) else candidates[sites]
+        objective = demand.objective
         is_sharp &= not objective.smooth and isinstance(codes, Traced) and isinstance(demand.codes, Traced)
         error = np.float32(
             max(each.error(objective.reach) for each in (codes, demand.codes)) if is_sharp else 0

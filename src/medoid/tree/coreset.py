@@ -88,10 +88,8 @@ class Sample:
 
         `twins` has, for each candidate, the number of the sampled row that is the same point.
         """
-        demand, space = (
-            Demand.of(problem.objective, self.codes, self.rows["weight"], self.rows["opening"]),
-            self.space,
-        )
+        demand = Demand.of(problem.objective, self.codes, self.rows["weight"], self.rows["opening"])
+        space = self.space
         if space.centre is None and len(self):
             vectors = self.codes.values
             space = Space.around(vectors[spread(demand.urn.draw(TRIAL_ROWS)[0], TRIAL_ROWS)], space.unit)

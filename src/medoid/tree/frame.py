@@ -82,10 +82,8 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
     axes = main_axes(codes)
     codes = narrowed(codes, enough_axes(axes, codes[1::2], codes[::2], threads)[0], threads)
     # Greedy's picks lie where a job's will, so more rows share a cell with theirs than under plain k-means.
-    few, gentle = (
-        codes[: len(codes) // 2 + 1],
-        Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30)),
-    )
+    few = codes[: len(codes) // 2 + 1]
+    gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))
     effort = Effort(len(few) * _PAIRS, 0, threads)
     stand, left = stand_ins(few, Demand.of(gentle, few).paired(0), cells // 8 + 1, len(few), effort)
     centres = few[np.union1d(stand, shortlist(few, left, cells, max(cells - len(stand), 1), effort))[:cells]]

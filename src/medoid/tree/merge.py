@@ -67,25 +67,20 @@ def offers(
 ) -> Offers:
     opening, space = sample.demand(problem, twins)
     codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
-    demand, scale = (
-        replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss)),
-        opening.unit / wanted.unit,
-    )
-    is_home = sample.rows["role"] == Role.HOME
-    effort = problem.effort(
-        max(int(np.count_nonzero(is_home)), _LEAST_ROWS_PER_PLACE * wanted.places) * TUNING.edge_pairs
-    )
+    demand = replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss))
+    scale = opening.unit / wanted.unit
+    is_home, least_rows = sample.rows["role"] == Role.HOME, _LEAST_ROWS_PER_PLACE * wanted.places
 
     sites = np.arange(len(codes))
     if (listed := count * 3 // 2) < len(codes):
-        listing = problem.effort(max(len(codes), _LEAST_ROWS_PER_PLACE * wanted.places) * TUNING.merger_pairs)
+        effort = problem.effort(max(len(codes), least_rows // 2) * TUNING.merger_pairs)
         rough = problem.narrow(codes, demand, frame.axes) if space is frame.space else (codes, demand)
-        sites = np.sort(shortlist(*rough, wanted.places, listed, listing))
+        sites = np.sort(shortlist(*rough, wanted.places, listed, effort))
         if wanted.radius:
-            sites = np.union1d(
-                sites, hubs(codes, demand, sites[:0], wanted.hub / scale, wanted.radius, listing)
-            )
-    effort = effort.at_least(GREEDY.least_pairs / 4)
+            found = hubs(codes, demand, sites[:0], wanted.hub / scale, wanted.radius, effort)
+            sites = np.union1d(sites, found)
+    pairs = max(int(np.count_nonzero(is_home)), least_rows) * TUNING.edge_pairs
+    effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
     thinned, graph = _edges(codes, sites, demand, sample.rows["number"], effort, wanted.radius)
     picks = graph.copy().greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
     kept = max(count, int(np.count_nonzero(picks.gain * scale > GREEDY.price * wanted.hub)))
@@ -128,11 +123,9 @@ def _edges(
 def _facts(offers: Codes, home: Demand, threads: int) -> np.ndarray:
     """The worth is what each offer, after those before it, gains the rows above their floors."""
     assert home.floor is not None
-    facts, owner, least = (
-        np.zeros(len(offers), OFFER),
-        np.zeros(len(home), np.int32),
-        np.full(len(home), np.inf, np.float32),
-    )
+    facts = np.zeros(len(offers), OFFER)
+    owner = np.zeros(len(home), np.int32)
+    least = np.full(len(home), np.inf, np.float32)
     start, rows = 0, home
     while start < len(offers):
         nearest, distance = search.nearest(home.codes, offers[start : (stop := 4 * start + 1)], threads)

@@ -22,7 +22,7 @@ class Tuning:
     """With few picks, candidates differ by less than a smaller sample's noise. The root can take no more."""
     judge_rows: int = 65_536
     """Compare the finalists, and rank the head of the list."""
-    visits: float = 9
+    visits: float = 11
     """Regions that a sampled row visits on average."""
     meeting: float = 0.97
     """It visits fewer if that share of the rows then meet their nearest pick. 0.85 loses 0.04 of the gap."""
@@ -46,14 +46,14 @@ class Tuning:
     picks_per_region: int = 200
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
-    merger_pairs: int = 6000
-    """For each candidate."""
+    merger_pairs: int = 10_000
+    """For each candidate. At the main job 3,000 lose 0.004 of the gap, and 24,000 gain nothing."""
     edge_pairs: int = 12_000
     """Offers that a sampled row meets, over all its visits, when the edges are listed."""
-    pool_per_pick: float = 3
+    pool_per_pick: float = 2.5
     """Offers that the root takes."""
     least_pool: int = 4096
-    offers_per_place: float = 1.7
+    offers_per_place: float = 2
     """A region may deserve far more of the pool than its due."""
     most_swapped_edges: int = 26_000_000
     """Swaps take twice as long as greedy."""

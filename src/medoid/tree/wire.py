@@ -76,10 +76,8 @@ class Packer:
         self, picks: np.ndarray | None, weight: np.ndarray | None = None, has_sample: bool = False
     ) -> pa.Table:
         """None is all the candidates. With a `weight` for each, they are demand too."""
-        rows, count = (
-            np.arange(len(self._roles) * has_sample),
-            len(self._candidates if picks is None else picks),
-        )
+        rows = np.arange(len(self._roles) * has_sample)
+        count = len(self._candidates if picks is None else picks)
         return self._table(picks, np.array([count]), rows, self._roles[rows], np.array([len(rows)]), weight)
 
     def _table(

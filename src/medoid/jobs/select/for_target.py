@@ -207,11 +207,9 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     share, problem, leaves = inputs.share, problem_of(job, inputs), len(job.rows)
     assert share is not None and task.partition is not None
-    counted, allowed, given = (
-        eligible.counted(job, inputs),
-        eligible.allowed(job, inputs),
-        eligible.given(inputs),
-    )
+    counted = eligible.counted(job, inputs)
+    allowed = eligible.allowed(job, inputs)
+    given = eligible.given(inputs)
     is_open, rows = counted & ~given, np.flatnonzero(allowed & ~given)
     points, weight = Candidates.of(eligible.points(share, is_open)), eligible.weights(job, share, is_open)
     whole = Target(points.vectors, np.ones(len(points)) if weight is None else weight)

@@ -167,11 +167,9 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     order, problem = msgspec.msgpack.decode(task.params, type=LeafOrder), problem_of(job, inputs)
     keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
     rows, weights = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
-    share, weight, leaves = (
-        Candidates.of(rows),
-        np.ones(len(rows)) if weights is None else weights,
-        len(job.rows),
-    )
+    share = Candidates.of(rows)
+    weight = np.ones(len(rows)) if weights is None else weights
+    leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
     report = LeafReport(task.partition, len(inputs.share), len(share), has_rows)
     if not order.buckets:
@@ -266,10 +264,8 @@ def _routed(
         everywhere = np.zeros(len(sample), np.int64), np.arange(len(sample)), roles
         core, _, kept = rationed(problem, core, [(everywhere, 1.0)], (usual, most), len(job.rows))
         return core, bucket, (_NONE, _NONE, _NONE), kept
-    router, codes = (
-        Router(frame, order.buckets, problem.threads),
-        sample.moved_to(frame.space, problem.threads).codes,
-    )
+    router = Router(frame, order.buckets, problem.threads)
+    codes = sample.moved_to(frame.space, problem.threads).codes
     picked = frame.space.encode(share.vectors[core.picks], problem.threads)
     margins = router.margins(codes, picked, core.evidence)
     choices = ((router.visits(codes, roles, margin), recall) for margin, recall in margins)
