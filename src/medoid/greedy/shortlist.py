@@ -74,9 +74,7 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
         if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
             kept = count
         step = min(max(places / kept, TUNING.least_step), len(sample) / (4 * kept), 1)
-        index = graph.greedy(
-            sample.weight, sample.loss, kept, effort.threads, ROUGH if kept == count else TUNING.fine, step
-        ).index
+        index = graph.greedy(sample.weight, sample.loss, kept, effort.threads, ROUGH, step).index
         if kept == count or len(index) <= count:
             return sites[index]
         sites = np.sort(sites[index])

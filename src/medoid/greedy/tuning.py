@@ -29,7 +29,6 @@ class Tuning:
     """Greedy takes about as long over an edge as the search takes over so many pairs."""
     rows_per_stand_in: int = 24
     """More stand-ins would leave the rows too few candidates to judge."""
-    fine: int = 2
     least_step: float = 1 / 8
     """So no place draws more than eight rivals while others have none."""
 

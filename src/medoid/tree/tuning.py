@@ -32,12 +32,13 @@ class Tuning:
     # A leaf's greedy.
     picks_per_stand_in: int = 3
     leaf_pairs: tuple[int, int] = (500, 4000)
-    """The distances for each row of a share: the root of the first times k, within those bounds."""
+    """The distances for each row of a share: the root of the first times k, within those bounds.
+    Few leaves take up to twice as many, which gains 0.025 of the gap."""
     trial_rows: int = 512
     """Held out, to learn what a set is worth within some 0.02."""
     evidence: int = 5
     """Rows of a leaf's own that a hub must have, or the leaf sends every candidate."""
-    ceiling_depth: float = 3.0
+    ceiling_depth: float = 2.5
     """About so many of the final picks lie below a sampled row's ceiling."""
 
     # Mergers and the root.
