@@ -21,15 +21,30 @@ _SHAPES = {  # rows, dimensions, type, partitions
     "wide": (400_000, 64, "float32", 25),
 }
 _OBJECTIVES = {"cosine": {}, "rbf": {"gamma": 0.5}, "coverage": {"threshold": 0.85}}
-_CAPACITIES = {"two-rounds": None, "three-rounds": 1_000}
+_TREES = {
+    "all-rows": {},
+    "by-region": {"merge_capacity": 1_000},
+    "by-hash": {"merge_capacity": 1_000, "routing": "hash"},
+}
+_TARGET = {"candidates": "shelf != 0", "represent": "shelf = 0"}
+
+ROUTES = {  # words that only that route's trace has
+    "all-rows": "eligible rows",
+    "core-sets": "one task can take the picks",
+    "by-region": "judged by their edges",
+    "by-hash": "all the mergers' offers",
+    "little-demand": "most of the demand lies in a few rows",
+    "target-at-once": "no leaf needs to see the target",
+    "target-at-leaves": "every leaf receives the same",
+    "quotas": "groups get picks",
+}
 
 CASES = {
-    f"{objective}-{routing}-{rounds}": (
+    f"{objective}-{tree}": (
         "usual",
-        {"k": 100, "objective": objective, "routing": routing, "merge_capacity": _CAPACITIES[rounds]}
-        | _OBJECTIVES[objective],
+        {"k": 100, "objective": objective} | _OBJECTIVES[objective] | _TREES[tree],
     )
-    for objective, routing, rounds in itertools.product(_OBJECTIVES, ("hash", "region"), _CAPACITIES)
+    for objective, tree in itertools.product(_OBJECTIVES, _TREES)
 } | {
     "another-seed": ("usual", {"k": 100, "seed": 2**62 + 1}),
     "given": ("usual", {"k": 60, "given": range(0, 24_000, 600)}),
@@ -40,19 +55,24 @@ CASES = {
         "usual",
         {"k": 60, "given": range(1, 24_000, 600), "weight": "weight", "where": "shelf != 0", "seed": 3},
     ),
-    "settled": ("usual", {"k": 500, "given": range(1, 24_000, 600), "weight": "weight"}),
+    "many-picks": ("usual", {"k": 500, "given": range(1, 24_000, 600), "weight": "weight"}),
     "string-ids-float16": ("named", {"k": 60, "seed": 4}),
     "three-dimensions": ("flat", {"k": 60, "objective": "rbf", "gamma": 20.0, "seed": 5}),
     "large-small-k": ("large", {"k": 20, "seed": 6, "merge_capacity": 100_000}),
     "large-large-k": ("large", {"k": 2_000, "seed": 7, "merge_capacity": 100_000}),
-    # As in the main job: leaves drop most rows, send coarse codes, and in the first the root gets edges.
-    "core-sets-and-edges": ("main", {"k": 20_000}),
-    "core-sets": ("wide", {"k": 400, "merge_capacity": 20_000}),
-    "core-sets-by-hash": ("wide", {"k": 400, "merge_capacity": 40_000, "routing": "hash"}),
-    "core-sets-with-hubs": (
+    # As in the main job: leaves drop most rows and send coarse codes.
+    "core-sets-and-edges-by-region": ("main", {"k": 20_000}),
+    "wide-by-region": ("wide", {"k": 400, "merge_capacity": 20_000}),
+    "wide-by-hash": ("wide", {"k": 400, "merge_capacity": 40_000, "routing": "hash"}),
+    "wide-core-sets": ("wide", {"k": 100, "merge_capacity": 200_000}),
+    "hubs-by-region": (
         "wide",
         {"k": 30, "merge_capacity": 20_000, "objective": "coverage", "threshold": 0.8},
     ),
+    "rare-weights-little-demand": ("large", {"k": 20, "weight": "rare", "merge_capacity": 100_000}),
+    "a-target-at-once": ("usual", {"k": 60} | _TARGET),
+    "a-target-at-leaves": ("usual", {"k": 60, "merge_capacity": 1_000} | _TARGET),
+    "sampled-quotas": ("usual", {"k": 100, "balance": "shelf", "merge_capacity": 1_000}),
 }
 
 
@@ -61,15 +81,18 @@ def _points(shape):
     count, dim, dtype, partitions = _SHAPES[shape]
     ids = [f"row-{number}" for number in range(count)] if shape == "named" else np.arange(count)
     attributes = {"weight": (1 + draw(1000, count, 16) ** 2) / 8, "shelf": np.arange(count) % 10}
+    attributes["rare"] = 1.0 * (np.arange(count) % 500 == 0)
     return medoid.Points(vectors(dim, count, dim, dtype), ids, attributes, partitions=partitions, threads=2)
 
 
 def answer(case):
     shape, options = CASES[case]
     result = _points(shape).select(**options)
+    reasons = " ".join(stage.reason for stage in result.trace)
     return {
         "case": case,
         "rows": result.snapshot_digest,
+        "route": next(route for route, words in ROUTES.items() if words in reasons),
         "rounds": result.rounds,
         "value": result.value,
         "ids": result.ids,

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.golden.subsets import CASES, RECORD, answer
+from tests.golden.subsets import CASES, RECORD, ROUTES, answer
 
 
 @pytest.fixture(scope="module")
@@ -18,6 +18,8 @@ def test_the_subset_is_the_recorded_one(case, recorded):
     assert answer(case) == expected, "see 'Later releases' in docs/storage.md"
 
 
-def test_the_cases_take_as_many_rounds_as_their_names_say(recorded):
-    for name, rounds in ("two-rounds", 2), ("three-rounds", 3):
-        assert [each["rounds"] for case, each in recorded.items() if case.endswith(name)] == [rounds] * 6
+@pytest.mark.parametrize("route", ROUTES)
+def test_every_route_has_cases_and_they_take_it(route, recorded):
+    rounds = 2 if route in ("all-rows", "core-sets", "target-at-once") else 3
+    taken = {(each["route"], each["rounds"]) for case, each in recorded.items() if case.endswith(route)}
+    assert taken == {(route, rounds)}
