@@ -8,6 +8,7 @@ USUAL_MEMORY = 3 * 10**9
 """What a task stays within, unless its partition, its k picks or a search for small hubs need more."""
 
 _BASE_MEMORY = 96 << 20
+_PICKING_MEMORY = 144 << 20  # a small input gets a large search too
 _GRAPH_BYTES = 900  # for each candidate, in greedy's graphs
 _ROW_BYTES = 400  # for each row of demand, besides its numbers: its fields, its visits and its edges
 _VISIT_BYTES = 24  # its region, row and role, beside the output
@@ -38,7 +39,7 @@ class Costs:
 
     def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
         """`rows` are the demand besides the picks themselves."""
-        memory = _BASE_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)
+        memory = _PICKING_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)
         greedy = (max(picks, rows) * 2e-6 + min(picks, 20_000) * 1e-5) * (0.5 + 1.5 * effort)
         return memory + self.given_rows * 10 * self.dim, greedy * self._width
 
