@@ -65,9 +65,7 @@ class Sizes:
     @property
     def pool(self) -> int:
         """By region: the offers that the root takes."""
-        return min(
-            self.capacity, int(TUNING.pool_per_pick * self.k) + min(16 * self.k + 256, TUNING.least_pool)
-        )
+        return min(self.capacity, int(TUNING.pool_per_pick * self.k) + TUNING.least_pool)
 
     def sent(self, limit: int) -> int:
         """The most picks that leave the leaves if each sends up to `limit`."""

@@ -53,7 +53,8 @@ class Tuning:
     """Offers that a sampled row meets, over all its visits, when the edges are listed."""
     pool_per_pick: float = 2.5
     """Offers that the root takes."""
-    least_pool: int = 4096
+    least_pool: int = 1024
+    """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
     offers_per_place: float = 2
     """A region may deserve far more of the pool than its due."""
     most_swapped_edges: int = 26_000_000
