@@ -14,17 +14,19 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import Schema
 from medoid.tree import finalists, wire
 from medoid.tree.coreset import ROW, Candidates, Role, Sample
+from medoid.tree.frame import Frame, fit_frame
 from medoid.tree.leaf import LeafBudget, coreset
 from medoid.tree.problem import Problem
 from medoid.tree.root import Judges
 
 VECTORS = Corpus(30_000)[np.random.default_rng(0).permutation(30_000)]
-SPACE = Space.around(VECTORS, True)
+FRAME = Frame.of(fit_frame(VECTORS, 16, 1), True)
+SPACE = FRAME.space
 BUDGET = LeafBudget(leaves=100, picks=500, rows=3000, judges=300)
 
 
 def coreset_of(vectors, objective, weight=None, given=None, k=200):
-    return coreset(Problem(objective, k, 0, given, 1), vectors, weight, BUDGET, SPACE, 0, BUDGET.leaves)
+    return coreset(Problem(objective, k, 0, given, 1), vectors, weight, BUDGET, FRAME, 0, BUDGET.leaves)
 
 
 def home_rows(core):
