@@ -226,6 +226,7 @@ def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity
 @pytest.mark.parametrize("options", [REQUESTS[1], TARGET])
 def test_a_least_gain_ends_the_list_if_no_task_can_know_the_gains(monkeypatch, options):
     monkeypatch.setattr(flat.Flat, "most_exact", 150)
+    monkeypatch.setattr(flat.Flat, "most_sampled", 150)
     options = options | EXTRAS | TIGHT | {"partitions": 2}
     whole = select(30, min_gain=1e-9, **options)
     result = select(30, min_gain=(least := np.median(whole.gains)), **options)
