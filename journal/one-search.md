@@ -25,7 +25,7 @@ We found four causes. The first was known.
 
 | design | worst job | verdict |
 |---|---|---|
-| Version 2 (8bbf326): 7 routes, 3,540 lines in `greedy/`, `tree/` and the plan | 0.26 | |
+| Version 2 (8bbf326): 7 routes, 4,865 lines in `greedy/`, `tree/` and the plan | 0.26 | |
 | The same with the guess off (9187663) | about 0.92 on the two known cases | landed first, as a stopgap |
 | An unbiased graph: each row's loss in bands, the higher ones on ever fewer rows | not built | Half of a leaf's picks would be decided by a band with eight edges a candidate. Ignoring the bands is *better* on smooth data, as it looks ahead |
 | A fixed number of nearest candidates for each row, in place of ceilings | not built | Selecting them costs about 50 ns an edge against 6, and a clump of near copies would hide a hub |
@@ -85,6 +85,7 @@ a tenth of the time. The panel has no such job, and real embeddings showed no lo
 | A sample of half the rows; of all | near copies, 1.5M | 0.95; 1.00. Up to 2M rows are now all sent |
 | Twice the pairs in mergers, where a pick has under 64 rows | sentences; topics, 384 | +0.012; +0.02, for nearly twice their time |
 | 2,200 pairs a row at 16 leaves, not 1,100 | corpus, k = 2,500 | +0.025 |
+| A pool of 3.2 k, not 2.5 k | 100,000 topics, k = 20,000 | +0.03; on the corpus +0.002 |
 | Coarser shelves in the first cuts | corpus, k = 100 | no time saved. Removed |
 
 A merger with too many edges first lowered its rows' limits. A region of one huge family of copies then sent no edges at all, and the job lost a fifth. It now thins the rows.

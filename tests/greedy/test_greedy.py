@@ -130,9 +130,10 @@ def test_a_job_gives_ties_to_the_heavier(seed):
 @pytest.mark.parametrize("objective", OBJECTIVES)
 @pytest.mark.parametrize("copies", [100, 10_000])
 def test_copies_come_after_all_the_originals(objective, copies):
-    vectors = np.tile(unit(np.random.default_rng(2).standard_normal((10, 64))), (copies, 1))
-    picks = pick(vectors, objective, 800)
-    assert sorted(picks[:10] % 10) == list(range(10))
+    rng = np.random.default_rng(2)
+    original = rng.permutation(10 * copies) % 10  # rows always reach greedy in the order of a hash
+    picks = pick(unit(rng.standard_normal((10, 64)))[original], objective, 800)
+    assert sorted(original[picks[:10]]) == list(range(10))
 
 
 @pytest.fixture(scope="module")

@@ -21,7 +21,7 @@ Visits = tuple[np.ndarray, np.ndarray, np.ndarray]
 """The merger, the sampled row and its role there, by merger."""
 
 _FILL = 0.9  # a draw meets its counts only on average
-_FOR_JUDGES = 0.05
+_FOR_JUDGES = 0.02
 
 
 def rationed(

@@ -38,7 +38,7 @@ class Tuning:
     """Held out, to learn what a set is worth within some 0.02."""
     evidence: int = 5
     """Rows of a leaf's own that a hub must have, or the leaf sends every candidate."""
-    ceiling_depth: float = 2.5
+    ceiling_depth: float = 2
     """About so many of the final picks lie below a sampled row's ceiling."""
 
     # Mergers and the root.
@@ -51,11 +51,11 @@ class Tuning:
     """For each candidate. At the main job 3,000 lose 0.004 of the gap, and 24,000 gain nothing."""
     edge_pairs: int = 12_000
     """Offers that a sampled row meets, over all its visits, when the edges are listed."""
-    pool_per_pick: float = 2.5
-    """Offers that the root takes."""
+    pool_per_pick: float = 3.5
+    """Offers that the root takes. Several regions offer one small topic, so 2.5 can lose 0.03 of the gap."""
     least_pool: int = 1024
     """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
-    offers_per_place: float = 2
+    offers_per_place: float = 1.5
     """A region may deserve far more of the pool than its due."""
     most_swapped_edges: int = 26_000_000
     """Swaps take twice as long as greedy."""

@@ -91,7 +91,7 @@ def loads_of(job: Job, leaves: Leaves, counts: np.ndarray) -> list[Load]:
 
 def wanted(leaves: Leaves) -> merge.Wanted:
     """What is the same for all mergers."""
-    unit = math.ldexp(1.0, math.frexp(max((leaf.heaviest for leaf in leaves.reports)))[1])
+    unit = math.ldexp(1.0, math.frexp(max(leaf.heaviest for leaf in leaves.reports))[1])
     evidence = leaves.evidence
     # A hub gains more than any row does from itself.
     hub = leaves.total("left") / unit * max(evidence.hub, 3 / max(leaves.count("sampled"), 1))
