@@ -11,6 +11,7 @@ from enum import Enum
 import msgspec
 
 from medoid.errors import TooLarge
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.request import has_target
 from medoid.jobs.select import by_hash, by_region, direct, for_target, leaves, mergers
 from medoid.jobs.select.common import costs_of, sizes_of
@@ -46,7 +47,8 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     if totals.kept < _LEAST_KEPT:
         raise _blind(job, totals)
     reason = str(totals.evidence)
-    if totals.kept < 0.9:  # a little is lost wherever a leaf's trial was unlucky
+    # Some leaves ask for too much, since each has only its own trial to go by.
+    if totals.kept < 0.995 and totals.count("sampled") < totals.evidence.rows(GREEDY.rows_per_hub):
         reason += f", for want of memory with only {totals.kept:.0%} of their rows"
     if totals.all("has_coreset"):
         is_small = picks + totals.count("sampled") <= TUNING.flat_rows
