@@ -43,28 +43,68 @@ MEDOID_INLINE uint64_t signs(const Ints* four) {
 #endif
 }
 
-// The picks from `first` up to `last`, in strips of one tile: a word of bias for each, then their negated codes,
-// word by word.
+#if defined(MEDOID_AVX2)
+// Widening the products would cost as much as making them, so a block of words is summed in the 16-bit halves of each
+// lane. A term of the point's and one of the pick's make each such sum half a squared distance, rounded up by at most
+// 1. That is never negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
+constexpr int64_t kBlock = 32, kPointTerms = 1;
+
+// With the intrinsics, GCC 12 keeps the sums in memory.
+MEDOID_INLINE Ints add_halves(Ints a, Ints b) {
+  __asm__("vpaddw %2, %1, %0" : "=x"(a) : "x"(a), "x"(b));
+  return a;
+}
+MEDOID_INLINE Ints join_halves(Ints a) {
+  __asm__("vpmaddwd %1, %0, %0" : "+x"(a) : "x"(splat(0x10001)));
+  return a;
+}
+
+// For each half of some words: half its square, `shift` times its sum, and `offset`.
+MEDOID_INLINE int32_t block_term(const int8_t* code, int64_t words, int32_t shift, int32_t offset) {
+  int32_t low = 1, high = 1;
+  for (int64_t step = 0; step < words; step++) {
+    const uint32_t word = word_at(code, step, 0);
+    const auto part = [&](int i) {
+      const int32_t value = int32_t(word << (24 - 8 * i)) >> 24;
+      return value * (value + 2 * shift);
+    };
+    low += part(0) + part(1), high += part(2) + part(3);
+  }
+  return uint16_t((low >> 1) + offset) | uint32_t((high >> 1) + offset) << 16;
+}
+#else
+constexpr int64_t kBlock = 4096, kPointTerms = 0;
+#endif
+
+// The picks from `first` up to `last`, in strips of one tile. For each block, a strip has a term for each pick, and
+// then their negated codes, word by word.
 struct Strips {
-  const int64_t first, last, steps;
+  const int64_t first, last, steps, blocks = divide_up(steps, kBlock);
   std::vector<int32_t> words;
   double error = 0;
 
   Strips(const Codes& picks, int64_t first, int64_t last)
       : first(first), last(last), steps(picks.width / kWordParts),
-        words(divide_up(last - first, kTilePicks) * (steps + 1) * kTilePicks) {
+        words(divide_up(last - first, kTilePicks) * (steps + blocks) * kTilePicks) {
     std::vector<int8_t> negated(picks.width);
     for (int64_t place = first; place < last; place++) {
       int32_t* to = words.data() + offset(place) + (place - first) % kTilePicks;
       const int8_t* code = picks.code(place);
       int32_t sum = 0;
       for (int64_t i = 0, width = picks.width; i < width; i++) sum += code[i], negated[i] = -code[i];
+#if defined(MEDOID_AVX2)
+      for (int64_t step = 0; step < steps; step += kBlock)  // the offset gives the sums a sign
+        to[(step + step / kBlock) * kTilePicks] =
+            block_term(code + 4 * step, std::min(kBlock, steps - step), kPointShift, -0x8000);
+#else
       *to = picks.sizes[place].square / 2 + kPointShift * sum;
-      for (int64_t step = 0; step < steps; step++) to[(step + 1) * kTilePicks] = word_at(negated.data(), step, 0);
+#endif
+      for (int64_t step = 0; step < steps; step++)
+        to[(step + step / kBlock + 1) * kTilePicks] = word_at(negated.data(), step, 0);
       error = std::max<double>(error, picks.sizes[place].error);
     }
   }
-  int64_t offset(int64_t place) const { return (place - first) / kTilePicks * (steps + 1) * kTilePicks; }
+  int64_t offset(int64_t place) const { return (place - first) / kTilePicks * (steps + blocks) * kTilePicks; }
 };
 
 struct Hit {
@@ -84,24 +124,26 @@ MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
     __builtin_prefetch(static_cast<const char*>(start) + byte);
 }
 
-// Adds the products of kStepsAtOnce words of each point and pick.
-MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const int32_t* points, const int32_t* strip) {
-  Ints lanes[kStepsAtOnce][kTileVectors];
-  MEDOID_UNROLL for (int step = 0; step < kStepsAtOnce; step++)
-    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[step][v] = load(points + step * kTilePoints + v * kLanes);
-  MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++)
-    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) {
+#define MEDOID_EACH_SUM \
+  MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
+
+// Adds the products of a word of each point and pick, `words` times.
+MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const int32_t* points, const int32_t* strip,
+                                int64_t words) {
+  const int32_t* end = points + words * kTilePoints;
+  do {
+    MEDOID_UNROLL for (int step = 0; step < kStepsAtOnce; step++, points += kTilePoints, strip += kTilePicks) {
+      Ints lanes[kTileVectors];
+      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[v] = load(points + v * kLanes);
+      MEDOID_EACH_SUM {
 #if defined(MEDOID_AVX2)
-      const __m256i first = _mm256_maddubs_epi16((__m256i)lanes[0][v], (__m256i)splat(strip[i]));
-      const __m256i second = _mm256_maddubs_epi16((__m256i)lanes[1][v], (__m256i)splat(strip[kTilePicks + i]));
-      static constexpr Ints kOnes = {0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001, 0x10001};
-      // No register is left for the ones.
-      Ints both = (Ints)_mm256_add_epi16(first, second);
-      __asm__("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0" : "+x"(sums[v][i]), "+x"(both) : "m"(kOnes));
+        sums[v][i] = add_halves(sums[v][i], (Ints)_mm256_maddubs_epi16((__m256i)lanes[v], (__m256i)splat(strip[i])));
 #else
-      sums[v][i] = multiply_add(sums[v][i], lanes[0][v], splat(strip[i]));
+        sums[v][i] = multiply_add(sums[v][i], lanes[v], splat(strip[i]));
 #endif
+      }
     }
+  } while (points < end);
 }
 
 // The pairs that passed in a run of strips. Each strip has a word of `signs` for each register and four picks.
@@ -131,17 +173,29 @@ struct Marks {
 // a pair: a narrow screen would mispredict in every other tile, and loads wait for the addresses of earlier stores.
 __attribute__((noinline)) void screen_tile(const int32_t* points, const int32_t* bars, const int32_t* strip,
                                            int64_t steps, int64_t count, Marks& marks) {
+#if defined(MEDOID_AVX2)
+  Ints starts[kTileVectors * kTilePicks], carried[kTileVectors * kTilePicks];
+  MEDOID_EACH_SUM starts[v * kTilePicks + i] = load(bars + v * kLanes);
+#endif
   for (int64_t number = 0; number < count; number++) {
     Ints sums[kTileVectors][kTilePicks];
-    MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++)
-      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) sums[v][i] = splat(strip[i]) + load(bars + v * kLanes);
-    strip += kTilePicks;
-    const int32_t *from = points, *end = points + steps * kTilePoints;
-    do {
-      add_products(sums, from, strip);
-      strip += kStepsAtOnce * kTilePicks;
-    } while ((from += kStepsAtOnce * kTilePoints) < end);
-
+    const int32_t* from = points;
+#if defined(MEDOID_AVX2)
+    const Ints* before = starts;
+    for (int64_t left = steps;; left -= kBlock, before = carried) {
+      const int64_t words = std::min(left, kBlock);
+      MEDOID_EACH_SUM sums[v][i] = add_halves(splat(strip[i]), load(from + v * kLanes));
+      add_products(sums, from + kTilePoints, strip + kTilePicks, words);
+      from += (words + 1) * kTilePoints, strip += (words + 1) * kTilePicks;
+      MEDOID_EACH_SUM sums[v][i] = join_halves(sums[v][i]) + before[v * kTilePicks + i];
+      if (left <= kBlock) break;
+      MEDOID_EACH_SUM carried[v * kTilePicks + i] = sums[v][i];
+    }
+#else
+    MEDOID_EACH_SUM sums[v][i] = splat(strip[i]) + load(bars + v * kLanes);
+    add_products(sums, from, strip + kTilePicks, steps);
+    strip += (steps + 1) * kTilePicks;
+#endif
     MEDOID_UNROLL for (int word = 0; word < kTileVectors * Marks::kFours; word++)
       marks.words[Marks::kWords * number + word] = signs(sums[word / Marks::kFours] + word % Marks::kFours * 4);
   }
@@ -153,7 +207,7 @@ class Screen {
   Screen(const Codes& points, const Strips& picks, int64_t batch)
       : points_(points), picks_(picks),
         longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, Marks::kStrips) * kTilePicks),
-        storage_(batch * picks.steps + 16), bars_(batch),
+        storage_(batch * (picks.steps + kPointTerms * picks.blocks) + 16), bars_(batch),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {}
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
@@ -171,13 +225,20 @@ class Screen {
   //   visit(place, pick, measured)   called in rank order for each point; true if its reach has changed
   template <class AnyVisitor>
   void run(const int32_t* places, int64_t count, AnyVisitor& visitor) {
-    const int64_t steps = picks_.steps, lanes = divide_up(count, kTilePoints) * kTilePoints;
+    const int64_t steps = picks_.steps, size = steps + kPointTerms * picks_.blocks;
+    const int64_t lanes = divide_up(count, kTilePoints) * kTilePoints;
     int32_t* words = storage_.data() + (-reinterpret_cast<uintptr_t>(storage_.data()) % 64) / 4;
     for (int64_t lane = 0; lane < count; lane++) {
       if (lane + kAhead < count) prefetch(points_.code(places[lane + kAhead]), points_.width);
-      int32_t* to = words + lane / kTilePoints * steps * kTilePoints + lane % kTilePoints;
+      int32_t* to = words + lane / kTilePoints * size * kTilePoints + lane % kTilePoints;
       const int8_t* code = points_.code(places[lane]);
-      for (int64_t step = 0; step < steps; step++) to[step * kTilePoints] = word_at(code, step, kPointShift);
+      for (int64_t step = 0; step < steps;) {
+        const int64_t end = std::min(step + kBlock, steps);
+#if defined(MEDOID_AVX2)
+        *to = block_term(code + 4 * step, end - step, 0, 0), to += kTilePoints;
+#endif
+        for (; step < end; step++, to += kTilePoints) *to = word_at(code, step, kPointShift);
+      }
     }
     for (int64_t lane = 0; lane < count; lane++) bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
     std::fill(bars_.begin() + count, bars_.end(), kHighest);
@@ -185,12 +246,12 @@ class Screen {
     // Bars rise only between runs. A run adds a quarter to the picks seen, so stale bars let few more through.
     // The first runs are short, so that a visitor can give up early.
     for (int64_t first = picks_.first, stop; first < picks_.last; first = stop) {
-      const int64_t size = first < kTilePicks ? std::max<int64_t>(first, 1) : (first / 4 / kTilePicks + 1) * kTilePicks;
-      stop = std::min(picks_.last, first + std::min({size, longest_run_, kFirstRun + 2 * (first - picks_.first)}));
+      const int64_t run = first < kTilePicks ? std::max<int64_t>(first, 1) : (first / 4 / kTilePicks + 1) * kTilePicks;
+      stop = std::min(picks_.last, first + std::min({run, longest_run_, kFirstRun + 2 * (first - picks_.first)}));
       const int64_t start = first - (first - picks_.first) % kTilePicks, strips = divide_up(stop - start, kTilePicks);
       Hit* end = hits_.get();
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
-        screen_tile(words + lane * steps, &bars_[lane], &picks_.words[picks_.offset(first)], steps, strips, marks_);
+        screen_tile(words + lane * size, &bars_[lane], &picks_.words[picks_.offset(first)], steps, strips, marks_);
         const Hit* hit = end;
         end = list_marks(lane, start, first, stop, end);
         for (; hit < end; hit++) visitor.foresee(places[hit->lane], hit->pick);
@@ -250,7 +311,8 @@ class Screen {
     if (reach < 0) return kHighest;
     const Codes::Size& size = points_.sizes[place];
     const double steps = reach * per_step_ + size.error + picks_.error;
-    return int32_t(std::max<double>((size.square - steps * steps) / 2, -kHighest)) - 2;  // below, however it rounds
+    const double square = kPointTerms ? 4 * (0x8000 - 1) * picks_.blocks : size.square;  // undoes offsets and rounding
+    return int32_t(std::max<double>((square - steps * steps) / 2, -kHighest)) - 2;  // below, however it rounds
   }
 
   const Codes& points_;
