@@ -16,7 +16,7 @@
 
 MEDOID_BEGIN
 
-// AVX2 adds four products of bytes in 16 bits, which leaves 7 bits for a code. It takes two words at a time.
+// AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. It takes two words at a time.
 #if defined(MEDOID_AVX2)
 using ScreenPart = int8_t;
 constexpr int kBox = 63, kPointShift = 64, kStepsAtOnce = 2;
@@ -89,12 +89,14 @@ MEDOID_INLINE float length(const float* row, int64_t size) {
   return std::sqrt(lanes[0]);
 }
 
+MEDOID_INLINE float nearest_whole(float value) { return (value + 0x1.8p23f) - 0x1.8p23f; }
+
 // Clips and rounds a row that is measured in steps, leaves in it what rounding moved, and returns the code's square.
 MEDOID_INLINE int32_t round_row(float* __restrict row, int8_t* __restrict code, int64_t width) {
   int32_t square = 0;
   for (int64_t i = 0; i < width; i++) {
     const float clipped = row[i] > kBox ? kBox : row[i] < -kBox ? -kBox : row[i];
-    const float rounded = (clipped + 0x1.8p23f) - 0x1.8p23f;
+    const float rounded = nearest_whole(clipped);
     const int32_t whole = int32_t(rounded);
     code[i] = whole;
     square += whole * whole;
