@@ -141,8 +141,7 @@ struct Source {
                             int threads) const {
     constexpr int64_t kRows = 64;
     const int64_t count = places.size(), widest = widths.back();
-    const int64_t stride = widest > 64 ? divide_up(widest, 64) * 64 : widest;  // second looks read whole cache lines
-    std::vector<Codes> rungs(widths.size(), Codes(gridded.count(), widest, stride, gridded.step * coarser));
+    std::vector<Codes> rungs(widths.size(), Codes(gridded.count(), widest, widest, gridded.step * coarser));
     for (size_t rung = 0; rung < widths.size(); rung++) rungs[rung].width = widths[rung];
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
       Padded<int16_t> spare(kRows, axes.dim);

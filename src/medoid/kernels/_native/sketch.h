@@ -2,7 +2,7 @@
 //
 // Projecting on a few axes can only shorten a distance, and embeddings keep most of theirs on their main axes. The
 // nearer a point is to its pick, the fewer axes rule out the others. So there is a ladder of widths, and each point
-// climbs or descends by what the picks cost that it lets through in vain. Where no rung would pay, nothing is projected.
+// climbs or descends by how many picks it lets through in vain. Where no rung would pay, nothing is projected.
 #pragma once
 #include "axes.h"
 #include "screen.h"
@@ -51,15 +51,6 @@ MEDOID_INLINE void squared_distances(const int8_t* (&x)[4], const int8_t* (&s)[4
 // Costs are in dimensions of one screened pair, which take longer without VNNI.
 constexpr double kSlowerWork = kLanes == 16 ? 1 : 0.4;
 inline double hit_cost(int64_t width) { return kSlowerWork * (3000 + 15 * width); }
-inline double look_cost(int64_t width) { return kSlowerWork * (1500 + 5 * width); }  // its codes stay in cache
-
-// A pair that passes a screen of this `width` gets a second look on more axes, before the full codes are read.
-// Returns how many: whole cache lines, whole rungs, and at most `widest`. It is 0 if a look would save too little.
-inline int64_t second_look(int64_t width, int64_t full, int64_t unit, int64_t widest) {
-  const int64_t line = std::max<int64_t>(unit, 64);
-  const int64_t wider = std::min(divide_up(width + full / 8, line), std::min(widest, 2 * full / 3) / line) * line;
-  return wider > width ? wider : 0;
-}
 
 // Which widths would pay, judged by some points' distances to some picks on the first axes.
 class Trial {
@@ -67,32 +58,27 @@ class Trial {
   static constexpr int64_t kPoints = 96, kPicks = 1024;
 
   Rows widths;                  // rising; none if the full screen alone is better
-  std::vector<double> reaches;  // the longest that suits each width, for a usual point, in steps
+  std::vector<double> longest;  // reach that suits each width, for a usual point, in steps
   double length;                // that most points stay within on the narrowest, in steps
 
   // Widths are multiples of `unit`, and less than `full`. The pass has so many `points` and `picks` ahead.
-  Trial(const Matrix& x, const Matrix& s, const std::vector<double>& x_reaches, int64_t unit, int64_t rungs,
-        int64_t full, double points, double picks, int threads) {
-    const auto looked_at = [&](int64_t rung) {  // the rung of its second look, or else its own
-      return std::max(second_look((rung + 1) * unit, full, unit, rungs * unit) / unit - 1, rung);
-    };
+  Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
+        double points, double picks, int threads) {
     // Reaches within which misses cost less than one more rung, and less than the full screen.
     std::vector<std::vector<double>> costs(kPoints), before_next(rungs), before_full(rungs);
     std::vector<double> best, lengths;
     for (int64_t i = 0; i < kPoints; i++) {
-      std::vector<double> squares(kPicks), hits(rungs);
-      costs[i].resize(rungs);
+      std::vector<double> squares(kPicks);
       for (int64_t rung = 0, width = unit; rung < rungs; rung++, width += unit) {
+        int64_t hits = 0;
         for (int64_t j = 0; j < kPicks; j++) {
           squares[j] += accumulate<false>(x.row(i) + rung * unit, s.row(j) + rung * unit, unit);
-          hits[rung] += squares[j] < x_reaches[i] * x_reaches[i];
+          hits += squares[j] < reaches[i] * reaches[i];
         }
-        const double look = looked_at(rung) > rung ? look_cost((looked_at(rung) + 1) * unit) : 0;
-        costs[i][rung] = width + look * hits[rung] / kPicks;
-        before_next[rung].push_back(std::sqrt(quantile(squares, unit / (look ? look : hit_cost(full)))));
+        costs[i].push_back(width + hit_cost(full) * hits / kPicks);
+        before_next[rung].push_back(std::sqrt(quantile(squares, unit / hit_cost(full))));
         before_full[rung].push_back(std::sqrt(quantile(squares, (full - width) / hit_cost(full))));
       }
-      for (int64_t rung = 0; rung < rungs; rung++) costs[i][rung] += hit_cost(full) * hits[looked_at(rung)] / kPicks;
       best.push_back(std::min_element(costs[i].begin(), costs[i].end()) - costs[i].begin());
     }
 
@@ -100,16 +86,16 @@ class Trial {
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
-      double cost = overhead((looked_at(top) + 1) * unit, full, points, picks, threads);
+      double cost = overhead((top + 1) * unit, full, points, picks, threads);
       for (const auto& own : costs)
         cost += std::min<double>(*std::min_element(&own[lowest], &own[top] + 1), full) / kPoints;
       // One more, for the longer reaches early in the pass.
-      if (cost < least) least = cost, highest = looked_at(std::min(top + 1, rungs - 1));
+      if (cost < least) least = cost, highest = std::min(top + 1, rungs - 1);
     }
     if (highest < 0) return;
     for (int64_t rung = lowest; rung <= highest; rung++) {
       widths.push_back((rung + 1) * unit);
-      reaches.push_back(rung < highest ? quantile(before_next[rung], 0.5) : quantile(before_full[rung], 0.75));
+      longest.push_back(rung < highest ? quantile(before_next[rung], 0.5) : quantile(before_full[rung], 0.75));
     }
     for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
     length = quantile(lengths, 0.9);
@@ -132,9 +118,7 @@ class Sketch {
                                                const Source<Stored>& picks, int64_t first, int threads,
                                                MakeJudge make_judge) {
     const int64_t last = picks.gridded.count(), ahead = last - first, full = points.gridded.width;
-    int64_t unit = 8;
-    while (32 * unit <= full) unit *= 2;
-    const int64_t rungs = columns.shape(1) / unit;
+    const int64_t unit = std::max<int64_t>(full / 192, 1) * 8, rungs = columns.shape(1) / unit;
     if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
     if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
@@ -157,54 +141,53 @@ class Sketch {
     const float coarser = std::max(step_for(trial.length, trial.widths[0]), 0.1);
     return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, threads),
                                     picks.gridded, picks.ladder(axes, later, trial.widths, coarser, threads), unit,
-                                    trial);
+                                    trial.longest);
   }
 
   Sketch(const Codes& points, std::vector<Codes> point_rungs, const Codes& picks, std::vector<Codes> pick_rungs,
-         int64_t unit, const Trial& trial)
+         int64_t unit, const std::vector<double>& longest)
       : points_(points), picks_(picks), point_rungs_(std::move(point_rungs)), pick_rungs_(std::move(pick_rungs)),
-        rungs_(point_rungs_.size()), unit_(unit), reaches_(trial.reaches),
-        states_(points.count(), {{}, INT32_MAX, 0, rungs_}) {}
+        unit_(unit), longest_(longest),
+        states_(points.count(), {INT32_MAX, 0, int32_t(point_rungs_.size())}) {
+    for (const Codes::Size& size : picks.sizes) pick_error_ = std::max(pick_error_, size.error);
+  }
 
   // Screens the `open` points against the picks from `first` up to `last`. A judge may see a pair twice.
   template <class MakeJudge>
   void screen_all(const Rows& open, int64_t first, int64_t last, int threads, MakeJudge make_judge) {
     using Judge = decltype(make_judge());
+    const int32_t rungs = point_rungs_.size();
     const auto judge = make_judge();
-    const Look full(points_, picks_, hit_cost(points_.width));
     for (int64_t stop; first < last; first = stop) {
       stop = 7 * first > 4 * last ? last : first * 3 / 2;
-      std::vector<Rows> on_rung(rungs_ + 1);
+      const double hits_a_dimension = (stop - first) / hit_cost(points_.width);
+      std::vector<Rows> on_rung(rungs + 1);
       for (int32_t place : open) {
         State& state = states_[place];
-        const int32_t limit = full.limit(place, judge.reach(place));
+        const int32_t limit = limit_for(place, judge.reach(place));
         if (limit < 0) continue;
         if (limit < state.limit) {
           // A point that has come nearer descends as a usual one would. One that failed may try the widest again.
-          const int32_t usual = usual_rung(limit), retries = state.rung == rungs_ && usual < rungs_;
+          const int32_t usual = usual_rung(limit), retries = state.rung == rungs && usual < rungs;
           state.rung = std::max(state.rung - std::max(usual_rung(state.limit) - usual, retries), 0);
         }
         state.limit = limit;
-        state.waste = 0;
+        state.misses = 0;
         on_rung[state.rung].push_back(place);
       }
-      for (int32_t rung = 0; rung < rungs_; rung++) {
-        const int64_t width = point_rungs_[rung].width, picks = stop - first;
-        const int64_t wider = second_look(width, points_.width, unit_, point_rungs_.back().width);
-        const int64_t above = rung + (wider - width) / unit_;
-        const Look second = wider ? Look(point_rungs_[above], pick_rungs_[above], look_cost(wider)) : full;
-        const float most = kSlack * full.cost + picks * points_.width;
+      for (int32_t rung = 0; rung < rungs; rung++) {
+        const int32_t most = kSlack + hits_a_dimension * points_.width;
         screen(point_rungs_[rung], on_rung[rung], pick_rungs_[rung], first, stop, threads,
-               [&] { return Filter<Judge>{states_.data(), full, wider ? &second : nullptr, most, make_judge()}; });
-        const int64_t climb = rung + 1 < rungs_ ? unit_ : points_.width - width;
-        const double up = kUp * climb * picks, down = kDown * unit_ * picks;
+               [&] { return Filter<Judge>{*this, most, make_judge()}; });
+        const int64_t climb = rung + 1 < rungs ? unit_ : points_.width - point_rungs_[rung].width;
+        const double up = kUp * climb * hits_a_dimension, down = kDown * unit_ * hits_a_dimension;
         for (int32_t place : on_rung[rung]) {
           State& state = states_[place];
-          if (state.waste > most) on_rung[rungs_].push_back(place);
-          state.rung = state.waste > most ? rungs_ : std::max(rung + (state.waste > up) - (state.waste < down), 0);
+          if (state.misses > most) on_rung[rungs].push_back(place);
+          state.rung = state.misses > most ? rungs : std::max(rung + (state.misses > up) - (state.misses < down), 0);
         }
       }
-      screen(points_, on_rung[rungs_], picks_, first, stop, threads, make_judge);
+      screen(points_, on_rung[rungs], picks_, first, stop, threads, make_judge);
     }
   }
 
@@ -212,52 +195,12 @@ class Sketch {
   static constexpr double kTrialPairs = 1e6;       // for each axis: the least work that is worth a trial
   static constexpr double kUp = 1.5, kDown = 0.3;  // of a rung's cost: what misses must cost for a point to move
   static constexpr int64_t kSlack = 8;             // misses that are put down to chance
-  enum { kFull, kSecond };
 
   struct State {
-    int32_t limits[2];  // for each look: the largest squared distance between its codes that may be within reach
-    int32_t limit;      // that of the full codes when the stage began
-    float waste;        // the cost of the picks that passed the narrow screen in vain
-    int32_t rung;       // one past the last for the full screen
+    int32_t limit;   // the largest squared distance between full codes that may be within reach
+    int32_t misses;  // picks that passed the narrow screen and not the full one
+    int32_t rung;    // one past the last for the full screen
   };
-
-  // Codes on which single pairs are compared.
-  struct Look {
-    const Codes &points, &picks;
-    const float cost;
-    const double per_step = 1 / points.step;
-    float pick_error = 0;
-
-    Look(const Codes& points, const Codes& picks, float cost) : points(points), picks(picks), cost(cost) {
-      for (const Codes::Size& size : picks.sizes) pick_error = std::max(pick_error, size.error);
-    }
-
-    MEDOID_INLINE int32_t limit(int32_t place, double reach) const {
-      const double steps = reach * per_step + points.sizes[place].error + pick_error;
-      return reach < 0 ? -1 : int32_t(std::min(steps * steps, 0x1p30)) + 1;
-    }
-
-    MEDOID_INLINE void measure(const int32_t* places, const Hit* hits, int64_t count, int32_t* squares) const {
-      const int8_t *point_codes = points.code(0), *pick_codes = picks.code(0);
-      const int64_t stride = points.stride, width = points.width;  // what pads it to whole registers is 0
-      for (int64_t i = 0; i < count; i += 4) {
-        const int8_t *x[4], *s[4];
-        MEDOID_UNROLL for (int j = 0; j < 4; j++) {
-          const Hit hit = hits[std::min(i + j, count - 1)];
-          x[j] = point_codes + places[hit.lane] * stride;
-          s[j] = pick_codes + hit.pick * stride;
-        }
-        squared_distances(x, s, width, squares + i);
-      }
-    }
-  };
-
-  // For a point with this limit on the full codes.
-  int32_t usual_rung(int32_t limit) const {
-    int32_t rung = 0;
-    while (rung < rungs_ && reaches_[rung] * reaches_[rung] < limit) rung++;
-    return rung;
-  }
 
   static Rows spread(const Rows& rows, int64_t count) {
     Rows some(count);
@@ -265,67 +208,74 @@ class Sketch {
     return some;
   }
 
-  // Passes a pair on to the judge only if wider codes allow it too, and gives up on a point that wastes too much.
+  int32_t usual_rung(int32_t limit) const {
+    return std::find_if(longest_.begin(), longest_.end(), [&](double reach) { return limit < reach * reach; }) -
+           longest_.begin();
+  }
+
+  MEDOID_INLINE int32_t limit_for(int32_t place, double reach) const {
+    const double steps = reach * per_step_ + points_.sizes[place].error + pick_error_;
+    return reach < 0 ? -1 : int32_t(std::min(steps * steps, 0x1p30)) + 1;
+  }
+
+  // Passes a pair on to the judge only if the full codes allow it too, and gives up on a point with many misses.
   template <class Judge>
   struct Filter {
-    State* states;
-    const Look &full, *second;
-    const float most_waste;
+    Sketch& sketch;
+    const int32_t most_misses;
     Judge judge;
 
     MEDOID_INLINE double reach(int32_t place) const {
-      State& state = states[place];
-      if (state.waste > most_waste) return -1;
+      State& state = sketch.states_[place];
+      if (state.misses > most_misses) return -1;
       const double reach = judge.reach(place);
-      state.limits[kFull] = full.limit(place, reach);
-      if (second) state.limits[kSecond] = second->limit(place, reach);
+      state.limit = sketch.limit_for(place, reach);
       return reach;
     }
 
     MEDOID_INLINE void foresee(int32_t place, int32_t pick) const {
-      if (second) return;
-      __builtin_prefetch(full.points.code(place));
-      __builtin_prefetch(full.picks.code(pick));
+      __builtin_prefetch(sketch.points_.code(place));
+      __builtin_prefetch(sketch.picks_.code(pick));
     }
 
     MEDOID_INLINE Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
+      const Codes &points = sketch.points_, &picks = sketch.picks_;
+      State* states = sketch.states_.data();
+      const int64_t count = end - hits;
       int32_t squares[kHitsAtOnce];
-      int64_t count = end - hits, kept = 0;
-      if (second) {
-        second->measure(places, hits, count, squares);
-        const float cost = second->cost;
-        for (int64_t i = 0; i < count; i++) {
-          State& state = states[places[hits[i].lane]];
-          const bool goes_on = (squares[i] <= state.limits[kSecond]) | (state.waste + cost > most_waste);
-          state.waste += cost * !goes_on;
-          hits[kept] = hits[i];
-          kept += goes_on;
+      const int8_t *point_codes = points.code(0), *pick_codes = picks.code(0);
+      const int64_t stride = points.stride;
+      for (int64_t i = 0; i < count; i += 4) {
+        const int8_t *x[4], *s[4];
+        MEDOID_UNROLL for (int j = 0; j < 4; j++) {
+          const Hit hit = hits[std::min(i + j, count - 1)];
+          x[j] = point_codes + places[hit.lane] * stride;
+          s[j] = pick_codes + hit.pick * stride;
         }
-        count = std::exchange(kept, 0);
+        squared_distances(x, s, stride, squares + i);
       }
-      full.measure(places, hits, count, squares);
+      Hit* kept = hits;
       for (int64_t i = 0; i < count; i++) {
         State& state = states[places[hits[i].lane]];
         // The miss that is one too many goes on too, so that the point's bar is looked at.
-        if (squares[i] <= state.limits[kFull] ||
-            (state.waste <= most_waste && (state.waste += full.cost) > most_waste))
-          hits[kept++] = hits[i];
+        if (squares[i] <= state.limit || state.misses++ == most_misses) *kept++ = hits[i];
       }
-      return hits + kept;
+      return kept;
     }
 
     MEDOID_INLINE void expect(int32_t place, int32_t pick) const { judge.expect(place, pick); }
     MEDOID_INLINE double measure(int32_t place, int32_t pick) const { return judge.measure(place, pick); }
     MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
-      return judge.visit(place, pick, close) | (states[place].waste > most_waste);
+      return judge.visit(place, pick, close) | (sketch.states_[place].misses > most_misses);
     }
   };
 
   const Codes &points_, &picks_;
   const std::vector<Codes> point_rungs_, pick_rungs_;
-  const int32_t rungs_;
   const int64_t unit_;
-  const std::vector<double> reaches_;
+  const std::vector<double> longest_;
+  const double per_step_ = 1 / points_.step;
+  float pick_error_ = 0;
   std::vector<State> states_;
 };
 
