@@ -82,6 +82,18 @@ def test_long_vectors(dim):
     assert_exact(Request(objective="rbf", gamma=1 / dim), *draw("outliers", 1, 300, 200, dim))
 
 
+@pytest.mark.parametrize("kernel", KERNELS[:-1])
+@pytest.mark.parametrize("dim", [64, 136, 300])
+def test_screens_whose_sums_wrap(kernel, dim, monkeypatch):
+    """Outliers lie in the grid's corners, where AVX2's sums pass 16 bits. Their copies' sums are 0."""
+    monkeypatch.setenv("MEDOID_KERNEL", kernel)
+    rng = np.random.default_rng(9)
+    points = rng.normal(size=(400, dim)).astype(np.float32)
+    points[::20] *= 50
+    picks = np.concatenate([points[::20] * -1, points[::20] * 0.5, points])
+    assert_exact(Request(objective="rbf", gamma=1e-4 / dim), points, picks)
+
+
 def near_a_subspace(rank, noise, dim):
     def make(rng, rows):
         flat = rng.normal(size=(rows, rank)) @ rng.normal(size=(rank, dim))
@@ -103,7 +115,7 @@ def some_off_the_main_axes(rng, rows):
     ("make", "request_"),
     [
         (near_a_subspace(12, 0, 130), COSINE),
-        (near_a_subspace(24, 1.5, 130), COSINE),
+        (near_a_subspace(24, 1.5, 131), COSINE),
         (near_a_subspace(12, 0.3, 100), Request(objective="rbf", gamma=0.01)),
         (some_off_the_main_axes, Request(objective="rbf", gamma=0.5)),
     ],
