@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 
 import medoid
 from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.greedy import greedy
 from medoid.greedy.settle import by_greedy, by_swaps
 from medoid.greedy.shortlist import Effort
@@ -211,7 +212,7 @@ def test_a_ceiling_does_not_stand_in_for_a_tight_clusters_pick(noise):
     vectors = unit(rng.standard_normal((k, 64)))[label] + noise * unit(rng.standard_normal((3000, 64)))
     codes = Space.around(vectors, True).encode(vectors)
     demand, pool, effort = Demand.of(Cosine(), codes).paired(), np.arange(len(codes)), Effort(1 << 28, 0, 1)
-    picks = by_swaps(codes, pool, demand, by_greedy(codes, pool, demand, k, effort)[0], k, effort, 0)
+    picks = by_swaps(codes, pool, demand, by_greedy(codes, pool, demand, k, effort)[0], k, effort, Hubs())
     assert set(label[picks]) == set(label) and demand.served(codes[picks], 1).loss.max() < 0.01
 
 

@@ -22,7 +22,7 @@ from medoid.tree.root import Judges
 VECTORS = Corpus(30_000)[np.random.default_rng(0).permutation(30_000)]
 FRAME = Frame.of(fit_frame(VECTORS, 16, 1), True)
 SPACE = FRAME.space
-BUDGET = LeafBudget(leaves=100, picks=500, rows=3000, judges=300)
+BUDGET = LeafBudget(leaves=100, picks=500, rows=3000, judges=300, depth=3)
 
 
 def coreset_of(vectors, objective, weight=None, given=None, k=200):

@@ -92,3 +92,23 @@ def test_the_root_of_edges_reaches_most_of_greedy(kind, monkeypatch):
         share, result = Trap(replace(recipe, **LARGE_K_KINDS[kind])).run(threads=2)
     assert any("by their edges" in stage.reason for stage in result.trace)
     assert share >= 0.87
+
+
+NARROW_RBF_KINDS = {
+    "faint edges outnumber the hubs' own": {
+        "k": 1,
+        "star": 65,
+        "hollow": 4,
+        "decoys": 10_000,
+        "decoy_size": 5,
+    },
+    "stars far smaller than coarse codes can show": {"k": 100, "huddle": 0.99, "noise_weight": 0.01},
+}
+
+
+@pytest.mark.parametrize("kind", NARROW_RBF_KINDS)
+def test_a_narrow_rbf_finds_its_hubs(kind):
+    recipe = Recipe(rows=120_000, dim=32, partitions=6, merge_capacity=100_000, objective="rbf", cosine=0.9)
+    share, result = Trap(replace(recipe, **NARROW_RBF_KINDS[kind])).run(threads=2)
+    assert result.rounds == 3
+    assert share >= 0.9

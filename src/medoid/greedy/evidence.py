@@ -7,6 +7,7 @@ closely enough to see one, or sends on what it cannot judge.
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,6 +15,15 @@ from medoid.kernels.objectives import Objective
 
 _SAFE_SHARE = 0.56  # half, and a margin for a trial's noise
 _LEAST_SCORE = 0.02  # pairs that score less are not searched for beyond the usual
+
+
+class Hubs(NamedTuple):
+    """What a search must see. By default, nothing."""
+
+    gain: float = math.inf
+    """Of a hub, in the unit of the demand's weights."""
+    radius: float = 0.0
+    """The squared distance within which its rows lie."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +61,10 @@ class Evidence:
         """The squared distance within which a hub's rows lie, or zero if none is searched for."""
         score = min(max(self.hub * self.k, _LEAST_SCORE), 0.99)
         return 0.0 if self.is_safe else float(self.objective.distance_at(np.array([1 - score]))[0])
+
+    def hubs(self, left: float) -> Hubs:
+        """If so much is left to gain."""
+        return Hubs() if self.is_safe else Hubs(self.hub * left, self.radius)
 
     def rows(self, per_hub: float) -> int:
         """The sample in which a hub has so many rows. No row gains more than its weight."""

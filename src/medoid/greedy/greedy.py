@@ -14,7 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.graph import EXACT, Graph
 from medoid.greedy.settle import by_greedy, by_swaps, central
-from medoid.greedy.shortlist import Effort, hubs, shortlist, stand_ins
+from medoid.greedy.shortlist import Effort, possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
@@ -93,8 +93,9 @@ def _searched(candidates: Codes, demand: Demand, k: int, given: float, effort: E
     pool = np.concatenate([picks, rivals, central(candidates, picks, sample, settling)])
 
     share = earned(candidates[picks], demand.drawn(_TRIAL_ROWS, 1), threads)
-    if radius := (evidence := Evidence(demand.objective, k, share, given)).radius:
+    evidence = Evidence(demand.objective, k, share, given)
+    if (hubs := evidence.hubs(demand.left)).radius:
         if (more := evidence.rows(4 * TUNING.rows_per_hub)) > rows:
             sample = demand.take(*urn.draw(more))
-        pool = np.append(pool, hubs(candidates, sample, picks, evidence.hub * demand.left, radius, listing))
-    return by_swaps(candidates, np.unique(pool), sample, picks, k, settling, radius)
+        pool = np.append(pool, possible_hubs(candidates, sample, picks, hubs, listing))
+    return by_swaps(candidates, np.unique(pool), sample, picks, k, settling, hubs)

@@ -11,10 +11,11 @@ import numpy as np
 
 from medoid.greedy.cells import Search, near
 from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import ROUGH, Graph, Picks
 from medoid.greedy.shortlist import Effort, nearest_candidates, sampled_graph
 from medoid.greedy.tuning import TUNING
-from medoid.kernels.codes import Codes, spread
+from medoid.kernels.codes import Codes, scramble, spread
 
 _CHECKS = 3
 _LLOYD_ROUNDS = 2
@@ -25,7 +26,7 @@ def by_greedy(
     candidates: Codes, pool: np.ndarray, demand: Demand, k: int, effort: Effort
 ) -> tuple[np.ndarray, np.ndarray]:
     """Up to k of the pool, and some two rivals for the place of each."""
-    rows, graph = _below_ceilings(candidates, pool, demand, spread(pool, k), effort, 0)
+    rows, graph = _below_ceilings(candidates, pool, demand, spread(pool, k), effort, Hubs())
     assert rows.floor is not None
     rivals = graph.copy().greedy(rows.weight, rows.floor, 2 * k, effort.threads, ROUGH, 1 / 2).index
     picks = graph.greedy(rows.weight, rows.floor, k, effort.threads)
@@ -41,29 +42,51 @@ def by_swaps(
     start: np.ndarray,
     k: int,
     effort: Effort,
-    radius: float,
+    hubs: Hubs,
 ) -> np.ndarray:
-    """Up to k of the pool, which is in order, and no worse than `start`. Pairs within `radius` must meet."""
-    rows, graph = _below_ceilings(candidates, pool, demand, start, effort, radius)
+    """Up to k of the pool, which is in order, and no worse than `start`."""
+    rows, graph = _below_ceilings(candidates, pool, demand, start, effort, hubs)
     assert rows.floor is not None
     picks = swapped(graph, rows.weight, rows.floor, pool.searchsorted(start), k, effort.threads)
     return checked(candidates, replace(picks, index=pool[picks.index]), k, missed(rows, picks), effort)
 
 
 def _below_ceilings(
-    candidates: Codes, pool: np.ndarray, demand: Demand, rough: np.ndarray, effort: Effort, radius: float
+    candidates: Codes, pool: np.ndarray, demand: Demand, rough: np.ndarray, effort: Effort, hubs: Hubs
 ) -> tuple[Demand, Graph]:
-    """The rows, with their ceilings among the `rough` picks as floors, and the pool's edges up to those.
-
-    Rows that have too many edges give way to a sample.
-    """
+    """The rows, with their ceilings among the `rough` picks as floors, and the pool's edges up to those."""
+    search = Search.of(demand.codes, candidates[pool], effort.pairs, effort.threads, hubs.radius)
+    capped = demand.capped(search.top(candidates[rough], TUNING.depth)[1][:, -1])
     room = min(4 * TUNING.depth * (len(pool) // len(rough) + 1) * len(demand), _MOST_EDGES) + len(pool)
+    capped, graph = edges_within(candidates, pool, capped, np.arange(len(demand)), room, search, hubs)
+    return replace(demand, weight=capped.weight, floor=capped.loss), graph
+
+
+def edges_within(
+    candidates: Codes,
+    sites: np.ndarray,
+    demand: Demand,
+    numbers: np.ndarray,
+    room: int,
+    search: Search,
+    hubs: Hubs,
+) -> tuple[Demand, Graph]:
+    """The sites' edges, and the rows with the weights that go with them.
+
+    If there are too many, the rows are thinned by their numbers, and so alike in every region. But hubs
+    must keep enough rows to stand out, and before that the edges beyond their radius go.
+    """
+    times, radius = np.uint64(1), np.float32(np.inf)
     while True:
-        search = Search.of(demand.codes, candidates[pool], effort.pairs, effort.threads, radius)
-        capped = demand.capped(search.top(candidates[rough], TUNING.depth)[1][:, -1])
-        if graph := Graph.of(candidates, pool, capped, capped.limit, room, search, is_sharp=True):
-            return replace(demand, floor=capped.loss), graph
-        demand = demand.take(*demand.urn.draw(len(demand) // 2, effort.salt))
+        limit = np.minimum(demand.limit, radius)
+        if graph := Graph.of(candidates, sites, demand, limit, room, search, is_sharp=True):
+            return demand, graph
+        is_scarce = hubs.gain * demand.urn.count < 4 * TUNING.rows_per_hub * demand.left
+        if is_scarce and radius == np.inf and demand.objective.smooth:
+            radius = np.float32(hubs.radius)
+        else:
+            times *= np.uint64(2)
+            demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, 2 * demand.weight, 0))
 
 
 def missed(rows: Demand, picks: Picks) -> Demand:

@@ -10,6 +10,7 @@ import numpy as np
 
 from medoid.greedy.cells import Search, near
 from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import ROUGH, Graph
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
@@ -81,19 +82,19 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
     return sites[:0]
 
 
-def hubs(
-    candidates: Codes, demand: Demand, picks: np.ndarray, hub: float, radius: float, effort: Effort
+def possible_hubs(
+    candidates: Codes, demand: Demand, picks: np.ndarray, hubs: Hubs, effort: Effort
 ) -> np.ndarray:
-    """The candidates that may add `hub` to the picks, from rows within `radius`, as far as a sample shows."""
-    rows = int(min(TUNING.rows_per_hub * demand.left / hub + 1, len(demand)))
+    """The candidates that may add as much to the picks as a hub would, as far as a sample shows."""
+    rows = int(min(TUNING.rows_per_hub * demand.left / hubs.gain + 1, len(demand)))
     sample, sites = demand.drawn(rows, effort.salt), np.arange(len(candidates))
     if len(picks):
         sample = sample.capped(near(sample.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
     # Every candidate has a row of its own, so that is no sign of a hub.
     sample = replace(sample, own_weight=np.zeros(len(sample), np.float32))
-    sample, graph = sampled_graph(candidates, sites, sample, effort, radius)
+    sample, graph = sampled_graph(candidates, sites, sample, effort, hubs.radius)
     # A hub must not lose its few rows to one lucky neighbour, so each place gets two rivals.
-    price = TUNING.price * hub
+    price = TUNING.price * hubs.gain
     return graph.greedy(sample.weight, sample.loss, len(sites), effort.threads, ROUGH, 1 / 2, price).index
 
 

@@ -11,7 +11,7 @@ from medoid.kernels.threads import map_in_threads
 WIDTHS = (64, 128, 192, 256, 384)
 _FITTED_ROWS, _ROUNDS = 4096, 3
 _TRIAL_ROWS, _TRIAL_SITES = 512, 4096
-_REGRET = 0.1
+_REGRET = 0.05
 _ONE = 2.0**20  # products of such integers add up exactly, so BLAS gives the same bits on any CPU
 _OFFSET = np.float32(2.5)  # more than twice any cosine
 _BLOCK = 4096

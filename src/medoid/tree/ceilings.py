@@ -20,7 +20,7 @@ _TINY = 1e-30
 
 
 def ceilings(
-    opening: Demand, rough: Codes, rows: np.ndarray, picks: np.ndarray, k: int, threads: int
+    opening: Demand, rough: Codes, rows: np.ndarray, picks: np.ndarray, k: int, depth: float, threads: int
 ) -> np.ndarray:
     """`picks` are rows of `opening`, best first, and `rough` has codes of all that are cheaper to search."""
     picks, codes = picks[: k // 4 + 64], opening.codes
@@ -44,7 +44,7 @@ def ceilings(
     # A gap between clusters spoils one step of a row, and a median does not see it.
     steps = (trial[:, 1:] / trial[:, :-1] - 1) * np.arange(1, _RANKS, dtype=np.float32)
     step = 1 + min(float(np.sort(steps, axis=None)[steps.size // 2]), 2) / 2  # for a rank of √2 times as much
-    rank, wanted = 1.5, TUNING.ceiling_depth * len(picks) / k
+    rank, wanted = 1.5, depth * len(picks) / k
     while rank > 1.19 * wanted:
         rank, stretch = rank / math.sqrt(2), stretch / step
     while rank < wanted / 1.19:

@@ -13,7 +13,7 @@ import numpy as np
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned, sample_urn
-from medoid.greedy.shortlist import hubs, shortlist, stand_ins
+from medoid.greedy.shortlist import possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Codes, Space, spread, total
@@ -34,6 +34,8 @@ class LeafBudget(msgspec.Struct, frozen=True, array_like=True):
     picks: int
     rows: int
     judges: int
+    depth: float
+    """Of the sampled rows' ceilings."""
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,7 @@ def coreset(
         picks = np.arange(size)
     elif evidence.radius:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
-        found = hubs(codes, demand, finalist, evidence.hub * opening.left, evidence.radius, effort)
+        found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
         picks = _distinct([picks, found, finalist], size)
 
     urn = sample_urn(opening, opening.capped(search.nearest(rough, rough[finalist[:64]], threads)[1]))
@@ -90,7 +92,7 @@ def coreset(
     rows, home = np.zeros(len(sampled), ROW), slice(len(draws[0][0]))
     rows["number"], rows["role"][home.stop :] = np.arange(len(rows)) * leaves + leaf, Role.JUDGE
     rows["weight"], rows["opening"] = opening.weight[sampled] * times * opening.unit, opening.loss[sampled]
-    rows["ceiling"][home] = ceilings(opening, rough, sampled[home], sites, problem.k, threads)
+    rows["ceiling"][home] = ceilings(opening, rough, sampled[home], sites, problem.k, budget.depth, threads)
     twins = np.full(size, NO_TWIN, np.uint32)
     twins[sampled[home]] = np.where(times[home] > 1, rows["number"][home], NO_TWIN)
 
@@ -106,7 +108,11 @@ def coreset(
             evidence,
             opening,
         )
-    bits = _fewest_bits(trial.codes, codes[spread(sites, 4096)]) if problem.objective.smooth else 8
+    bits = (
+        _fewest_bits(trial.codes, codes[spread(sites, 4096)], evidence.radius or np.inf)
+        if problem.objective.smooth
+        else 8
+    )
     return Coreset(picks, finalist, Sample(codes[sampled], space, rows), twins, bits, evidence, opening)
 
 
@@ -142,13 +148,14 @@ def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
     return rows[np.sort(np.unique(rows, return_index=True)[1])[:count]]
 
 
-def _fewest_bits(trial: Codes, picks: Codes) -> int:
+def _fewest_bits(trial: Codes, picks: Codes, radius: float) -> int:
+    """That hardly move a row's distance to its nearest picks, or one of `radius` if that is less."""
     if len(picks) < 2 or not len(trial):
         return 8
     found, distance = search.top(trial, picks, 2)
     sites, true = picks[found[:, 1]], distance[:, 1].astype(np.float64)
     for bits in (2, 4):
-        error = (search.row_distances(coarse.rounded(trial, bits), sites) - true) / np.maximum(true, 1e-30)
+        error = (search.row_distances(coarse.rounded(trial, bits), sites) - true) / true.clip(1e-30, radius)
         if total(np.minimum(error * error, 1)) <= TUNING.coarse_error**2 * len(trial):
             return bits
     return 8

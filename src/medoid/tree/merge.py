@@ -11,14 +11,14 @@ import numpy as np
 
 from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
-from medoid.greedy.settle import rescuers
-from medoid.greedy.shortlist import Effort, hubs, shortlist
+from medoid.greedy.settle import edges_within, rescuers
+from medoid.greedy.shortlist import possible_hubs, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, scramble
+from medoid.kernels.codes import Codes
 from medoid.tree.coreset import Candidates, Role, Sample
-from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
@@ -63,25 +63,29 @@ class Offers:
 
 
 def offers(
-    problem: Problem, candidates: Candidates, twins: np.ndarray, sample: Sample, wanted: Wanted, frame: Frame
+    problem: Problem, candidates: Candidates, twins: np.ndarray, sample: Sample, wanted: Wanted
 ) -> Offers:
     opening, space = sample.demand(problem, twins)
     codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
     demand = replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss))
     scale = opening.unit / wanted.unit
+    hubs = Hubs(wanted.hub / scale, wanted.radius)
     is_home, least_rows = sample.rows["role"] == Role.HOME, _LEAST_ROWS_PER_PLACE * wanted.places
 
     sites = np.arange(len(codes))
     if (listed := count * 3 // 2) < len(codes):
         effort = problem.effort(max(len(codes), least_rows // 2) * TUNING.merger_pairs)
-        rough = problem.narrow(codes, demand, frame.axes) if space is frame.space else (codes, demand)
-        sites = np.sort(shortlist(*rough, wanted.places, listed, effort))
-        if wanted.radius:
-            found = hubs(codes, demand, sites[:0], wanted.hub / scale, wanted.radius, effort)
-            sites = np.union1d(sites, found)
+        sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
+        if hubs.radius:
+            sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
     pairs = max(int(np.count_nonzero(is_home)), least_rows) * TUNING.edge_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
-    thinned, graph = _edges(codes, sites, demand, sample.rows["number"], effort, wanted.radius)
+
+    def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:
+        near = Search.of(demand.codes, codes[sites], pairs, threads, hubs.radius)
+        return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, near, hubs)
+
+    thinned, graph = edges(sites, demand, effort.pairs)
     picks = graph.copy().greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
     kept = max(count, int(np.count_nonzero(picks.gain * scale > GREEDY.price * wanted.hub)))
     index, gain = sites[picks.index[:kept]], picks.gain[:kept]
@@ -99,7 +103,7 @@ def offers(
     index, facts = index[order], facts[order]
 
     lacking = np.setdiff1d(index, sites)
-    more = _edges(codes, lacking, thinned, sample.rows["number"], effort.times(1 / 4), wanted.radius)[1]
+    more = edges(lacking, thinned, effort.pairs / 4)[1]
     place = np.empty(len(codes), np.int64)
     place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
     graph = graph.joined(more).only(place[index])
@@ -107,17 +111,6 @@ def offers(
         np.maximum(demand.loss[graph.row] - graph.loss, 0) * (thinned.weight * np.float32(scale))[graph.row]
     )
     return Offers(index, facts, graph.end - graph.begin, sample.rows["number"][graph.row], gains)
-
-
-def _edges(
-    codes: Codes, sites: np.ndarray, demand: Demand, numbers: np.ndarray, effort: Effort, radius: float
-) -> tuple[Demand, Graph]:
-    """Those below the rows' losses. If there are too many, the rows are thinned alike in every region."""
-    near, times = Search.of(demand.codes, codes[sites], effort.pairs, effort.threads, radius), np.uint64(1)
-    while (graph := Graph.of(codes, sites, demand, demand.limit, _MOST_EDGES, near, is_sharp=True)) is None:
-        times *= np.uint64(2)
-        demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, 2 * demand.weight, 0))
-    return demand, graph
 
 
 def _facts(offers: Codes, home: Demand, threads: int) -> np.ndarray:

@@ -77,7 +77,8 @@ class Sizes:
         most = k + bisect.bisect(range(k + 1, int(self.shares.max()) + 1), self.room, key=self.sent)
         wanted = max(min(leaves, many) * k, few * k, TUNING.least_candidates)
         picks, rows, judges = (-(-count // leaves) for count in (wanted, self.rows, TUNING.judge_rows))
-        return LeafBudget(leaves, min(picks, most), rows, judges)
+        depth = TUNING.ceiling_depth[min(self.rows, self.total) > TUNING.small_rows]
+        return LeafBudget(leaves, min(picks, most), rows, judges, depth)
 
     def buckets(self, budget: LeafBudget) -> int:
         """What a leaf sorts its picks into. Zero if the root will surely take every row itself."""

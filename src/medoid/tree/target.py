@@ -11,7 +11,7 @@ from medoid.greedy.cells import near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned, greedy, is_small, sample_urn
-from medoid.greedy.shortlist import hubs
+from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
 from medoid.kernels.codes import Space, spread, total
@@ -94,7 +94,7 @@ def leaf_picks(
     if evidence.is_safe or not opening.left:
         return picks
     effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
-    found = hubs(codes, demand, finalist[:0], evidence.hub * opening.left, evidence.radius, effort)
+    found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
     return np.union1d(picks, found[: max(count, 2 * problem.k)])
 
 

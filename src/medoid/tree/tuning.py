@@ -38,8 +38,9 @@ class Tuning:
     """Held out, to learn what a set is worth within some 0.02."""
     evidence: int = 5
     """Rows of a leaf's own that a hub must have, or the leaf sends every candidate."""
-    ceiling_depth: float = 2
-    """About so many of the final picks lie below a sampled row's ceiling."""
+    ceiling_depth: tuple[float, float] = (3.5, 2)
+    """About so many of the final picks lie below a sampled row's ceiling: up to `small_rows`, and past them,
+    where the root has no time for more edges."""
 
     # Mergers and the root.
     merger_picks: int = 48_000

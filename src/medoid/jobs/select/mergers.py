@@ -42,14 +42,13 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, received = problem_of(job, inputs), joined(inputs.pulled[: self.pulls])
         candidates = wire.candidates_in(received, job.schema)
-        frame = frame_of(job, inputs)
-        sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
+        sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim, in_order=True)
         check_intake(self.intake, len(candidates), len(sample))
         # A row comes once for each of the merger's regions that it visits, and first for its own.
         is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
         is_judge = sample.rows["role"] == Role.JUDGE
         demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge & self.is_home)
-        offers = merge.offers(problem, candidates, wire.twins_in(received), demand, self.wanted, frame)
+        offers = merge.offers(problem, candidates, wire.twins_in(received), demand, self.wanted)
 
         table = candidates[offers.index].to_table()
         table = table.append_column("facts", wire.blobs(offers.facts, np.ones(len(table), np.int64)))
