@@ -57,15 +57,14 @@ class Trial {
  public:
   static constexpr int64_t kPoints = 96, kPicks = 1024;
 
-  Rows widths;                  // rising; none if the full screen alone is better
-  std::vector<double> longest;  // reach that suits each width, for a usual point, in steps
-  double length;                // that most points stay within on the narrowest, in steps
+  Rows widths;           // rising; none if the full screen alone is better
+  double longest_reach;  // that the widest serves, in steps
+  double length;         // that most points stay within on the narrowest, in steps
 
   // Widths are multiples of `unit`, and less than `full`. The pass has so many `points` and `picks` ahead.
   Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
         double points, double picks, int threads) {
-    // Reaches within which misses cost less than one more rung, and less than the full screen.
-    std::vector<std::vector<double>> costs(kPoints), before_next(rungs), before_full(rungs);
+    std::vector<std::vector<double>> costs(kPoints), limits(rungs);
     std::vector<double> best, lengths;
     for (int64_t i = 0; i < kPoints; i++) {
       std::vector<double> squares(kPicks);
@@ -76,8 +75,7 @@ class Trial {
           hits += squares[j] < reaches[i] * reaches[i];
         }
         costs[i].push_back(width + hit_cost(full) * hits / kPicks);
-        before_next[rung].push_back(std::sqrt(quantile(squares, unit / hit_cost(full))));
-        before_full[rung].push_back(std::sqrt(quantile(squares, (full - width) / hit_cost(full))));
+        limits[rung].push_back(std::sqrt(quantile(squares, (full - width) / hit_cost(full))));
       }
       best.push_back(std::min_element(costs[i].begin(), costs[i].end()) - costs[i].begin());
     }
@@ -93,12 +91,10 @@ class Trial {
       if (cost < least) least = cost, highest = std::min(top + 1, rungs - 1);
     }
     if (highest < 0) return;
-    for (int64_t rung = lowest; rung <= highest; rung++) {
-      widths.push_back((rung + 1) * unit);
-      longest.push_back(rung < highest ? quantile(before_next[rung], 0.5) : quantile(before_full[rung], 0.75));
-    }
+    for (int64_t rung = lowest; rung <= highest; rung++) widths.push_back((rung + 1) * unit);
     for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
     length = quantile(lengths, 0.9);
+    longest_reach = quantile(limits[highest], 0.75);
   }
 
   // For each pair: projecting, and moving rows between rungs, during which other threads wait.
@@ -118,7 +114,7 @@ class Sketch {
                                                const Source<Stored>& picks, int64_t first, int threads,
                                                MakeJudge make_judge) {
     const int64_t last = picks.gridded.count(), ahead = last - first, full = points.gridded.width;
-    const int64_t unit = std::max<int64_t>(full / 192, 1) * 8, rungs = columns.shape(1) / unit;
+    const int64_t unit = std::max<int64_t>(full / 128, 1) * 8, rungs = columns.shape(1) / unit;
     if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
     if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
@@ -141,13 +137,13 @@ class Sketch {
     const float coarser = std::max(step_for(trial.length, trial.widths[0]), 0.1);
     return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, threads),
                                     picks.gridded, picks.ladder(axes, later, trial.widths, coarser, threads), unit,
-                                    trial.longest);
+                                    trial.longest_reach);
   }
 
   Sketch(const Codes& points, std::vector<Codes> point_rungs, const Codes& picks, std::vector<Codes> pick_rungs,
-         int64_t unit, const std::vector<double>& longest)
+         int64_t unit, double longest_reach)
       : points_(points), picks_(picks), point_rungs_(std::move(point_rungs)), pick_rungs_(std::move(pick_rungs)),
-        unit_(unit), longest_(longest),
+        unit_(unit), longest_reach_(longest_reach),
         states_(points.count(), {INT32_MAX, 0, int32_t(point_rungs_.size())}) {
     for (const Codes::Size& size : picks.sizes) pick_error_ = std::max(pick_error_, size.error);
   }
@@ -166,11 +162,8 @@ class Sketch {
         State& state = states_[place];
         const int32_t limit = limit_for(place, judge.reach(place));
         if (limit < 0) continue;
-        if (limit < state.limit) {
-          // A point that has come nearer descends as a usual one would. One that failed may try the widest again.
-          const int32_t usual = usual_rung(limit), retries = state.rung == rungs && usual < rungs;
-          state.rung = std::max(state.rung - std::max(usual_rung(state.limit) - usual, retries), 0);
-        }
+        // A point that has come nearer tries the widest rung, perhaps again.
+        if (state.rung == rungs && limit < state.limit && limit < longest_reach_ * longest_reach_) state.rung--;
         state.limit = limit;
         state.misses = 0;
         on_rung[state.rung].push_back(place);
@@ -206,11 +199,6 @@ class Sketch {
     Rows some(count);
     for (int64_t i = 0; i < count; i++) some[i] = rows[i * rows.size() / count];
     return some;
-  }
-
-  int32_t usual_rung(int32_t limit) const {
-    return std::find_if(longest_.begin(), longest_.end(), [&](double reach) { return limit < reach * reach; }) -
-           longest_.begin();
   }
 
   MEDOID_INLINE int32_t limit_for(int32_t place, double reach) const {
@@ -273,8 +261,7 @@ class Sketch {
   const Codes &points_, &picks_;
   const std::vector<Codes> point_rungs_, pick_rungs_;
   const int64_t unit_;
-  const std::vector<double> longest_;
-  const double per_step_ = 1 / points_.step;
+  const double longest_reach_, per_step_ = 1 / points_.step;
   float pick_error_ = 0;
   std::vector<State> states_;
 };
