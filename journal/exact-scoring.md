@@ -96,7 +96,7 @@ cycle, and one that passes in vain about 60 cycles, where we had guessed 20. Wha
 
 ### Cheaper products
 
-`experiments/screen_loops.cpp` times two loops that we left out. Neither was built into the pass.
+`experiments/screen_loops.cpp` times two loops that we left out at first. The second was built later: see [AVX2](#avx2).
 
 | seconds for 1e10 pairs, the loop alone | now | other |
 |---|---|---|
@@ -107,6 +107,43 @@ cycle, and one that passes in vain about 60 cycles, where we had guessed 20. Wha
 Winograd's trades a multiply for two adds, on ports that AMD leaves idle and Intel does not have. It needs 7-bit codes, whose
 error we estimate would take back half of the gain in wider rungs. Wrapping sums need a term for every 32 dimensions, and would
 save under a tenth of the pass.
+
+### A cheaper miss, which did not pay
+
+A simulation promised a quarter fewer dimensions if a pair that passes a narrow screen were tried on some 128 more axes before the
+full codes. Commit d735561 builds that, and also lets a point descend as its reach shrinks, where it had taken a stage for each
+rung. Both are out again.
+
+The counts came true: 115 dimensions a pair on token embeddings, and 200 on the corpus. A second look cost 11 to 17 ns and a full one
+50 to 70. But there were 40 to 70 million looks, the projection grew wider, and the tiles were only two thirds of the pass to
+begin with. On the tokens they fell from 10.2 to 7.7 s, and the work on hits rose from 1.6 to 2.9.
+
+| time with the change / without, 200,000 x 50,000 | sentences, 384 | tokens, 768 | long tail, 768 | corpus, 768 |
+|---|---|---|---|---|
+| second look, VNNI (medians of three in turn) | 0.97 | 0.96 | 1.03 | 0.98 |
+| the same, AVX2 | 1.02 | 1.01 | 0.98 | 1.02 |
+| descent by reach, with rungs of 32 axes for 48, VNNI (three on a shared core) | 1.02 | 0.99 | 0.98 | 0.98 |
+| the same, AVX2 (one run) | 1.02 | 1.00 | 0.99 | 1.00 |
+| **projecting in 16 bits**, VNNI (three on a shared core) | 0.99 | 0.97 | 1.01 | 0.98 |
+
+Three per cent at best did not earn 70 lines. The projection stays: it halves its own time (1.9 to 1.0 s on the corpus), and its
+proven error is smaller than float32's for long vectors. Eight bits would halve it again, but we estimate that their error would
+cost as much in wider rungs.
+
+Runs in turn on this busy machine differ by up to a third, and our first profiles, taken minutes apart, showed gains that were
+only its load. Versions that run at the same time on one core meet the same noise, and their ratio repeats within 1%.
+
+| also tried, one to three runs each | result |
+|---|---|
+| prefetching the codes for either look | the time moves into the prefetch |
+| a lower first rung, other thresholds, looks of 48 or 150 more axes, a finer step | counted cost from 4% less to 7% more |
+| narrow screens from pick 256, not 1,024 | counted cost 2 to 3% less, before a wider projection |
+| a compare with the bars, in place of adding them and packing signs | 1.01 at 64 dimensions, 0.99 at 768 |
+| 100 or 1,000 picks: encoding and screening the rows in slices that fit the cache | 1.00 to 1.05 |
+| the same: prefetching the rows to encode | 1.00 |
+
+Every partition finds the axes and projects the picks for itself. That is about 0.4 s of 11 at 768 dimensions, so we did not
+build a way to share them.
 
 ## Around the pass
 
@@ -142,3 +179,22 @@ The first AVX2 loop widened codes to 16 bits, because the byte multiply saturate
 7-bit codes, four products fit in 16 bits, so eight dimensions take five instructions instead of eight. The rounding error
 doubles and more pairs reach float64, yet against 50,000 picks 40,000 x 64 went from 2.06 to 1.38 s, and 4,000 x 768 from 2.67
 to 1.77.
+
+That loop still spent a third of its multiplies on widening the sums. Now they stay in 16 bits for 128 dimensions, and eight
+dimensions take four instructions. We had thought that this needs a term for every 32 dimensions against overflow. It needs no
+guard at all: started from both sides' squares, a sum is half a squared distance, so it is never negative and wrapping can only
+lower it. The halves must be rounded up, or a copy's sum is -1 and wraps to the top; a test fails if they are not. The first build
+was slower than the old loop, because GCC kept the sums in memory when intrinsics read them as two types.
+
+| AVX2, 200,000 x 50,000, CPU seconds, medians of three in turn | before | 36e6191 |
+|---|---|---|
+| benchmark corpus, 64 | 4.6 | 3.9 |
+| long tail, 64 | 3.8 | 3.3 |
+| sentence embeddings, 384 | 16.6 | 13.4 |
+| token embeddings, 768 | 22.0 | 16.8 |
+| long tail, 768 | 21.0 | 15.6 |
+| benchmark corpus, 768 | 32.9 | 25.0 |
+
+That is a Zen 4 made to use AVX2, and includes the 16-bit projection. Near copies, uncentred rows and rows without clusters took 0.80
+to 0.91 of their time, and 1,000 picks 0.82 to 0.90. On a Zen 3, which has nothing better, with fresh data and the second look still in, the
+corpus took 0.80 and a long tail 0.74 at 768 dimensions; at 64 they took 0.96 and 1.02, within the noise. No Intel CPU was tried.
