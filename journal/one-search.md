@@ -103,13 +103,16 @@ The main job, estimated on a million rows, where 0.1.0's exact value is 140,930,
 ## Long vectors
 
 The trials had suggested one narrow space for the whole tree, with a second run of all leaves if any needed full width. We narrowed only what is rough
-anyway: a leaf's greedy, the routing and a merger's shortlist. Each task decides alone, nothing on the wire changes, and offers are measured at full width.
+anyway: a leaf's greedy, the routing and, at first, a merger's shortlist. Each task decides alone, nothing on the wire changes, and offers are measured at full width.
 
 | allowed regret | corpus, 768: gain, leaves' and mergers' CPU s | sentences, 384 |
 |---|---|---|
 | none | 0.1040, 44, 128 | 0.0500, 14, 93 |
-| **0.1** | 0.1033, 24, 118 | 0.0500, 12, 99 |
+| 0.1 | 0.1033, 24, 118 | 0.0500, 12, 99 |
 | 0.25 | 0.1032, 23, 85 | 0.0499, 11, 83 |
+
+**Wrong guess:** that two data sets settled it. On the panel, 0.1 cost 0.05 on wide blobs with given points, and 0.023 on a long tail of 384 dimensions.
+So mergers no longer narrow, which had saved them under a tenth, and leaves allow 0.05.
 
 The mergers' last graph is now most of the search at 768 dimensions, and the next thing to make cheaper.
 
@@ -121,6 +124,15 @@ The mergers' last graph is now most of the search at 768 dimensions, and the nex
 | A target's leaf took 5,500 anchors as picked, and sent 500 | No anchors. The stand-ins are k real candidates, which the root receives |
 | Made-up spokes took their spread from the gap between two domains | Each takes it from its hub's neighbours. The margin suits those that leave their region, so an easy majority cannot hide the rest |
 | Given points made every job look unsafe | Their value counts. The search for hubs is now one more list of candidates, where it was a second search |
+
+A search over 280 drawn instances, on a seed we had not used, then found three more, all under a narrow `rbf`. They gave 0.17, 0.40 and 0.44, and now give 1.0.
+
+| hole | cure |
+|---|---|
+| Under `rbf` every pair scores something, so faint edges filled a merger's room and it thinned the hubs' rows | The search for hubs lists only edges within the hubs' radius |
+| The trial for a row's bits looked at its nearest pick, which was far, so coarse codes passed. At a hub's distance they blurred the score | The trial is made at that radius |
+
+A quarter of the leaves' budget, where they search for hubs under `coverage`, was tried and taken back.
 
 Under a threshold, version 2 searched leniently in int8, sampled its own doubts, and searched again in float32. Now the few edges near the threshold are measured again.
 
