@@ -60,7 +60,7 @@ def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int) -> tuple[C
         each[spread(np.arange(len(each)), most)]
         for each, most in ((rows, _TRIAL_ROWS), (sites, _TRIAL_SITES))
     )
-    if not len(axes) or len(sites) < _TRIAL_ROWS or rows.values.dtype != np.int8:
+    if not (len(axes) and len(rows)) or len(sites) < _TRIAL_ROWS or rows.values.dtype != np.int8:
         return axes[:0], 1.0
     true = search.distances(rows, sites, threads)
     is_same = true == 0
