@@ -27,17 +27,17 @@ class Urn:
         return size, size.cumsum()
 
     def draw(self, count: int, salt: int = 0) -> tuple[np.ndarray, np.ndarray]:
-        """About `count` rows, in order, and how many rows each stands for."""
+        """At most `count` rows, and seldom far fewer, in order; and how many each stands for."""
         if self.count <= count:
             return np.flatnonzero(self.importance > 0), np.ones(self.count)
         size, ends = self._sizes
-        gap = int(ends[-1]) // count
+        gap = -(-int(ends[-1]) // count)
         if gap <= _LARGEST:
             # A row as large as the gap is certain, and leaves more draws for the rest.
             for _ in range(8):
                 certain = size[size >= gap]
-                narrower = max(1, int(ends[-1] - certain.sum()) // max(1, count - len(certain)))
-                if narrower > 0.97 * gap:
+                narrower = -(int(certain.sum() - ends[-1]) // max(1, count - len(certain)))
+                if len(certain) >= count or narrower > 0.97 * gap:
                     break
                 gap = narrower
             size = np.minimum(size, gap)
