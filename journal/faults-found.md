@@ -269,6 +269,8 @@ They came from reading the source and aiming. 405 more random faults had broken 
 | A look-ahead in lazy greedy read what another thread wrote | It ran past its own chunk | The same. It only steered a prefetch | No sanitizer was ever run |
 | A changed salt changed 36 of 50 picks under quotas, unnoticed | No golden answer had a quota, a target, a least gain or `auto` | A route with no recorded answer | The cases were written before those routes |
 | Long tails of topics lost up to three quarters of their gain | See [one-search.md](one-search.md) | A number tuned on one data set | The suite had no large k on millions of rows |
+| (never released) A job on long vectors raised `ValueError` if a leaf had no row with weight | The trial for narrow axes took the maximum of no distances | An empty input | The tests of empty leaves had 64 dimensions, which are never narrowed. Drawn traps found it |
+| (never released) A merger never ended, on 30 distinct vectors with given points | Importances nine orders apart made a draw's gap 1 or 2, rounded down. A draw of 249 gave 323, so a loop that shrank its sample did not | A loop whose end rested on "about" | Found by some 600 drawn requests on degenerate data. A draw now has at most the rows asked for |
 
 The swaps now take edges in any order, and the loops over graphs and probes check their input. `tests/tree/test_threads.py` compares every task's
 bytes on every route, on data that makes the leaves decide differently, and `make sanitize` runs it under the sanitizers.

@@ -29,7 +29,7 @@ We found four causes. The first was known.
 | The same with the guess off (9187663) | about 0.92 on the two known cases | landed first, as a stopgap |
 | An unbiased graph: each row's loss in bands, the higher ones on ever fewer rows | not built | Half of a leaf's picks would be decided by a band with eight edges a candidate. Ignoring the bands is *better* on smooth data, as it looks ahead |
 | A fixed number of nearest candidates for each row, in place of ceilings | not built | Selecting them costs about 50 ns an edge against 6, and a clump of near copies would hide a hub |
-| **Ceilings, and a check of the rows left far above them** | see docs/quality.md | chosen |
+| **Ceilings, and a check of the rows left far above them** | 0.83, a job on which version 2 is no better; then 0.96 | chosen: 4 routes, about 4,200 lines |
 
 The check is one function. A root with the demand applies it to the rows that no pick reached. A merger applies it to its region's rows, and adds
 what each offer gains above the ceilings to its worth, which is what cuts the pool. The root of edges has no rows, so each offer stands for those around it.
@@ -71,7 +71,7 @@ Swaps under ceilings are dangerous. On near copies, two passes gave 0.89 and fiv
 promised the rest. So the check also follows the swaps.
 
 Version 2's census, for `coverage` on data so even that only luck tells candidates apart, is gone. On 16 uniform dimensions that costs 0.28 of its gain, for
-a tenth of the time. The panel has no such job, and real embeddings showed no loss.
+a tenth of the time. A later check with k = 10 on 60,000 such rows gave 0.79 to 0.93, and no loss on 12,000 or 200,000. The panel has no such job, and real embeddings showed no loss.
 
 ## The tree
 
@@ -99,7 +99,7 @@ The main job, estimated on a million rows, where 0.1.0's exact value is 140,930,
 | 9, 3, 3,000, 2.4 k | 140,854,053 | 6.8 | 46M |
 | 11, 2, 12,000, 3 k, and a frame fitted to twice the rows | 141,023,066 | 7.5 | 44M |
 | the same with 24,000 and 2.4 k | 141,013,174 | 7.5 | 36M |
-
+| **11, 2, 10,000, 3.5 k** | 141,015,997 | 7.5 | 49M |
 ## Long vectors
 
 The trials had suggested one narrow space for the whole tree, with a second run of all leaves if any needed full width. We narrowed only what is rough
@@ -143,4 +143,4 @@ same memory, stars of three gave 0.39 with thinning and 0.72 with fewer visits.
 
 - No task streams its input. So a search for tiny stars among many millions of rows still needs more than 3 GB, and is refused past 16 GiB.
 - A leaf scores given points before scoring does so again. Passing the first pass on would halve that.
-- k = 10 on wide blobs reaches 0.81 of 0.1.0, as version 2 did. What a pick gains there is the luck of all 400,000 rows, and the leaves have dropped five candidates in six.
+- k = 10 on wide blobs reaches 0.83 of 0.1.0, as version 2 did. What a pick gains there is the luck of all 400,000 rows, and the leaves have dropped five candidates in six.
