@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from medoid.catalog import coordinators, etcd, records
 from medoid.catalog.jobs import JobCatalog
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
 
@@ -32,22 +32,39 @@ def in_catalog(cluster, step):
     return asyncio.run(run())
 
 
+def leave_running(cluster, result, job, algorithm):
+    async def accept(store):
+        catalog = JobCatalog(store)
+        done = await catalog.get(result.job)
+        info = replace(done.info, job=job, state="running")
+        digest = f"earlier {job}"
+        await catalog.create(replace(done, info=info, algorithm=algorithm, digest=digest), [], [])
+
+    in_catalog(cluster, accept)
+    return cluster.client().job(job)
+
+
+@pytest.mark.parametrize(("objective", "name"), [("rbf", "gamma"), ("coverage", "threshold")])
+def test_a_number_that_may_be_the_earlier_release_s_auto_is_not_adopted(cluster, objective, name):
+    points = cluster.client().create_collection(objective, dim=4)
+    points.insert(range(300), VECTORS)
+    default, named = (
+        points.select(5, objective=objective),
+        points.select(5, objective=objective, **{name: 0.7}),
+    )
+    assert leave_running(cluster, default, f"default-{name}", 2).wait().ids == default.ids
+    with pytest.raises(Unavailable, match="submit it again"):
+        leave_running(cluster, named, f"named-{name}", 2).wait()
+
+
 def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     points = cluster.client().create_collection("adopted", dim=4)
     points.insert(range(300), VECTORS)
     expected = points.select(5)
-
-    async def accept(store):
-        catalog = JobCatalog(store)
-        done = await catalog.get(expected.job)
-        info = replace(done.info, job="from-before", state="running")
-        await catalog.create(replace(done, info=info, algorithm=1, digest="of algorithm 1"), [], [])
-
-    in_catalog(cluster, accept)
-    result = cluster.client().job("from-before").wait()
+    result = leave_running(cluster, expected, "from-before", 1).wait()
     assert (result.algorithm, result.ids) == (ALGORITHM_VERSION, expected.ids)
     # Or a coordinator of that release would give this result for its own.
-    assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("of algorithm 1"))
+    assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier from-before"))
 
 
 def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):

@@ -61,6 +61,13 @@ def _under_this_algorithm(record: JobRecord) -> JobRecord:
     return msgspec.structs.replace(record, algorithm=ALGORITHM_VERSION, digest=digest)
 
 
+def _refuse_a_mix(accepted: JobRecord) -> None:
+    """Version 2 recorded its own number in place of `auto`, and that cannot be told from a user's."""
+    request = accepted.info.request
+    if accepted.algorithm == 2 and (request.gamma, request.threshold) != (None, None):
+        raise Unavailable("the job's coordinator was upgraded before it had finished: submit it again")
+
+
 class Run:
     def __init__(
         self,
@@ -79,7 +86,7 @@ class Run:
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._execution: Execution | None = None
         self._obstacle: str | None = None
-        self.task = asyncio.create_task(self._run())
+        self.task = asyncio.create_task(self._run(record))
 
     @property
     def info(self) -> JobInfo:
@@ -103,11 +110,12 @@ class Run:
             self._execution.keep_outputs = True
         self.task.cancel()
 
-    async def _run(self) -> None:
+    async def _run(self, accepted: JobRecord) -> None:
         record = self._record
         error: Error | None = None
         limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
         try:
+            _refuse_a_mix(accepted)
             async with asyncio.timeout(limit):
                 result = encode_table(await self._patiently(self._compute))
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
