@@ -320,7 +320,7 @@ A second reader, who had not written that code, then found these.
 | The worst represented points were missing under quotas | points of groups with no pick took the places, and were dropped later | a sentence beyond what was measured | every group had a pick |
 | "The first 248 picks already match 1,000 random points" | true of the value only | the same | no test read the page's claims |
 | Labels with gaps were refused | pandas writes them as floats | a file as users save it | the tests built Arrow integers |
-| (never released) In an upgrade, a job had 0.2.0's number for `auto` and the new algorithm's picks, so one request had two answers under one version | 0.2.0 records the number alone. We weighed a note in the changelog, and rebuilding the submission to match its digest, which fails for lists and repeated filters. Such a job is now failed as unavailable, and so is one with a user's number | mixed releases | the release check found it |
+| (never released) In an upgrade, a job had 0.2.0's number for `auto` and the new algorithm's picks, so one request had two answers under one version | 0.2.0 records the number alone. We weighed a note in the changelog, and rebuilding the submission to match its digest, which fails for lists and repeated filters. Such a job is now failed as unavailable, and so is one with a user's number. **Open:** the rolling check now fails on those refusals (2 of 395 jobs), since it asks for service throughout. Next: leave such a job to an old coordinator while one lives, and try the digest before refusing | mixed releases | the release check found it |
 | (never released) Coordinators of 0.2.0 refused every job of a new client | it sent the new lists as null | mixed releases | only the release checks mix them; they found it |
 
 ## Versions and guards
