@@ -137,6 +137,17 @@ def test_copies_come_after_all_the_originals(objective, copies):
     assert sorted(original[picks[:10]]) == list(range(10))
 
 
+@pytest.mark.parametrize(
+    "options", [{}, {"objective": "rbf", "gamma": 0.6}, {"objective": "coverage", "threshold": 0.6}]
+)
+@pytest.mark.parametrize("copies", [100, 10_000])
+def test_a_job_s_copies_gain_nothing_though_they_come_in_turn(options, copies):
+    vectors = np.tile(unit(np.random.default_rng(2).standard_normal((10, 64))), (copies, 1))
+    result = medoid.select(vectors, 800, threads=2, **options)
+    assert sorted(each % 10 for each in result.ids[:10]) == list(range(10))
+    assert sum(result.gains) == pytest.approx(len(vectors)) and not any(result.gains[10:])
+
+
 @pytest.fixture(scope="module")
 def medium():
     return clustered(9000)
