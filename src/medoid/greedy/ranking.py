@@ -11,7 +11,6 @@ from medoid.kernels.codes import Codes
 _LENGTHS = (10, 100, 1000, 3000)
 _ROWS_PER_PICK, _LEAST_ROWS = 64, 4096
 _PAIRS = 1 << 25
-_LEAST_ROWS_PER_PICK = 16
 
 
 def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
