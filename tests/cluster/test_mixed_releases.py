@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from medoid.api.jobs import JobInfo
 from medoid.catalog import coordinators, etcd, records
-from medoid.catalog.jobs import JobCatalog
+from medoid.catalog.data import BLOBS
+from medoid.catalog.jobs import JobCatalog, job_blob
 from medoid.errors import Conflict, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
@@ -32,29 +34,57 @@ def in_catalog(cluster, step):
     return asyncio.run(run())
 
 
-def leave_running(cluster, result, job, algorithm):
+def leave_running(cluster, result, job, algorithm, **number):
     async def accept(store):
         catalog = JobCatalog(store)
         done = await catalog.get(result.job)
-        info = replace(done.info, job=job, state="running")
-        digest = f"earlier {job}"
-        await catalog.create(replace(done, info=info, algorithm=algorithm, digest=digest), [], [])
+        info = replace(done.info, job=job, state="running", request=replace(done.info.request, **number))
+        lists = [
+            BLOBS.put(job_blob(info, name), (await BLOBS.get(store, job_blob(done.info, name))).record)
+            for name in done.attachments
+        ]
+        await catalog.create(replace(done, info=info, algorithm=algorithm, digest="earlier"), [], lists)
 
     in_catalog(cluster, accept)
     return cluster.client().job(job)
 
 
+@pytest.fixture(scope="module")
+def days(cluster):
+    points = cluster.client().create_collection("days", dim=4)
+    points.insert(range(300), VECTORS, day=np.arange(300) % 7)
+    points.snapshot("v1")
+    return points
+
+
 @pytest.mark.parametrize(("objective", "name"), [("rbf", "gamma"), ("coverage", "threshold")])
-def test_a_number_that_may_be_the_earlier_release_s_auto_is_not_adopted(cluster, objective, name):
-    points = cluster.client().create_collection(objective, dim=4)
-    points.insert(range(300), VECTORS)
-    default, named = (
-        points.select(5, objective=objective),
-        points.select(5, objective=objective, **{name: 0.7}),
-    )
-    assert leave_running(cluster, default, f"default-{name}", 2).wait().ids == default.ids
+@pytest.mark.parametrize(
+    "body",
+    [
+        {"k": 5},
+        {"k": 5, "snapshot": "v1", "routing": "region", "seed": 3, "timeout": 600, "balance": "day"},
+        {"k": 5, "where": ["day > 0", "day < 6"], "given": [4, 2], "exclude": [], "stratify": None},
+        {"k": 5, "where": "day > 0", "partial": True, "recompute": True, "allow_missing_given": False},
+        {"ids": [9, 1, 30], "exclude": [7]},
+    ],
+)
+def test_an_adopted_job_has_this_release_s_auto_or_its_sender_s_number(cluster, days, body, objective, name):
+    """The earlier release records both as a number."""
+    values = set()
+    for asked in "auto", 0.7:
+        message = body | {"collection": "days", "objective": objective, name: asked}
+        job = cluster.transport().call("POST", "/v1/jobs", JobInfo, message).job
+        expected = cluster.client().job(job).wait()
+        result = leave_running(cluster, expected, f"adopted-{job}", 2, **{name: 0.7}).wait()
+        assert (result.request, result.ids, result.value) == (expected.request, expected.ids, expected.value)
+        values.add(result.value)
+    assert len(values) == 2
+
+
+def test_a_number_whose_origin_cannot_be_told_is_not_adopted(cluster, days):
+    scored = days.score([1, 2], objective="rbf", gamma="auto", seed=5)  # a score's record has no seed
     with pytest.raises(Unavailable, match="submit it again"):
-        leave_running(cluster, named, f"named-{name}", 2).wait()
+        leave_running(cluster, scored, "of-unknown-origin", 2, gamma=0.7).wait()
 
 
 def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
@@ -64,7 +94,7 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     result = leave_running(cluster, expected, "from-before", 1).wait()
     assert (result.algorithm, result.ids) == (ALGORITHM_VERSION, expected.ids)
     # Or a coordinator of that release would give this result for its own.
-    assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier from-before"))
+    assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier"))
 
 
 def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):

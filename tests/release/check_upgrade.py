@@ -11,7 +11,7 @@ import medoid
 from medoid.catalog.data import BATCHES
 from tests.faults.rig import MACHINES, Rig
 from tests.release.earlier import FIRST, LAST
-from tests.release.keepsakes import Keepsakes
+from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
 
@@ -100,6 +100,23 @@ def check_an_old_coordinator_adopts(rig, new_url, old_url):
     rig.wait_healthy()
 
 
+def check_a_new_coordinator_adopts(rig, old, new_url, old_url):
+    """The last release records `auto` as a number, as if its sender had given that."""
+    files = SAMPLE / "january"
+    points = medoid.Points.read(files / "img_emb", metadata=files / "metadata", id_column="key", partitions=3)
+    options = {"objective": "rbf", "given": points.select(20).ids, "where": "label != 'bag'"}
+    expected = {gamma: points.select(2000, gamma=gamma, **options) for gamma in ("auto", 0.5)}
+    images = old.Client(old_url, rig.token, rig.ca_file).collection("images")
+    jobs = {gamma: images.submit(2000, snapshot="january", gamma=gamma, **options).id for gamma in expected}
+    earlier = [seat for seat in rig.seats("coordinator") if seat not in rig.upgraded]
+    rig.kill(earlier)
+    for gamma, job in jobs.items():
+        result, ours = medoid.Client(new_url, rig.token, rig.ca_file).job(job).wait(), expected[gamma]
+        assert (result.algorithm, result.request, result.ids) == (ours.algorithm, ours.request, ours.ids)
+    rig.start(earlier)
+    rig.wait_healthy()
+
+
 def whole_machines(rig):
     return [rig.seats(machine=machine) for machine in ("m1", "m0", "m2", "m3")]
 
@@ -134,6 +151,7 @@ def test_a_machine_at_a_time(order, old, tmp_path):
                 new_url, _, old_url = rig.urls
                 keepsakes.check_while_mixed(new_url, old_url)
                 check_an_old_coordinator_adopts(rig, new_url, old_url)
+                check_a_new_coordinator_adopts(rig, old, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
         end(load, keepsakes, lose_catalog, single_faults=True)

@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 from tests.release.earlier import ROOT
 from tests.support.cluster import MEDOID, eventually
 
-_SAMPLE = ROOT / "docs/sample"
-_REQUEST = ["--where", "label != 'bag'", "--exclude", _SAMPLE / "evaluation.txt"]
+SAMPLE = ROOT / "docs/sample"
+_REQUEST = ["--where", "label != 'bag'", "--exclude", SAMPLE / "evaluation.txt"]
 _PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
 
 
@@ -58,9 +58,9 @@ class Keepsakes:
 
     def _import(self, month):
         files = [
-            _SAMPLE / month / "img_emb",
+            SAMPLE / month / "img_emb",
             "--metadata",
-            _SAMPLE / month / "metadata",
+            SAMPLE / month / "metadata",
             "--id-column",
             "key",
         ]

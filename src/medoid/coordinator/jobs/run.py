@@ -18,13 +18,13 @@ from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs import adopting
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REASON, REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
 from medoid.jobs import parameter
-from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
@@ -53,21 +53,6 @@ async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: p
         await catalog.end(msgspec.structs.replace(record, info=info), in_time, unpin + useless + named)
 
 
-def _under_this_algorithm(record: JobRecord) -> JobRecord:
-    """A job that was recorded under another version gets a digest that none of that one's outputs has."""
-    if record.algorithm == ALGORITHM_VERSION:
-        return record
-    digest = digest_of(ALGORITHM_VERSION, record.digest)
-    return msgspec.structs.replace(record, algorithm=ALGORITHM_VERSION, digest=digest)
-
-
-def _refuse_a_mix(accepted: JobRecord) -> None:
-    """Version 2 recorded its own number in place of `auto`, and that cannot be told from a user's."""
-    request = accepted.info.request
-    if accepted.algorithm == 2 and (request.gamma, request.threshold) != (None, None):
-        raise Unavailable("the job's coordinator was upgraded before it had finished: submit it again")
-
-
 class Run:
     def __init__(
         self,
@@ -82,11 +67,12 @@ class Run:
         self._data = data
         self._executor = executor
         self._requests = requests
-        self._record = _under_this_algorithm(record)
+        self._record = adopting.under_this_algorithm(record)
+        self._may_hide_auto = adopting.may_hide_auto(record)
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._execution: Execution | None = None
         self._obstacle: str | None = None
-        self.task = asyncio.create_task(self._run(record))
+        self.task = asyncio.create_task(self._run())
 
     @property
     def info(self) -> JobInfo:
@@ -110,12 +96,11 @@ class Run:
             self._execution.keep_outputs = True
         self.task.cancel()
 
-    async def _run(self, accepted: JobRecord) -> None:
+    async def _run(self) -> None:
         record = self._record
         error: Error | None = None
         limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
         try:
-            _refuse_a_mix(accepted)
             async with asyncio.timeout(limit):
                 result = encode_table(await self._patiently(self._compute))
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
@@ -184,9 +169,13 @@ class Run:
         record, info = self._record, self._record.info
         snapshot = await self._data.snapshots.of_job(record)
         attachments = {name: job_blob(info, name) for name in record.attachments}
+        request = await self._requests.whole(record)
+        if self._may_hide_auto:
+            lists = {name: decode_table(await self._data.blobs.read(at)) for name, at in attachments.items()}
+            request = await asyncio.to_thread(adopting.as_submitted, record, request, lists)
         job = Job(
             kind="select" if info.kind == "select" else "score",
-            request=await self._requests.whole(record),
+            request=request,
             schema=snapshot.schema,
             rows=snapshot.rows,
             attachments=record.attachments,
