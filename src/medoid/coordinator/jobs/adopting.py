@@ -39,7 +39,7 @@ def as_submitted(record: JobRecord, request: Request, lists: dict[str, pa.Table]
     spellings |= {field: [UNSET, None] for field in _LEFT_OUT_OR_NULL if getattr(request, field) is UNSET}
     spellings |= {
         "allow_missing_given": [request.allow_missing_given, False],
-        "where": [where, [where], where[1:-1].split(") and (")] if where else [None, []],
+        "where": [where, *([[where], where[1:-1].split(") and (")] if where else [[]])],
         "given": [None, []],
         "exclude": [None, []],
         "partial": [False, True],
