@@ -1,7 +1,8 @@
 """Files of raw arrays: .npy, .npz, .safetensors, .fvecs, .fbin and their kin."""
 
+import json
 import math
-import tokenize
+import re
 import zipfile
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
@@ -28,9 +29,12 @@ _TENSOR_TYPES = {"F16": "<f2", "BF16": "<u2", "F32": "<f4", "F64": "<f8", "BOOL"
     f"{kind.upper()}{8 * size}": f"<{kind}{size}" for kind in "iu" for size in (1, 2, 4, 8)
 }
 _MAX_HEADER_BYTES = 1 << 24
+# Where a Python literal differs from JSON. Texts come first, so that nothing within one is changed.
+_PYTHON = re.compile(r"""'((?:[^'\\]|\\.)*)'|"((?:[^"\\]|\\.)*)"|True|False|[()L]|,\s*(?=[)\]}])""")
+_AS_JSON = {"True": "true", "False": "false", "(": "[", ")": "]"}
 
 SUFFIXES = {".npy", ".npz", ".safetensors", *_VECS, *_BINS}
-PICKLED = (
+_PICKLED = (
     "a pickled object array, which is never loaded, as it can run code; save it with astype(str) or np.stack"
 )
 
@@ -42,6 +46,12 @@ class _Array(NamedTuple):
     member: str | None = None  # of a zip file
     by_column: bool = False
     bfloat16: bool = False
+
+
+class _Header(msgspec.Struct):
+    descr: Any
+    fortran_order: bool
+    shape: tuple[int, ...]
 
 
 class _Tensor(msgspec.Struct):
@@ -147,7 +157,7 @@ def _is_matrix(array: _Array) -> bool:
 
 
 def _described(array: _Array) -> str:
-    return PICKLED if array.dtype.hasobject else f"{array.dtype} of shape {array.shape}"
+    return _PICKLED if array.dtype.hasobject else f"{array.dtype} of shape {array.shape}"
 
 
 def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:
@@ -176,15 +186,26 @@ def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:
 
 
 def _npy(source: Any, size: int) -> _Array:
-    npy = np.lib.format
-    read_header = npy.read_array_header_1_0 if npy.read_magic(source)[0] == 1 else npy.read_array_header_2_0
+    """NumPy's own reader builds a syntax tree, which Python 3.11 cannot do on two threads (gh-106905)."""
+    length = int.from_bytes(_exactly(source, 2 if np.lib.format.read_magic(source)[0] == 1 else 4), "little")
+    text = str(_exactly(source, min(length, 1 << 14)), "latin-1")
+    text = _PYTHON.sub(lambda m: json.dumps(m[m.lastindex]) if m.lastindex else _AS_JSON.get(m[0], ""), text)
     try:
-        shape, by_column, dtype = read_header(source)
-    except (SyntaxError, TypeError, tokenize.TokenError) as error:
+        header = msgspec.json.decode(text, type=_Header)
+        dtype = np.lib.format.descr_to_dtype(header.descr)
+    except (SyntaxError, TypeError, ValueError) as error:
         raise BadRequest(f"its header is damaged: {error}") from None
-    array = _Array(shape, dtype, source.tell(), by_column=by_column and len(shape) > 1)
+    array = _Array(header.shape, dtype, source.tell(), by_column=header.fortran_order)
     # An object array is a pickle. It is never loaded, and no header says how long it is.
     return array if dtype.hasobject else _sized(array, size)
+
+
+def read_npy(file: File) -> np.ndarray:
+    with file.open() as source:
+        array = _npy(source, source.size())
+        if array.dtype.hasobject:
+            raise BadRequest(f"it holds {_PICKLED}")
+        return np.frombuffer(source.read(), array.dtype).reshape(array.shape)
 
 
 def _safetensors(source: Any, size: int) -> dict[str, _Array]:
@@ -218,13 +239,13 @@ def _read(source: Any, array: _Array, start: int, count: int) -> np.ndarray:
     width = math.prod(array.shape[1:])
     # Runs of values that lie together, as (first, how many).
     runs = [(start * width, count * width)]
-    if array.by_column:
+    if by_column := array.by_column and width > 1:
         runs = [(column * array.shape[0] + start, count) for column in range(width)]
     blocks = []
     for first, length in runs:
         source.seek(array.start + first * array.dtype.itemsize)
         blocks.append(np.frombuffer(_exactly(source, length * array.dtype.itemsize), array.dtype))
-    block = (np.stack(blocks, axis=1) if array.by_column else blocks[0]).reshape(count, *array.shape[1:])
+    block = (np.stack(blocks, axis=1) if by_column else blocks[0]).reshape(count, *array.shape[1:])
     return (block.astype(np.uint32) << 16).view(np.float32) if array.bfloat16 else block
 
 

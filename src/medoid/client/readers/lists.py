@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.client.readers import cells
-from medoid.client.readers.arrays import PICKLED, as_column
+from medoid.client.readers.arrays import as_column, read_npy
 from medoid.client.readers.datacomp import SUBSET, from_subset
 from medoid.client.readers.files import File
 from medoid.client.readers.reader import Reader
@@ -72,10 +72,7 @@ def read_list(file: File) -> pa.Array:
     if file.suffix != ".npy":
         with file.text() as text:
             return lines_of(text)
-    if b"'|O'" in file.head[:128]:
-        raise BadRequest(f"it holds {PICKLED}")
-    with file.open() as source:
-        values = np.lib.format.read_array(source, allow_pickle=False)
+    values = read_npy(file)
     if values.dtype == SUBSET:
         return from_subset(values)
     if values.size != len(np.atleast_1d(values)):
