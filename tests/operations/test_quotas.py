@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 
 from medoid.catalog.usage import LEDGER
+from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.errors import TooLarge
+from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
 
 DIM = 8
@@ -148,11 +150,13 @@ def test_a_team_that_fills_the_catalog_is_refused_alone(small, greed):
         while True:
             spare.append(client.create_collection(f"c{secrets.token_hex(8)}", DIM))
     if greed is dropped_collections:
+        eventually(lambda: held(small, points.info.owner, "catalog") >= (len(spare) + 1) * 2**18)
         spare.pop().drop()
         eventually(lambda: held(small, points.info.owner, "catalog") < (len(spare) + 2) * 2**18)
     assert "in the catalog" in until_refused(greed, client, points, 3_000)
     others_can_work(small)
     assert sum(record_sizes(small).values()) < CATALOG_ROOM
+    eventually(lambda: held(small, points.info.owner, "catalog") >= 2**19)
     for each in [points, *spare]:
         each.drop()
     eventually(lambda: held(small, points.info.owner, "catalog") < 2**19, what="the drops to be counted")
@@ -204,3 +208,14 @@ def test_a_disk_that_nodes_share_counts_once(cluster):
 
     counted = eventually(lambda: asyncio.run(free_disk()))
     assert counted == pytest.approx(shutil.disk_usage(cluster.dir).free, rel=0.5, abs=2 << 30)
+
+
+async def test_what_is_both_let_in_and_counted_shows_once(cluster):
+    async with coordinator(cluster) as data:
+        await data.quota.reserve("twice", catalog=COLLECTION_BYTES)
+        team_client(cluster, team="twice").create_collection("twice", DIM)
+        while not (count := await LEDGER.get(data.context.etcd, "")) or "twice" not in str(count.record):
+            await asyncio.sleep(0.1)
+        await data.quota.refresh()
+        shown = [each.value for each in data.quota.gauges() if each.labels["team"] == "twice"]
+        assert shown == [COLLECTION_BYTES]

@@ -105,7 +105,8 @@ class Quota:
             await self._exchange(_Sizes())
 
     def gauges(self) -> Iterator[Gauge]:
-        for (kind, team), size in self._held.items():
+        """The steward's count alone: what was let in just before it is in both for a moment."""
+        for (kind, team), size in self._counted.items():
             yield Gauge("team_bytes", size, {"team": team, "kind": kind})
 
     def notes(self) -> Iterator[str]:
@@ -165,7 +166,8 @@ class Quota:
 
     def _add_up(self, ledger: Ledger, of_others: Sequence[Held]) -> None:
         uncounted = sum([*self._uncounted.values(), *map(_sizes, of_others)], self._fresh.copy())
-        self._held = uncounted + _sizes(ledger.held)
+        self._counted = _sizes(ledger.held)
+        self._held = uncounted + self._counted
 
         def total(sizes: _Sizes, space: str) -> float:
             return sum(
