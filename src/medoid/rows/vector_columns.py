@@ -109,7 +109,8 @@ class VectorColumns:
         wrong: dict[int, str] = {}
         if len(parts) > 1:
             if pa.large_string() not in (types := {part.type for part in parts}):
-                parts = [part.cast(pa.float64(), safe=False) for part in parts] if len(types) > 1 else parts
+                if len(types) > 1 or pa.types.is_decimal(parts[0].type):  # NumPy would get Python's objects
+                    parts = [part.cast(pa.float64(), safe=False) for part in parts]
                 values = pa.concat_arrays(parts).to_numpy(zero_copy_only=False)
             else:
                 texts = pa.concat_arrays([part.cast(pa.large_string()) for part in parts])

@@ -29,6 +29,13 @@ def test_sparks_timestamps_keep_their_years():
     assert open_source("a.parquet", ReadOptions()).read_all()[0]["until"].to_pylist() == times
 
 
+def test_numbered_columns_of_decimals_are_vectors():
+    columns = {f"e{n}": pa.array([n + 0.5, -n - 0.25]).cast(pa.decimal128(38, 9)) for n in range(3)}
+    pq.write_table(pa.table({"id": IDS[:2], **columns}), "a.parquet")
+    rows = open_source("a.parquet", ReadOptions()).read_all()[0]
+    assert rows["$vector"].to_pylist() == [[0.5, 1.5, 2.5], [-0.25, -1.25, -2.25]]
+
+
 class Bucket(MemoryFileSystem):
     """Like s3fs and gcsfs, it keeps listings for as long as the process lives."""
 
