@@ -51,12 +51,13 @@ oldest-etcd: setup
 	MEDOID_ETCD=$(CURDIR)/.tools/etcd-$$version/etcd .venv/bin/pytest -q tests/catalog/test_etcd.py tests/catalog/test_mirror.py
 
 # The native loops under ThreadSanitizer, and under AddressSanitizer with UBSan.
-SANITIZED ?= tests/kernels tests/golden/test_subsets.py $(wildcard tests/tree/test_threads.py)
+# Together these take every route, and run every parallel loop on several threads.
+SANITIZED ?= tests/kernels tests/greedy/test_graph.py tests/golden/test_subsets.py tests/golden/test_curated.py tests/tree/test_threads.py
 sanitize: sanitize-thread sanitize-address
 # That one case has 4.5M rows, and was not done after a quarter of an hour.
 sanitize-thread: LEFT_OUT = -k 'not core-sets-and-edges'
 sanitize-%: .venv/bin/uv
-	sh scripts/sanitized.sh $* -m pytest -q --capture=sys --timeout=0 $(LEFT_OUT) $(SANITIZED)
+	sh scripts/sanitized.sh $* -m pytest -q -n $$(( ($$(nproc) + 1) / 2 )) --capture=sys --timeout=0 $(LEFT_OUT) $(SANITIZED)
 
 # Upgrades from earlier releases, the last one's examples, and installs from a fresh clone of HEAD.
 release-checks: setup

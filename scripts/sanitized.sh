@@ -21,9 +21,10 @@ uv=$root/.venv/bin/uv
     -C build-dir="$folder/cmake" -C cmake.build-type=RelWithDebInfo -C install.strip=false \
     -C cmake.define.CMAKE_CXX_FLAGS="-fsanitize=$checks -fno-sanitize-recover=all -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS"
 
+# A report ends its process at once, since pytest does not look at how a worker exits.
 # Python's and Arrow's own allocators would hide where a buffer ends, and BLAS's threads are not instrumented.
 export PYTHONMALLOC=malloc ARROW_DEFAULT_MEMORY_POOL=system OPENBLAS_NUM_THREADS=1
-export TSAN_OPTIONS="ignore_noninstrumented_modules=1 ${TSAN_OPTIONS:-}"
+export TSAN_OPTIONS="halt_on_error=1 ignore_noninstrumented_modules=1 ${TSAN_OPTIONS:-}"
 export ASAN_OPTIONS="detect_leaks=0 ${ASAN_OPTIONS:-}" UBSAN_OPTIONS="print_stacktrace=1 ${UBSAN_OPTIONS:-}"
 # Python links neither the runtime nor libstdc++, whose `throw` the runtime must find when it starts.
 LD_PRELOAD="$(library $runtime) $(library libstdc++.so)" exec "$folder/bin/python" "$@"
