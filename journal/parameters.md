@@ -42,8 +42,26 @@ With 600 near copies of one row among 1,000, the median distance was that betwee
 | leave out points 32 times nearer than the furthest tenth; if they are most, measure again without them | built. With tight topics it ended at the spread of the last topic left, and `coverage` found 6 of 10 |
 | **the same, but never below the spread of what was left out** | 9 or 10 of 10 topics in most cases and 7 at worst, with up to 88% copies blurred by up to 0.1 |
 
-With 98% copies blurred by 0.01 or more, it still takes them for the data: they cannot be told from data with a few far outliers. On the corpus, random picks
+On the corpus, random picks
 cover 0.51 to 0.55 of the points for k from 10 to 20,000, with and without quotas. On a circle they cover 0.7 to 0.8, since near neighbours there pass for copies.
+
+## Any share of copies
+
+With 98% copies the furthest tenth were copies too, and all picks were. At 99.98% a uniform sample holds two other rows. And a pile with a few rows
+beside it has the same shape as ordinary data with a few outliers, so no rule that ignores scale can tell them apart.
+
+| part | what was tried |
+|---|---|
+| Seeing the other rows | A share whose first rows look like piles sorts all its rows into bands, by their distance to the first 256, and samples each band. Ordinary data skips that pass. The farthest rows alone would be a sample of outliers (not built) |
+| Telling a pile | Most points lie within a cosine of 0.9 of a random pick, and then comes a gap, of 4 times the squared distance, with 4 times as many points beyond it as in it. No smooth tail has one. Measuring from the closer half of the probes, in place of k random picks, found false gaps: ten equal topics at k = 200 got 38 useful picks |
+| Outliers | Fewer than 4 points beyond the gap, or than one for 16 picks, count as outliers. Otherwise five bad rows among uncentred embeddings would leave every other pick idle |
+| What is left | With two rows left after the piles, their distance gave a threshold of -0.29. If all that is left can be picked, the number now only tells rows apart |
+
+Of ten picks that should go to 400 or 40 other rows beside 2,000 to 40,000 copies in 1, 5 or 40 piles, `coverage` now gives them 8 to 10 in 16 and 64 dimensions,
+with noise up to 0.2 of the vectors' length. In 4 dimensions such piles run into each other, and are taken for the data.
+
+Under `rbf` no gamma may do. As gamma falls the objective becomes the sum of squared distances, which is the best case for the other rows, and 40,000 copies blurred by 0.1
+hold more of that than 40 rows do. The same is true of `cosine`. Those picks are right for their objective, so the result warns, and names `coverage`.
 
 ## Refusing a default
 

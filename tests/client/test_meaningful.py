@@ -50,6 +50,67 @@ def test_auto_is_not_led_by_near_copies(auto, blur, copies, originals):
     assert len(topics_of(medoid.select(np.r_[TOPICS, blank], 10 + originals, **auto))) >= 9
 
 
+def with_copies(others, copies, piles, blur):
+    noise = np.random.default_rng(2).normal(size=(copies, 16))
+    return np.r_[TOPICS[:others], NOISE[-piles:][np.arange(copies) % piles] + blur * noise]
+
+
+@pytest.mark.parametrize("auto", AUTO)
+@pytest.mark.parametrize(
+    ("others", "copies", "piles", "blur", "partitions"),
+    [
+        (20, 980, 1, 0.02, 1),
+        (40, 1960, 1, 0.1, 40),
+        (40, 1960, 3, 0.01, 2),
+        (80, 3920, 30, 0.03, 2),
+        (20, 100_000, 1, 0.003, 4),  # a uniform sample has about two of the others
+        (20, 100_000, 3, 0.003, 4),
+    ],
+)
+def test_auto_looks_past_any_share_of_near_copies(auto, others, copies, piles, blur, partitions):
+    vectors = with_copies(others, copies, piles, blur)
+    result = medoid.select(vectors, 10 + piles, partitions=partitions, threads=2, **auto)
+    assert sum(row < others for row in result.ids) >= 9 and not result.warnings
+
+
+@pytest.mark.parametrize("auto", AUTO)
+@pytest.mark.parametrize(
+    ("options", "groups"),
+    [
+        ({"where": "id < 4000"}, 1),
+        ({"weight": "w"}, 1),
+        ({"balance": "half", "where": "id < 4000"}, 2),
+        ({"stratify": "half", "exclude": range(4000, 7000)}, 2),
+        ({"represent": "half = 0 and id < 4000", "candidates": "half = 1"}, 1),
+    ],
+)
+def test_auto_looks_past_near_copies_among_the_rows_that_count(auto, options, groups):
+    row = np.arange(7000)
+    attributes = {"half": row // 10 % 2, "w": (row < 4000) * 1}
+    points = medoid.Points(np.r_[with_copies(80, 3920, 2, 0.02), NOISE], attributes=attributes, threads=2)
+    picks = points.select(12 * groups, **auto, **options).ids
+    assert len({each % 20 if groups == 2 else each % 10 for each in picks if each < 80}) >= 9 * groups
+
+
+@pytest.mark.parametrize("auto", AUTO)
+def test_a_few_outliers_do_not_make_copies_of_the_rest(auto):
+    def number(vectors):
+        request = medoid.select(vectors, 100, **auto).request
+        return request.gamma or 1 - request.threshold
+
+    alike = 8 + NOISE[:2000]  # all within a cosine of about 0.98
+    assert number(np.r_[alike, 8 * NOISE[-5:]]) == pytest.approx(number(alike), rel=0.1)
+
+
+@pytest.mark.parametrize("objective", [{}, AUTO[0]])
+def test_copies_that_outweigh_all_other_rows_are_warned_of(objective):
+    vectors = with_copies(40, 40_000, 1, 0.15)
+    result = medoid.select(vectors, 11, threads=2, **objective)
+    assert "most picks are near copies" in result.warnings[0]
+    advised = medoid.select(vectors, 11, threads=2, **AUTO[1])
+    assert len({row % 10 for row in advised.ids if row < 40}) == 10 and not advised.warnings
+
+
 @pytest.mark.parametrize("auto", AUTO)
 @pytest.mark.parametrize("k", [10, 100])
 def test_auto_tells_apart_rows_that_are_all_copies(auto, k):

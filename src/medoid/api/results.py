@@ -125,6 +125,11 @@ def _warnings(result: Result) -> Iterator[str]:
             f"{result.groups_left_out:,} of the groups of {quota_column(request)!r} got no pick: "
             "k is too small for them, or they have no candidate, or no row that counts"
         )
+    if result.crowded and all(result.gains):
+        yield (
+            "most picks are near copies of another pick, while other rows have none near them. To give each "
+            "pile of copies one pick, use --objective coverage --threshold auto"
+        )
     if is_prefix(result.finalist):
         yield "--min-gain ended the list before its first pick that gains less; later ones may gain enough"
     chosen, name = picks + result.given_points, PARAMETERS.get(request.objective)

@@ -64,6 +64,12 @@ def choose(table: pa.Table, picks: pa.ChunkedArray) -> Examples:
     )
 
 
+def worst_closeness(table: pa.Table) -> float:
+    """The median of the worst represented points', from the thinned rows of all shares."""
+    closeness = table[_CLOSENESS].to_numpy()
+    return float(closeness[rows[len(rows) // 2]]) if len(rows := _worst(closeness)) else np.inf
+
+
 def _members(pick: np.ndarray, most: int = MEMBERS + 1) -> np.ndarray:
     """The first rows of each top pick. In the order of a keyed hash, they are a uniform sample."""
     rows = np.flatnonzero((pick >= 0) & (pick < TOP_PICKS))

@@ -17,7 +17,8 @@ from medoid.jobs.parts import Parts
 from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, has_target, objective_of, quota_column
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
-from medoid.kernels.exact import Cover, cover
+from medoid.kernels.codes import total
+from medoid.kernels.exact import Cover, Groups, cover, cover_bytes
 from medoid.kernels.objectives import Cosine, Objective, Rbf
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
@@ -29,6 +30,13 @@ _DRAWS = 8  # a few random picks differ a lot from another few, so the probes ar
 _ROUNDING = 1e-12  # 1 - cosine, for vectors that point the same way
 _NEAR_COPIES = ((0.9, 32), (0.99, 1e5))
 """A near copy of a pick is so many times nearer, in squared distance, than that quantile of the points."""
+_PILE = 0.1
+"""However many, points are near copies if they lie within this 1 - cosine of a pick, before a gap."""
+_GAP = 4
+"""It ends at so many times the squared distance. So many times more points lie beyond it than in it."""
+_PICKS_FOR_A_ROW = 16  # fewer points beyond it than one for so many picks are outliers, and not the data
+_CENTRES = 256  # of a share's piles
+_TIMES, _IS_EXTRA = "$times", "$extra"
 
 _ALONE = 0.1
 """Picks cover only themselves if each covers less than this much of another point."""
@@ -58,7 +66,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
     def scan_task(partition: int) -> Task:
         rows = job.rows[partition]
-        memory = share_bytes(job, rows) + list_bytes
+        memory = 2 * share_bytes(job, rows) + cover_bytes(rows, _CENTRES, job.schema.dim) + list_bytes
         return Task(
             index=partition, partition=partition, attachments=lists, memory=memory, seconds=rows * 5e-8
         )
@@ -66,7 +74,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     last_task = Task(
         index=0,
         attachments=("ids",) if "ids" in job.attachments else (),
-        memory=8 * share_bytes(job, min(sum(job.rows), SAMPLE + len(job.rows))) + list_bytes,
+        memory=24 * share_bytes(job, min(sum(job.rows), SAMPLE + len(job.rows))) + list_bytes,
         seconds=0.05,
     )
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
@@ -79,8 +87,12 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
 
     def first(marks: np.ndarray) -> pa.Table:
         # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
-        count = -(-SAMPLE * len(marks) // max(sum(job.rows), 1))
-        return strata.columns(share, HASH, VECTOR).take(np.flatnonzero(marks)[:count])
+        count, rows = -(-SAMPLE * len(marks) // max(sum(job.rows), 1)), np.flatnonzero(marks)
+        band = _bands(_metric(job.request), share[VECTOR], rows, count, inputs.threads)
+        places = np.flatnonzero(strata.ranks(band) < count)
+        table = strata.columns(share, HASH, VECTOR).take(rows[places])
+        times = np.maximum(np.bincount(band)[band[places]] / max(count, 1), 1)
+        return table.append_column(_TIMES, [times]).append_column(_IS_EXTRA, [places >= count])
 
     counts = pa.table({"allowed": [allowed.sum()], "given": [eligible.given(inputs).sum()]})
     return {
@@ -88,6 +100,23 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
         "candidates": first(allowed & has_target(job.request)),
         "spacing": counts,
     }
+
+
+def _bands(
+    objective: Objective, vectors: pa.ChunkedArray, rows: np.ndarray, count: int, threads: int
+) -> np.ndarray:
+    """Numbers the rows by how far they are from any pile of copies, which could fill a uniform sample.
+
+    If there is no sign of one, only the first `count` are numbered.
+    """
+    size = min(len(rows) // 4, _CENTRES)
+    if len(rows) > count and size:
+        first = to_matrix(vectors.take(rows[: 4 * size]))
+        trial = _distances(objective, first[size:], first[:size], threads)
+        if np.mean(trial <= _widest_pile(objective, first)) > 0.5:
+            distance = _distances(objective, to_matrix(vectors), first[:size], threads)[rows]
+            return np.frexp(np.maximum(distance, np.sort(trial)[len(trial) // 2]))[1] // 3 + 1024
+    return np.zeros(min(len(rows), count), int)
 
 
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
@@ -136,31 +165,44 @@ def check_default(
         )
 
 
+def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
+    """Whether most picks are near copies of another, while some points have no pick closer than `worst`."""
+    objective, picks = _metric(request), picks[: 2 * _PROBES]
+    if len(picks) < 4 or request.weight:  # those points may have none
+        return False
+    far = 1 - worst if objective.unit else -worst
+    near = min(_widest_pile(objective, picks), far / _NEAR_COPIES[0][1])
+    return bool(np.mean(_distances(objective, picks[1::2], picks[::2], 1) < near) > 0.5)
+
+
 def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None:
     """With k random picks, half of the points would be covered, or would score 1/e or more.
 
     None if there is no distance to measure.
     """
-    objective = Rbf(1.0) if request.objective == "rbf" else Cosine()
-    points, candidates = (sample[name].sort_by(HASH) for name in ("points", "candidates"))
+    objective = _metric(request)
+    points, candidates = (
+        sample[name].sort_by([(_IS_EXTRA, "ascending"), (HASH, "ascending")])
+        for name in ("points", "candidates")
+    )
     allowed, given = (sum(column.to_pylist()) for column in sample["spacing"].columns)
-    probes, others = points[: (count := min(_PROBES, len(points) // 2))], points[count:]
-    if has_target(request):
-        nearest = strata.cover(objective, others, candidates, None, threads).nearest
-        others = candidates.take(nearest[nearest >= 0])
-    if not (len(probes) and len(others)):
-        return None
-
     values = pa.chunked_array([points[strata.GROUP].unique()]) if quota_column(request) else None
 
     def groups(table: pa.Table) -> np.ndarray:
         return np.zeros(len(table), int) if values is None else strata.numbers(table, values).astype(int)
 
-    rows, seen, pool = pa.concat_tables([probes, others]), np.bincount(groups(points)), candidates or points
-    room = np.bincount(groups(pool), minlength=len(seen))[: len(seen)] * allowed // len(pool)
+    picks, rows = points, np.arange(len(points))
+    if has_target(request):
+        nearest = strata.cover(objective, points, candidates, None, threads).nearest
+        picks, rows = candidates.take(nearest[nearest >= 0]), rows[nearest >= 0]
+    if len(rows) < 2:
+        return None
+    own, pool = (groups(each.filter(~each[_IS_EXTRA].to_numpy())) for each in (points, candidates or points))
+    seen = np.bincount(own, minlength=groups(points).max() + 1)
+    room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
     quota = np.maximum(apportion.quotas(k + given, seen > 0 if request.balance else seen, room), 1)
-    is_probe = np.arange(len(rows)) < count
-    distance = _spacing(objective, to_matrix(rows[VECTOR]), is_probe, groups(rows), quota, threads)
+    points = points.take(rows)
+    distance = _spacing(objective, points, to_matrix(picks[VECTOR]), groups(points), quota, threads)
     if distance is None:
         return None
     return (
@@ -170,61 +212,103 @@ def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None
     )
 
 
+def _metric(request: Request) -> Objective:
+    return Rbf(1.0) if request.objective == "rbf" else Cosine()
+
+
+def _distances(
+    objective: Objective, points: np.ndarray, picks: np.ndarray, threads: int, groups: Groups | None = None
+) -> np.ndarray:
+    """To the nearest pick: in squared distance, or in 1 - cosine."""
+    closeness = cover(objective, points, picks, None, threads, groups).closeness
+    return np.where(1 - closeness > _ROUNDING, 1 - closeness, 0) if objective.unit else -closeness
+
+
+def _widest_pile(objective: Objective, vectors: np.ndarray) -> float:
+    if objective.unit:
+        return _PILE
+    squares = _distances(objective, vectors, np.zeros_like(vectors[:1]), 1)
+    return 2 * _PILE * float(np.sort(squares)[len(squares) // 2])
+
+
+def _gap(distance: np.ndarray, times: np.ndarray, widest: float, least: float) -> float:
+    """The end of the first gap with most points before it, or 0. Each stands for so many `times` itself."""
+    order = np.argsort(distance, kind="stable")
+    distance, before = distance[order], times[order].cumsum()
+    after = before[-1] - before
+    beyond = after[distance.searchsorted(_GAP * distance, "right") - 1]
+    is_gap = (before > after) & (distance > 0) & (distance <= widest)
+    is_gap &= beyond >= np.maximum(_GAP * np.maximum(after - beyond, 1), least)
+    return _GAP * float(distance[is_gap][0]) if is_gap.any() else 0.0
+
+
 def _spacing(
     objective: Objective,
-    vectors: np.ndarray,
-    is_probe: np.ndarray,
+    points: pa.Table,
+    picks: np.ndarray,
     group: np.ndarray,
     quota: np.ndarray,
     threads: int,
 ) -> float | None:
-    """In squared distance, or in 1 - cosine. Near copies of a pick do not count."""
+    """`picks` has a random pick for each point. Near copies of one make way for the extra rows."""
+    vectors, times = to_matrix(points[VECTOR]), points[_TIMES].to_numpy()
 
-    def distances(points: np.ndarray, picks: np.ndarray, *groups: np.ndarray) -> np.ndarray:
-        related = (groups[0], groups[1]) if groups else None
-        closeness = cover(objective, vectors[points], vectors[picks], None, threads, related).closeness
-        return np.where(1 - closeness > _ROUNDING, 1 - closeness, 0) if objective.unit else -closeness
+    def distances(rows: np.ndarray, centres: np.ndarray, groups: Groups | None = None) -> np.ndarray:
+        return _distances(objective, vectors[rows], centres, threads, groups)
 
-    def to_random_picks(count: np.ndarray) -> np.ndarray:
-        """Each probe's distance to the nearest of so many others of its group."""
-        draws = np.clip(have // count, 1, _DRAWS)
+    def random_picks(count: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """A few draws of so many others of each group, and each one's draw."""
         draw = strata.ranks(group[others]) // count[group[others]]
-        own = strata.ranks(group[probes]) % draws[group[probes]]
-        used = draw < draws[group[others]]
-        return distances(
-            probes, others[used], group[probes] * _DRAWS + own, (group[others] * _DRAWS + draw)[used]
-        )
+        used = draw < np.clip(have // count, 1, _DRAWS)[group[others]]
+        return others[used], draw[used]
 
-    rows, near, spread = np.arange(len(vectors)), 0.0, 0.0
+    def to_random_picks(rows: np.ndarray, count: np.ndarray) -> np.ndarray:
+        chosen, draw = random_picks(count)
+        own = strata.ranks(group[rows]) % np.clip(have // count, 1, _DRAWS)[group[rows]]
+        return distances(rows, picks[chosen], (group[rows] * _DRAWS + own, group[chosen] * _DRAWS + draw))
+
+    rows, drawn = np.arange(len(points)), np.flatnonzero(~points[_IS_EXTRA].to_numpy())
+    least, widest = 0.0, _widest_pile(objective, vectors)
     while True:
-        have = np.bincount(group[rows[~is_probe[rows]]], minlength=len(quota))
-        probes, others = rows[is_probe[rows] & (have[group[rows]] > 0)], rows[~is_probe[rows]]
-        found = to_random_picks(quota)
-        if not found.any():  # there are only copies, and the job should tell them apart
-            found = distances(np.arange(len(vectors)), np.zeros(1, int))
-            return near or (_quantile(found, 0.5) / _NEAR_COPIES[0][1] if found.any() else None)
-        near = max(_quantile(found, share) / times for share, times in _NEAR_COPIES)
+        probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2)])
+        have = np.bincount(group[others], minlength=len(quota))
+        probes = probes[have[group[probes]] > 0]
+        found = to_random_picks(probes, quota)
+        if not len(found) or (len(rows) < len(points) and total(times[rows]) <= quota.sum()):
+            # But for copies, every point can be picked. The job should just tell them apart.
+            apart = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
+            return max(least, apart / _NEAR_COPIES[0][1]) or None
+        gap = 0.0
+        if np.mean(found <= widest) > 0.5:
+            rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(quota)[0])
+            gap = _gap(to_random_picks(rest, quota), times[rest], widest, quota.sum() / _PICKS_FOR_A_ROW)
+        near = max(gap, *(_quantile(found, share) / ratio for share, ratio in _NEAR_COPIES))
         if 2 * np.count_nonzero(found <= near) <= len(found):
             break
-        # Most random picks are spent on copies of a few rows, where the job will spend one on each.
-        rows = rows[distances(rows, probes[found <= near]) > near]
-        spread = max(spread, float(found[found <= near].max()))
+        # Most random picks are spent on copies of a few rows, where the job should spend one on each.
+        apart = distances(rows, vectors[probes[found <= near]])
+        spread, is_kept = float(found[found <= near].max()), apart > near
+        if not objective.unit and is_kept.any():  # every copy's score rises with each further pick
+            ratio = total(times[rows]) / total(times[rows[is_kept]])
+            spread = min(spread * ratio, _quantile(apart[is_kept], 0.5))
+        least = max(least, spread, gap / 2)
+        drawn = rows = rows[is_kept]
 
     # Past the sample's size, each doubling shrinks the distance as the last two did. Only + - * / and sqrt
     # are used, which give the same bits on any CPU.
     distance = _quantile(found[found > near], 0.5)
     if (short := _quantile((quota / np.maximum(have, 1))[group[probes]], 0.5)) > 1:
-        fewer = to_random_picks(np.maximum(np.minimum(quota, have) // 4, 1))
+        fewer = to_random_picks(probes, np.maximum(np.minimum(quota, have) // 4, 1))
         shrink = math.sqrt(distance / _quantile(np.append(fewer[fewer > near], distance), 0.5))
         while short > 1:
             distance, short = distance * (1 + min(shrink - 1, 0) * min(short - 1, 1)), short / 2
-    return max(distance, spread)  # one pick should cover its copies
+    return max(distance, least)  # one pick should cover its copies
 
 
 def _quantile(values: np.ndarray, share: float) -> float:
-    """Of those above 0."""
+    """Of those above 0, if any."""
     positive = np.sort(values[values > 0])
-    return float(positive[int(share * len(positive))])
+    return float(positive[int(share * len(positive))]) if len(positive) else 0.0
 
 
 SWEEP = Sweep("spacing", sample_share, _finish)

@@ -288,12 +288,14 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     if job.kind == "select" and len(picks) == round.candidates:  # there is no other subset
         random_value, share = value, 1.0
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
+    shown = replies[f"examples.{winner}"]
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
         given_points=len(given),
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
+        crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
         value=value,
         given_value=given_value,
         rounds=round.number,
@@ -301,7 +303,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         random_value_estimate=min(random_value, value / share) if share else random_value,
         finalist=winner,
         map=draw_map(drawn.vectors, pick_vectors, on_sphere=objective_of(request).unit),
-        examples=examples.choose(replies[f"examples.{winner}"], _after(given, picks)[ID]),
+        examples=examples.choose(shown, _after(given, picks)[ID]),
         groups={
             column: found
             for column, of_picks in labels.items()

@@ -45,6 +45,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     matched: dict[str, int] = {}
     """The same for the lists of candidates and of the target."""
     groups_left_out: int = 0
+    crowded: bool = False
     value: float
     given_value: float = 0.0
     rounds: int
