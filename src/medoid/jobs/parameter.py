@@ -276,8 +276,8 @@ def _spacing(
         found = to_random_picks(probes, quota)
         if not len(found) or (len(rows) < len(points) and total(times[rows]) <= quota.sum()):
             # But for copies, every point can be picked. The job should just tell them apart.
-            apart = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
-            return max(least, apart / _NEAR_COPIES[0][1]) or None
+            usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
+            return max(least, usual / _NEAR_COPIES[0][1]) or None
         gap = 0.0
         if np.mean(found <= widest) > 0.5:
             rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(quota)[0])

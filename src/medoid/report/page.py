@@ -43,7 +43,8 @@ def render(
         quota=quota_column(result.request),
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
-        request=msgspec.to_builtins(result.request) | result.lists,
+        request=msgspec.to_builtins(result.request)
+        | {name: text.replace("sha256", "digest") for name, text in result.lists.items()},
         **figures,
     )
 
