@@ -19,10 +19,9 @@ def with_kernel(name):
 
 
 def probes_for(rng, points, sites):
-    """Eleven cells. Some sites lie in none, and some places are spare."""
-    visited = rng.random((points, 11)).argsort(axis=1)[:, :4].astype(np.int16)
-    visited[rng.random(visited.shape) < 0.3] = -1
-    return search.Probes(11, rng.integers(12, size=sites), visited)
+    """Eleven cells. Some sites lie in none, and some points visit none."""
+    visitor, visited = np.array(np.nonzero(rng.random((points, 11)) < 0.25), np.int32)
+    return search.Probes(11, rng.integers(12, size=sites), visited, visitor)
 
 
 def triples(begin, end, point, distance):
@@ -128,8 +127,9 @@ def test_a_point_meets_the_sites_of_its_cells_and_no_others(name):
     rng = np.random.default_rng(0)
     points, sites = (Space(False, None).encode(rng.standard_normal((size, 9))) for size in (700, 400))
     probes, limit = probes_for(rng, 700, 400), rng.uniform(0, 20, 700).astype(np.float32)
-    meets = (probes.visited[:, :, None] == probes.cell).any(axis=1)
-    matrix = np.where(meets, search.distances(points, sites), np.inf)
+    visits = np.zeros((700, 12), bool)
+    visits[probes.visitor, probes.visited] = True
+    matrix = np.where(visits[:, probes.cell], search.distances(points, sites), np.inf)
     with with_kernel(name):
         index, distance = search.top(points, sites, 5, 3, probes)
         site, point, found = triples(*search.pairs(points, sites, limit, 10**6, probes, 3))
@@ -141,10 +141,12 @@ def test_a_point_meets_the_sites_of_its_cells_and_no_others(name):
 
 
 @pytest.mark.parametrize("name", KERNELS[:-1])
-@pytest.mark.parametrize("visited", [[[0], [2]], [[0], [-2]], [[0]], [[0], [1], [1]]])
-def test_the_native_loops_refuse_a_probe_of_no_cell_or_of_no_point(name, visited):
+@pytest.mark.parametrize(
+    "visits", [([0, 2], [0, 1]), ([0, -1], [0, 1]), ([0], [2]), ([0], [0, 1]), ([1, 1], [1, 0])]
+)
+def test_the_native_loops_refuse_a_probe_of_no_cell_or_point_or_out_of_order(name, visits):
     codes = Space(False, None).encode(np.eye(2))
-    probes = search.Probes(2, np.arange(2), np.array(visited, np.int16))
+    probes = search.Probes(2, np.arange(2), *(np.array(each, np.int32) for each in visits))
     with with_kernel(name):
         with pytest.raises(ValueError, match="wrong probes"):
             search.top(codes, codes, 1, 2, probes)

@@ -48,7 +48,7 @@ class Search:
                 share = max(share, visits / len(centres))
             if visits <= _MOST_VISITS and share < TUNING.dense_share:
                 visited = search.top(points, centres, visits, threads)[0]
-                return Search(points, threads, centres, visited.astype(np.int16))
+                return Search(points, threads, centres, visited)
             count = min(count // 2, int(_MOST_VISITS / share / 2))
         return Search(points, threads)
 
@@ -64,7 +64,8 @@ class Search:
         # No cell can part copies of one point, and one of them does for all.
         crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED * (len(sites) // cells + 1))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = cells
-        return Probes(cells, cell, self.visited)
+        visitor = np.arange(len(self.points), dtype=np.int32).repeat(self.visited.shape[1])
+        return Probes(cells, cell, self.visited.ravel(), visitor)
 
     def top(self, sites: Codes, count: int) -> tuple[np.ndarray, np.ndarray]:
         return search.top(self.points, sites, count, self.threads, self.probes(sites))

@@ -134,32 +134,30 @@ def top(*arguments: ndarray) -> None:
         distance[rows, :wanted] = np.take_along_axis(block, order, 1)
 
 
-def _meetings(codes: list[ndarray], cell_start: ndarray, probes: ndarray) -> Iterator[tuple[ndarray, ...]]:
+def _meetings(arguments: list[ndarray]) -> Iterator[tuple[ndarray, ...]]:
     """Some sites of a cell, its visitors, and a row of their squared distances for each site."""
+    *codes, cell_start, visited, visitor = arguments
     for cell in range(len(cell_start) - 1):
-        sites, visitors = (
-            np.arange(*cell_start[cell : cell + 2]),
-            np.flatnonzero((probes == cell).any(axis=1)),
-        )
+        sites, visitors = np.arange(*cell_start[cell : cell + 2]), visitor[visited == cell]
         for rows, block in _blocks(*(a[sites] for a in codes[3:]), *(a[visitors] for a in codes[:3])):
             yield sites[rows], visitors, block
 
 
 def top_in_cells(*arguments: ndarray) -> None:
-    """(point codes, site codes, cell_start, probes, index, distance, threads)"""
-    *codes, cell_start, probes, index, distance, _ = arguments
+    """(point codes, site codes, cell_start, visited, visitor, index, distance, threads)"""
+    *probed, index, distance, _ = arguments
     index[:], distance[:] = -1, np.inf
-    for sites, visitors, block in _meetings(codes, cell_start, probes):
+    for sites, visitors, block in _meetings(probed):
         both = np.c_[distance[visitors], block.T], np.c_[index[visitors], np.tile(sites, (len(visitors), 1))]
         order = both[0].argsort(axis=1, kind="stable")[:, : index.shape[1]]
         distance[visitors], index[visitors] = (np.take_along_axis(each, order, 1) for each in both)
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, cell_start, probes, limit, begin, end, point, distance, threads)"""
-    *codes, cell_start, probes, limit, begin, end, point, distance, _ = arguments
+    """(point codes, site codes, cell_start, visited, visitor, limit, begin, end, point, distance, threads)"""
+    *probed, limit, begin, end, point, distance, _ = arguments
     used = 0
-    for sites, visitors, block in _meetings(codes, cell_start, probes):
+    for sites, visitors, block in _meetings(probed):
         near = block < limit[visitors]
         counts = near.sum(axis=1)
         found = slice(used, used + int(counts.sum()))

@@ -17,7 +17,8 @@ class Probes:
     cell: np.ndarray
     """The cell of each site. Sites past the last cell meet no point."""
     visited: np.ndarray
-    """For each point, some distinct cells as int16. Spare places hold -1."""
+    visitor: np.ndarray
+    """The cell and the point of each visit, as int32. The visits to any one cell are in order of point."""
 
     def arranged(self) -> tuple[np.ndarray, np.ndarray]:
         """The sites that can be met, by cell, and where each cell's start."""
@@ -43,7 +44,7 @@ def top(
         return index, distance
     order, start = probes.arranged()
     arrays = _arrays(points, sites[order])
-    loops(reference).top_in_cells(*arrays, start, probes.visited, index, distance, threads)
+    loops(reference).top_in_cells(*arrays, start, probes.visited, probes.visitor, index, distance, threads)
     return np.append(order, -1)[index], distance
 
 
@@ -81,12 +82,15 @@ def pairs(
     They come as `begin`, `end`, `point` and `distance`. Site s has the places from begin[s] up to end[s], in
     order of point. Where each site's run lies depends on the threads.
     """
-    probes = probes or Probes(1, np.zeros(len(sites), np.int32), np.zeros((len(points), 1), np.int16))
+    if probes is None:
+        everyone = np.arange(len(points), dtype=np.int32)
+        probes = Probes(1, np.zeros(len(sites), np.int32), np.zeros_like(everyone), everyone)
     order, start = probes.arranged()
     room, runs = min(room, len(points) * len(sites)), np.empty((2, len(order)), np.int64)
     point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
     arrays, limit = _arrays(points, sites[order]), np.ascontiguousarray(limit, np.float32)
-    count = loops(reference).pairs(*arrays, start, probes.visited, limit, *runs, point, distance, threads)
+    visits = probes.visited, probes.visitor
+    count = loops(reference).pairs(*arrays, start, *visits, limit, *runs, point, distance, threads)
     if count < 0:
         return None
     begin, end = np.zeros((2, len(sites)), np.int64)

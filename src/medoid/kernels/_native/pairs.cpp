@@ -5,7 +5,7 @@
 
 MEDOID_BEGIN
 
-// Who meets whom. Sites are sorted by cell, and each row of `probes` names a point's cells, or -1.
+// Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
   // Sites of one cell, few enough for a panel.
   struct Run {
@@ -16,25 +16,27 @@ struct Meetings {
   std::vector<int64_t> start;     // of each cell's visitors
   std::vector<int32_t> visitors;  // cell after cell, in order
 
-  Meetings(const In<int64_t>& cell_start, const In<int16_t, 2>& probes, int64_t points, int64_t sites, int64_t most) {
-    const int64_t cells = int64_t(cell_start.size()) - 1, width = probes.shape(1);
+  Meetings(const In<int64_t>& cell_start, const In<int32_t>& visited, const In<int32_t>& visitor, int64_t points,
+           int64_t sites, int64_t most) {
+    const int64_t cells = int64_t(cell_start.size()) - 1, visits = visited.size();
     require(cells >= 0 && cell_start(0) == 0 && cell_start(cells) == sites &&
                 std::is_sorted(cell_start.data(), cell_start.data() + cells + 1), "cells must divide the sites");
-    require(int64_t(probes.shape(0)) == points && within(probes.data(), probes.size(), -1, cells), "wrong probes");
+    require(visitor.size() == visited.size() && within(visited.data(), visits, 0, cells) &&
+                within(visitor.data(), visits, 0, points), "wrong probes");
     for (int64_t cell = 0; cell < cells; cell++) {
       const int64_t stop = cell_start(cell + 1), size = stop - cell_start(cell);
       const int64_t even = size ? divide_up(size, divide_up(size, most) * kBlock) * kBlock : 1;
       for (int64_t first = cell_start(cell); first < stop; first += even)
         runs.push_back({cell, first, int(std::min(even, stop - first))});
     }
-    // A counting sort. The visits to -1 come first, and belong to no cell.
-    const int16_t* probe = probes.data();
-    start.assign(cells + 2, 0);
-    for (int64_t i = 0; i < points * width; i++) start[probe[i] + 1]++;
+    // A counting sort, which moves each cell's start to its end.
+    start.assign(cells + 1, 0);
+    for (int64_t i = 0; i < visits; i++) start[visited(i) + 1]++;
     std::exclusive_scan(start.begin(), start.end(), start.begin(), int64_t{0});
-    visitors.resize(points * width);
-    for (int32_t point = 0; point < points; point++)
-      for (int64_t i = 0; i < width; i++) visitors[start[*probe++ + 1]++] = point;
+    visitors.resize(visits);
+    for (int64_t i = 0; i < visits; i++) visitors[start[visited(i) + 1]++] = visitor(i);
+    for (int64_t cell = 0; cell < cells; cell++)
+      require(std::is_sorted(visitors.data() + start[cell], visitors.data() + start[cell + 1]), "wrong probes");
   }
   const int32_t* begin(const Run& run) const { return visitors.data() + start[run.cell]; }
   const int32_t* end(const Run& run) const { return visitors.data() + start[run.cell + 1]; }
@@ -149,15 +151,16 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
 // of point. Returns how many pairs there are, or -1 if they do not fit.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-              In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int16_t, 2> probes, In<float> limit,
-              Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out, Out<float> distance_out, int threads) {
+              In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int32_t> visited,
+              In<int32_t> visitor, In<float> limit, Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out,
+              Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
   require(int64_t(limit.size()) == points.rows, "one limit for each point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
           "wrong output shape");
-  const Meetings meetings(cell_start, probes, points.rows, sites.rows, panel_rows(sites.rows, threads));
+  const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, panel_rows(sites.rows, threads));
 
   std::atomic<int64_t> used{0};
   parallel(meetings.runs.size(), threads, [&](Tasks& tasks) {
@@ -197,13 +200,13 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
 // Each thread takes a range of points through every cell.
 template <class Code>
 void top_in_cells(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
-                  In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int16_t, 2> probes,
-                  Out<int32_t, 2> index, Out<float, 2> distance, int threads) {
+                  In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int32_t> visited,
+                  In<int32_t> visitor, Out<int32_t, 2> index, Out<float, 2> distance, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t wanted = index.shape(1), range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, 1 << 15);
   require(points.width == sites.width, "points and sites differ in width");
   require(wanted > 0 && int64_t(index.shape(0)) == points.rows && distance.size() == index.size(), "wrong output shape");
-  const Meetings meetings(cell_start, probes, points.rows, sites.rows, kBlock);
+  const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, kBlock);
   std::fill_n(index.data(), index.size(), -1);
   std::fill_n(distance.data(), distance.size(), kInfinity);
   std::vector<float> limit(points.rows, kInfinity);
