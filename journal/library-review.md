@@ -70,6 +70,21 @@ Each of the six wrong rows has a test that failed first.
 
 etcd 3.6 and 3.7 have still not been run: the newest build to be had from conda-forge was 3.4.16. Their flags rest on reading alone.
 
+## The third reading
+
+What changed after 0.2.0 in the catalog's client, the transport, quotas, the search for purged rows, results and the choice of vectors, against etcd 3.4.23, aiohttp 3.14, Arrow 27
+and msgspec 0.23. For Arrow, 73 tables of odd types went through Parquet, Feather, polars and Python, whole and in chunks. None gave other vectors, and none an internal error.
+
+| Assumption | Source | Finding |
+|---|---|---|
+| Numbers from Arrow reach NumPy as numbers | a test | **Wrong** for decimals, which become Python's objects. Numbered columns of them, as warehouses export, were refused |
+| Text is one of three types | a test | Not Parquet's JSON, which Arrow reads as an extension type. Such a column is named and left out. Left: taking it would change digests |
+| No reply to a transaction passes the new 6 MiB | every read of a prefix | Holds: each has a limit, or a table with one |
+| A transaction may read at a past revision | etcd issue 18667 | Not beside a write: if it is compacted, one member fails the transaction and the others commit it. Holds, as the only write there deletes a key that never exists |
+| A request can be cloned with clean headers before aiohttp answers `Expect` | `web_protocol.py`, `web_request.py` | Holds |
+| A watch's fragments may part one revision's events | `sendFragments` | Holds: the replay ends at a mark that has a revision to itself |
+| A compare on a prefix sees no deleted key | `applyCompare` | Holds: for the limit on jobs, a job that has ended only makes room |
+
 ## Seen, and not fixed
 
 All by reading.

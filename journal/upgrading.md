@@ -43,6 +43,30 @@ Coordinators now record their algorithm, as nodes did, and `coordinator/upgrade.
 "One machine at a time" was not enough either. Where coordinators have machines of their own, upgrading them first or last leaves some with no node
 of their version. The docs now give an order, and a new coordinator in that state is not healthy.
 
+## `auto` across two releases
+
+0.2.0 chooses the number for `auto` when it accepts a job, and records only that. Algorithm 3 chooses another. So an adopted job had one release's
+number and the other's picks: a third answer to one request. Failing every adopted job that has a number ended that, and lost 2 of 395 jobs.
+
+| Option | Why not |
+|---|---|
+| Leave such jobs to an old coordinator | The last one to stop leaves jobs that nobody takes |
+| Compute 0.2.0's number again, and compare | Users copy that number from a result or a refusal, and would get another than they asked for. It also keeps the old code |
+| Let the number stand | The result is true to its recorded request, but not to the one that was sent |
+| **Rebuild the submission, and match its digest** | Chosen: a match is proof, either way |
+
+We had dismissed the last because the record has only the resolved request. But what resolving forgets is little: whether the snapshot was named, whether
+a default was written out, null or absent, and how the filters were cut. That is at most some 25,000 spellings, and the clients' come first. Only a score's
+seed has no bound, and that job is still refused. Two old jobs with one number may now differ, so an adopted job's digest includes its submission's.
+
+Both orders of the rolling check then passed with no job refused, of 302 and 466. Each now also kills the last old coordinator under one job of each kind.
+
+## A newcomer's route
+
+A fifth route, which answers with the first leaf's picks, took 14 lines and ran at the second try. It must be named in four places of `route.py`, and
+the fourth, the union of orders, showed itself only as a decoding error in the root. The recorded answers failed in the seven cases that took it.
+They know a route only by the words of its reason, so the failure was a bare `StopIteration`. docs/architecture.md now has the recipe.
+
 ## A newcomer's objective
 
 A fourth objective, 1 / (1 + squared distance), was added by the recipe in the docs, and thrown away. With only its class and its name, a job ran

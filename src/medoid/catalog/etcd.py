@@ -167,7 +167,10 @@ def only_if(when: Sequence[Compare], then: Sequence[Op]) -> Op:
 
 
 def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> Op:
-    """One key or, with `prefix`, the keys under it, which must be few and small. `Etcd.scan` takes any."""
+    """One key or, with `prefix`, the keys under it, which must be few and small. `Etcd.scan` takes any.
+
+    Never give a `revision` beside a write. Only the member that was asked checks it, and the others commit.
+    """
     return {"request_range": {**_span(key, prefix), "limit": limit, "revision": revision}}
 
 

@@ -279,6 +279,7 @@ def select(
     placement_key: int = DEFAULT_PLACEMENT_KEY,
     threads: int | None = None,
     timeout: float | None = None,
+    progress: Progress | None = None,
     **options: Unpack[Options],
 ) -> Result:
     """The k points that best represent `vectors`, picked in this process. See Points for the inputs."""
@@ -292,4 +293,4 @@ def select(
         placement_key=placement_key,
         threads=threads,
     )
-    return points.select(k, timeout=timeout, **options)
+    return points.select(k, timeout=timeout, progress=progress, **options)

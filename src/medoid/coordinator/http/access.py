@@ -70,8 +70,8 @@ class Access:
     async def _create(self, call: Call) -> NewToken:
         """Create a token for a team."""
         asked: CreateToken = call.body
-        seed = msgspec.json.encode([asked.team, asked.role, asked.request_id or secrets.token_hex()])
-        token = PREFIX + hmac.digest(self._security.secret.encode(), seed, "sha256").hex()
+        message = msgspec.json.encode([asked.team, asked.role, asked.request_id or secrets.token_hex()])
+        token = PREFIX + hmac.digest(self._security.secret.encode(), message, "sha256").hex()
         info = TokenInfo(id=id_of(token), team=asked.team, role=asked.role, created=time.time())
         await self._tokens.add(digest(token), info)
         return NewToken(id=info.id, token=token)

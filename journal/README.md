@@ -1,0 +1,40 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, and what failed. A figure here is of the commit that it names.
+[docs/](../docs) describes the product as it is.
+
+| Choosing the subset | |
+|---|---|
+| [one-search.md](one-search.md) | today's tree, algorithm 3: one search at every level, judged by its worst job |
+| [core-sets.md](core-sets.md), [cheaper-tree.md](cheaper-tree.md) | algorithm 2: greedy at the leaves, and what made it cheaper |
+| [random-placement.md](random-placement.md), [routing-by-region.md](routing-by-region.md) | why rows are spread at random, and picks are not |
+| [large-k-greedy.md](large-k-greedy.md), [kernel-speed.md](kernel-speed.md), [settling.md](settling.md) | one machine's greedy, and the race with k-means |
+| [quotas-and-targets.md](quotas-and-targets.md), [parameters.md](parameters.md) | groups and targets in three rounds; `auto` and the least gain |
+| [arithmetic.md](arithmetic.md), [exact-scoring.md](exact-scoring.md), [certificate.md](certificate.md) | the same bytes on any CPU; the last round; what a value is worth |
+
+| Running jobs | |
+|---|---|
+| [running-jobs.md](running-jobs.md), [driving.md](driving.md) | the contract between plan and cluster; fewer calls |
+| [sharing-a-box.md](sharing-a-box.md) | memory as a limit, and turns that always come |
+| [baseline.md](baseline.md), [full-size.md](full-size.md) | the first timed version; from 100 nodes to 1,000 |
+
+| Storing rows | |
+|---|---|
+| [storage.md](storage.md), [splits.md](splits.md), [a-weeks-records.md](a-weeks-records.md) | batches, epochs and snapshots; growing; a week of jobs in the catalog |
+| [checking-rows.md](checking-rows.md), [import-speed.md](import-speed.md) | the speed of a write |
+| [late-requests.md](late-requests.md), [etcd-members.md](etcd-members.md) | fences; a member that has forgotten |
+| [purge.md](purge.md), [reading-purges.md](reading-purges.md) | erasing rows, also from backups |
+| [quotas.md](quotas.md), [guards.md](guards.md) | what a team may keep; limits under a burst |
+
+| Users and operators | |
+|---|---|
+| [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
+| [client.md](client.md), [pictures.md](pictures.md) | failing over; the report's examples |
+| [operations.md](operations.md), [upgrading.md](upgrading.md) | the launcher, access and backups; two releases in one cluster |
+
+| Checking | |
+|---|---|
+| [faults-found.md](faults-found.md) | every fault, its cause, and why the tests had missed it |
+| [checking-promises.md](checking-promises.md), [golden-data.md](golden-data.md), [sanitizers.md](sanitizers.md) | the fault runs; recorded data and answers; the native loops |
+| [benchmarks.md](benchmarks.md), [judging-the-tree.md](judging-the-tree.md) | data on which a method can look bad |
+| [design-review.md](design-review.md), [library-review.md](library-review.md) | the system as a newcomer finds it; the code against its libraries |
