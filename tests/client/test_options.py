@@ -193,6 +193,15 @@ def test_python_takes_no_argument_that_it_would_pass_over(collection):
             call()
 
 
+def test_python_takes_one_attribute_by_its_name_and_says_where_a_path_goes(tmp_path):
+    pq.write_table(
+        pa.table({"vector": list(DATA), "ab": SCORES, "a": SCORES, "b": SCORES}), tmp_path / "a.pq"
+    )
+    assert list(medoid.Points.read(tmp_path / "a.pq", attributes="ab").schema.attributes) == ["ab"]
+    with pytest.raises(medoid.BadRequest, match=r"Points\.read"):
+        medoid.select(tmp_path / "a.pq", 3)
+
+
 def test_http_takes_nothing_that_it_would_pass_over(collection, name, http):
     one, row = f"/v1/collections/{name}", '"id": 1, "vector": [1, 0, 0, 0, 0, 0, 0, 0]'
     job = f'"collection": "{name}", "k": 2'

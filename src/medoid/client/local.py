@@ -1,6 +1,7 @@
 """Jobs on rows in this process's memory. They give the same subsets as a cluster with the same partitions."""
 
 import logging
+import os
 import secrets
 import threading
 import time
@@ -68,6 +69,8 @@ class Points:
         placement_key: int = DEFAULT_PLACEMENT_KEY,
         threads: int | None = None,
     ) -> None:
+        if isinstance(vectors, str | os.PathLike):
+            raise BadRequest("to select from files, use medoid.Points.read(path).select(k)")
         if not is_table(vectors):
             if id_column is not None or vector_column is not None:
                 raise BadRequest("id_column and vector_column name columns of a table, and this is an array")

@@ -84,12 +84,12 @@ def open_files(
         raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
     if options.get("partitions") is not None and options.get("expected_rows") is not None:
         raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
-    metadata = options.get("metadata")
+    metadata, attributes = options.get("metadata"), options.get("attributes")
     reading = ReadOptions(
         id_column=options.get("id_column"),
         vector_column=options.get("vector_column"),
         metadata=None if metadata is None else path_list(metadata),
-        attributes=options.get("attributes"),
+        attributes=[attributes] if isinstance(attributes, str) else attributes,
         id_from_path=options.get("id_from_path"),
         row_numbers=row_numbers,
         skip_bad_rows=on_bad_row == "skip",
