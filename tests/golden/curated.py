@@ -1,4 +1,4 @@
-"""The jobs with quotas, targets, a least gain or `auto` whose answers are recorded.
+"""The jobs with quotas, targets, rows to avoid, a least gain or `auto` whose answers are recorded.
 
 python -m tests.golden.curated     writes the record of this version of the algorithm
 """
@@ -19,6 +19,7 @@ _ROWS = 40_000
 _GIVEN = range(0, _ROWS, 970)
 _RBF, _COVERAGE = {"objective": "rbf", "gamma": 0.5}, {"objective": "coverage", "threshold": 0.85}
 _TARGET = {"represent_ids": range(0, _ROWS, 20), "candidates": "@rest"}
+_AVOID = {"avoid": "many = 7", "avoid_threshold": 0.85}
 
 CASES = {
     "tiny-groups": {"k": 150, "balance": "many", "where": "many < 50"},
@@ -35,6 +36,11 @@ CASES = {
     "auto-gamma": {"k": 30, "where": "shelf = 0", "objective": "rbf", "gamma": "auto", "given": _GIVEN},
     "auto-threshold": {"k": 400, "balance": "many", "objective": "coverage", "threshold": "auto"},
     "auto-for-a-target": {"k": 20, "where": "shelf < 2", "objective": "rbf", "gamma": "auto"} | _TARGET,
+    "avoid": {"k": 40, "where": "shelf < 3"} | _AVOID,
+    "avoid-in-a-tree": {"k": 100, "merge_capacity": 2000} | _AVOID,
+    "avoid-in-groups": {"k": 40, "balance": "shelf", "given": _GIVEN} | _AVOID,
+    "avoid-a-target": {"k": 30, "represent": "many = 7", "candidates": "@rest", "merge_capacity": 200}
+    | _AVOID,
 }
 
 

@@ -56,7 +56,7 @@ def test_the_page_shows_the_whole_result(show):
     ]
     assert page.locator("#time .bar").count() == len(result.trace)
     for fact in ("day < 300", result.snapshot_digest, result.lists["exclude"], "cosine"):
-        assert fact in page.inner_text("#request")
+        assert fact.replace("sha256", "digest") in page.inner_text("#request")
     for width in (1280, 375):
         page.set_viewport_size({"width": width, "height": 800})
         assert page.evaluate("document.documentElement.scrollWidth") <= width

@@ -47,6 +47,10 @@ ROUTES = {  # the request, the stages, and words of their reasons
         "leaf target.end leaf.target root",
         "a few rows",
     ),
+    "avoiding": (
+        {"merge_capacity": 1000, "avoid": "row < 600", "avoid_threshold": 1.0},
+        *("leaf merge root", "by their edges"),
+    ),
     "quotas": ({"merge_capacity": 1000, "balance": "label"}, "leaf root", "core-set of 4"),
 }
 

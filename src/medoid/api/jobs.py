@@ -138,6 +138,8 @@ class Result(msgspec.Struct, kw_only=True):
     """Under quotas: groups with neither a pick nor a given point."""
     crowded: bool = False
     """Most picks are near copies of another pick, while some points are far from all."""
+    near_copies: int | None = None
+    """With a target: the picks that have a cosine of 0.95 or more to one of its rows."""
     rounds: int
     seconds: float
     value: float

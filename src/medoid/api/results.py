@@ -125,6 +125,8 @@ def _warnings(result: Result) -> Iterator[str]:
             f"{result.groups_left_out:,} of the groups of {quota_column(request)!r} got no pick: "
             "k is too small for them, or they have no candidate, or no row that counts"
         )
+    if request.avoid and picks < request.k and not request.min_gain:
+        yield f"only {picks:,} rows could be picked that are not near a row to avoid"
     if result.crowded and all(result.gains):
         yield (
             "most picks are near copies of another pick, while other rows have none near them. To give each "

@@ -80,6 +80,8 @@ request = together(
     click.option("--represent", metavar="EXPR", help="Only these rows, the target, count in the value."),
     click.option("--candidates-ids", metavar="FILE", multiple=True, help="The candidates, as a list of IDs."),
     click.option("--represent-ids", metavar="FILE", multiple=True, help="The target, as a list of IDs."),
+    click.option("--avoid", metavar="EXPR", help="Pick nothing near these rows, whatever --where says."),
+    click.option("--avoid-threshold", type=float, metavar="T", help="The least cosine that is too near."),
     click.option("--balance", metavar="COLUMN", help="Give each of its values an equal part of k."),
     click.option(
         "--stratify", metavar="COLUMN", help="Give each of its values a part in proportion to its rows."

@@ -14,7 +14,7 @@ from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
 from medoid.client.result import Result
 from medoid.errors import BadRequest
-from medoid.jobs.request import PARAMETERS
+from medoid.jobs.request import NEAR_COPY, PARAMETERS
 
 
 @dataclass(frozen=True)
@@ -75,6 +75,12 @@ class Destinations:
         if "given" in result.lists and result.request.allow_missing_given:
             listed = counted(list_size(result.lists["given"]), "ID")
             note(f"--given matched {result.given_points:,} of its {listed}")
+        if result.near_copies is not None:
+            advice = "; --avoid keeps them out" * bool(result.near_copies and not result.request.avoid)
+            note(
+                f"{result.near_copies:,} of the {counted(len(result.ids), 'pick')} are near copies of the "
+                f"target's rows (cosine {NEAR_COPY} or more){advice}"
+            )
         if self.out:
             result.write(self.out)
         if self.report:

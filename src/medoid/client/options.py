@@ -55,6 +55,8 @@ class Options(TypedDict, total=False):
     represent_ids: IdLists | None
     balance: str | None
     stratify: str | None
+    avoid: str | None
+    avoid_threshold: float | None
 
 
 class JobOptions(Options, total=False):

@@ -40,6 +40,7 @@ from medoid.tree.costs import Costs
 from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
 from medoid.tree.problem import Problem
+from medoid.tree.screen import Screen
 
 _WHOLE = "whole"
 """The part of a bucket with the rows of small groups. A large group's part is named by its number."""
@@ -74,6 +75,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
         tasks = on_partitions(job, needs, (census.OUTPUT,), len(found.seconds), frame)
+        if job.request.avoid:
+            tasks = tuple(map(_with_own_census, tasks))
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{found.sampled:,} of them, and its rows of the others"
@@ -98,6 +101,11 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
 
 
+def _with_own_census(task: Task) -> Task:
+    own = Pull(census.SWEEP.name, (task.index, task.index + 1))
+    return msgspec.structs.replace(task, pulls=(task.pulls[0], own, *task.pulls[1:]))
+
+
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
 
@@ -111,6 +119,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     weight[counted] = 1 if weights is None else weights
     allowed = eligible.allowed(job, inputs) & is_open
     number = np.where(counted | allowed, strata.numbers(share, groups[GROUP]), len(groups))
+    if job.request.avoid:
+        allowed = census.candidates_in(inputs.pulled[1][0])
     rows = pa.table(
         {ID: share[ID], VECTOR: share[VECTOR], "number": number, "weight": weight, "allowed": allowed}
     )
@@ -125,8 +135,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         budget = flat_sizes(job, group.picks, group.rows, group.largest).budget()
         assert budget is not None
         candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
-        place_among = task.partition, len(job.rows)
-        core = coreset(problem, candidates.vectors, own_weight, budget, frame_of(job, inputs), *place_among)
+        leaf = frame_of(job, inputs), task.partition, len(job.rows), Screen.of(allowed[own])
+        core = coreset(problem, candidates.vectors, own_weight, budget, *leaf)
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)
@@ -162,7 +172,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
             demand = target.Target(rows.vectors[points], weight[points])
             picks = next(iter(target.choose(problem, rows[some[allowed[some]]], demand)[0].values()))
         else:
-            picks = _of_rows(problem, rows[some], weight[some])
+            picks = _of_rows(problem, rows[some], weight[some], allowed[some])
         if len(picks) != group.picks:
             raise Error(f"a group got {len(picks):,} picks where its quota is {group.picks:,}")
         tables.append(picks.to_table())
@@ -217,8 +227,8 @@ def _groups(
         yield number, group, replace(problem, k=group.picks, given=own)
 
 
-def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray) -> Candidates:
-    picks, judges = root.of_rows(problem, rows, weight, is_hurried=True)
+def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray) -> Candidates:
+    picks, judges = root.of_rows(problem, rows, weight, allowed, is_hurried=True)
     return picks if judges is None else ranked(problem, picks, judges)
 
 

@@ -8,8 +8,8 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs import eligible
-from medoid.jobs.parts import Parts
+from medoid.jobs import avoid, eligible
+from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.request import has_target, objective_of, quota_column
 from medoid.jobs.select.common import flat_sizes
 from medoid.jobs.strata import GROUP
@@ -88,11 +88,20 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         eligible.given(inputs),
     )
     weighty = eligible.weighty(job, inputs) if job.request.weight else counted
-    marks = (counted, weighty, allowed, allowed & ~given, given, (counted | allowed) & ~given)
+    # The quotas depend on how many rows of each group may be picked, so all are checked.
+    candidates = allowed & ~given
+    candidates[candidates.copy()] = avoid.screen(job, inputs, candidates).passes(np.arange(candidates.sum()))
+    marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given)
     table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
     counts = _by_group(table.filter(counted | allowed | given), dict.fromkeys(_SUMS, "sum"))
     _check_count(job, counts)
-    return {"counts": counts.append_column("largest", counts["rows"])}
+    parts = {"counts": counts.append_column("largest", counts["rows"])}
+    return parts | ({"candidates": pa.table({"is": candidates})} if job.request.avoid else {})
+
+
+def candidates_in(reply: pa.Table) -> np.ndarray:
+    """Of a job with `avoid`: marks the rows of one share that may be picked."""
+    return unpack(reply)["candidates"]["is"].to_numpy()
 
 
 def _combine(replies: Sequence[Parts]) -> Parts:

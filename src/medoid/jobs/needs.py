@@ -35,7 +35,7 @@ def _sure_stages(job: Job) -> Iterator[Stage]:
 
 
 def _sure_candidates(job: Job) -> int:
-    if job.request.where or not is_plain(job.request):
+    if job.request.where or job.request.avoid or not is_plain(job.request):
         return 0
     return max(sum(job.rows) - sum(job.attachments.get(name, 0) for name in ("given", "exclude")), 0)
 

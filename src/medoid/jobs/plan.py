@@ -2,7 +2,8 @@
 
 frame      draw, frame
 frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
-select     [find ... find.end,] leaf, [merge,] root, score ... score.end[, rescore ... rescore.end]
+select     [find ... find.end,] [avoid ... avoid.end,] leaf, [merge,] root, score ... score.end
+           [, rescore ... rescore.end]
            with a target or quotas, the stages up to root are those of `select.for_target` or `by_quota`
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
@@ -17,6 +18,7 @@ import msgspec
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import (
+    avoid,
     by_quota,
     census,
     describe,
@@ -35,12 +37,12 @@ from medoid.tree.costs import TASK_MEMORY
 ALGORITHM_VERSION = 3
 """Raised by any change that alters some task's output."""
 
-CHECKPOINTS = frozenset({lookup.OUTPUT.stage, common.OUTPUT.stage})
+CHECKPOINTS = frozenset({lookup.OUTPUT.stage, avoid.OUTPUT.stage, common.OUTPUT.stage})
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
 _SWEEPS = {
     sweep.name: sweep
-    for sweep in (lookup.SWEEP, score.SWEEP, score.AGAIN, describe.SWEEP, census.SWEEP, parameter.SWEEP)
+    for sweep in (score.AGAIN, *(each.SWEEP for each in (lookup, avoid, score, describe, census, parameter)))
 }
 
 
@@ -63,6 +65,8 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if job.kind in framing.KINDS:
         return framing.run_task(job, stage_name, task, inputs)
     inputs = replace(inputs, share=strata.labelled(job.request, inputs.share))
+    if avoid.OUTPUT in task.pulls:
+        inputs = replace(inputs, pulled=inputs.pulled[:-1], avoided=inputs.pulled[-1][0])
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
@@ -99,14 +103,20 @@ def _select(job: Job, reports: Reports) -> Stage | None:
         if stage := lookup.next_stage(job, reports, round=0):
             return stage
         eligible.check_matched(job, lookup.found(reports).points)
+    if job.request.avoid and (stage := avoid.next_stage(job, reports)):
+        return stage
     if common.OUTPUT.stage not in reports:
-        return picker_of(job).next_stage(job, reports)
+        stage = picker_of(job).next_stage(job, reports)
+        is_checked = census.OUTPUT.stage in reports
+        return avoid.supplied(job, reports, stage) if job.request.avoid and not is_checked else stage
     if quota_column(job.request):
         round, finalists = by_quota.finalists(job, reports)
     else:
         round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
     if not given and is_plain:
         eligible.check_matched(job, round.candidates)
+    if job.request.avoid and not round.picks:
+        raise avoid.nothing_left(job)
     return score.next_stage(job, reports, round, (finalists, *given))
 
 

@@ -23,6 +23,8 @@ PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}
 DEFAULTS: dict[str, Any] = {"gamma": 1.0, "threshold": 0.9}
 DEFAULT_ROUTING: Routing = "region"
 DEFAULT_CAPACITY = 1_000_000
+NEAR_COPY = 0.95
+"""The least cosine at which a pick counts as a near copy of a row of the target."""
 ID_LISTS = ("given", "exclude", "candidates_ids", "represent_ids")
 """The lists of IDs that may come with a request."""
 REST = "@rest"
@@ -62,12 +64,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """A column, each of whose values gets an equal part of k."""
     stratify: str | UnsetType | None = UNSET
     """A column, each of whose values gets a part of k in proportion to its rows."""
+    avoid: str | UnsetType | None = UNSET
+    """A filter: no pick is near one of these rows, whatever `where` says."""
+    avoid_threshold: float | UnsetType | None = UNSET
+    """The least cosine that is near."""
 
 
 def later_options(request: Request, schema: Schema, lists: Collection[str]) -> list[str]:
     """Those of a job that the last release does not know."""
     uses = {name: name in lists for name in ID_LISTS[2:]}
     uses |= {REST: request.candidates == REST, "its vectors": wants_vectors(request, schema)}
+    uses["avoid"] = bool(request.avoid)
     return [name for name, is_used in uses.items() if is_used]
 
 
@@ -90,7 +97,11 @@ def quota_column(request: Request) -> str | None:
 
 def filters(request: Request) -> list[str]:
     candidates = None if request.candidates == REST else request.candidates
-    return [each for each in (request.where, candidates, request.represent) if isinstance(each, str)]
+    return [
+        each
+        for each in (request.where, candidates, request.represent, request.avoid)
+        if isinstance(each, str)
+    ]
 
 
 def accept(request: Request, kind: Kind, schema: Schema, lists: Collection[str]) -> Request:
@@ -129,6 +140,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
                 f"the weight column {request.weight!r} must hold numbers, but its type is {found}"
             )
     _check_parameters(request)
+    request = _resolve_avoid(request)
     request = msgspec.structs.replace(
         request,
         columns=tuple(dict.fromkeys(request.columns)),
@@ -138,7 +150,8 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
         return request
     if kind == "select":
         return _resolve_picking(request)
-    return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, min_gain=UNSET)
+    unset = dict.fromkeys(("min_gain", "avoid", "avoid_threshold"), UNSET)
+    return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, **unset)
 
 
 def with_default_parameter(request: Request) -> Request:
@@ -206,6 +219,20 @@ def _check_parameters(request: Request) -> None:
         raise BadRequest(f"gamma must be a finite number above 0, not {request.gamma}")
     if isinstance(request.threshold, float) and not -1 <= request.threshold <= 1:
         raise BadRequest(f"threshold is a cosine, so it must be from -1 to 1, not {request.threshold}")
+
+
+def _resolve_avoid(request: Request) -> Request:
+    cosine = request.avoid_threshold
+    if isinstance(request.avoid, str) != isinstance(cosine, float):
+        raise BadRequest(
+            "--avoid and --avoid-threshold go together: the first is a filter for the rows to keep away "
+            f"from, and the second the least cosine that is too near, such as {NEAR_COPY}"
+        )
+    if not isinstance(cosine, float):
+        return msgspec.structs.replace(request, avoid=UNSET, avoid_threshold=UNSET)
+    if not -1 <= cosine <= 1:
+        raise BadRequest(f"--avoid-threshold is a cosine, so it must be from -1 to 1, not {cosine}")
+    return request
 
 
 def _resolve_picking(request: Request) -> Request:

@@ -17,11 +17,11 @@ import pyarrow as pa
 from medoid.jobs import eligible, estimates, examples, groups, least_gain, lookup, parameter, strata
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
-from medoid.jobs.request import ID_LISTS, attribute_columns, has_target, objective_of, quota_column
+from medoid.jobs.request import ID_LISTS, NEAR_COPY, attribute_columns, has_target, objective_of, quota_column
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
+from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour
 from medoid.rows.attributes import as_list
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
@@ -188,6 +188,8 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     for place, (name, picks) in enumerate(finalists.items()):
         chosen = _after(given, picks)
         note(name, whole := strata.cover(objective, points, chosen, weights, inputs.threads))
+        if job.request.represent:
+            reply[f"sums.$copies.{name}"] = _copies(job, points, picks, whole, inputs.threads)
         if place == 0 and _tries_default(job, round):
             reply |= parameter.sample_share(job, task, inputs)
             covered = parameter.covered_points(job.request, whole)
@@ -206,6 +208,14 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         ids = pa.concat_tables(finalists.values())[ID]
         reply["columns"] = lookup.rows_with_ids(share.select([ID, *columns]), ids)
     return reply
+
+
+def _copies(job: Job, target: pa.Table, picks: pa.Table, covered: Cover, threads: int) -> pa.Table:
+    """1 for each pick that is a near copy of one of these rows of the target."""
+    if objective_of(job.request).unit and not quota_column(job.request):
+        target = target.filter(covered.closeness >= NEAR_COPY)
+    is_copy = has_neighbour(to_matrix(picks[VECTOR]), to_matrix(target[VECTOR]), NEAR_COPY, threads)
+    return pa.table({"shares": is_copy.astype(np.int32)})
 
 
 def _grouped(job: Job) -> list[str]:
@@ -289,6 +299,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         random_value, share = value, 1.0
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]
+    copies = replies.get(f"sums.$copies.{winner}", replies.get(f"sums.$copies.{first}"))  # or a prefix of it
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -296,6 +307,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
+        near_copies=None if copies is None else int(np.count_nonzero(copies["shares"][: len(picks)])),
         value=value,
         given_value=given_value,
         rounds=round.number,

@@ -34,6 +34,8 @@ class Sweep:
     scan: Callable[[Job, Task, Inputs], Parts]
     finish: Callable[[Job, Task, Inputs, Parts], Output]
     combine: Callable[[Sequence[Parts]], Parts] = concatenate
+    counted: str | None = None
+    """A part whose rows each scan reports, for the plan to size the later tasks by."""
 
     @property
     def end(self) -> str:
@@ -66,7 +68,9 @@ class Sweep:
         if stage_name == self.name:
             assert inputs.share is not None
             scanned = pa.table({"partition": [task.partition], "rows": [len(inputs.share)]})
-            return Output(pack({**self.scan(job, task, inputs), _SCANNED: scanned}))
+            parts = self.scan(job, task, inputs)
+            report = msgspec.msgpack.encode(len(parts[self.counted])) if self.counted else b""
+            return Output(pack({**parts, _SCANNED: scanned}), report)
         replies = [unpack(table) for table in inputs.pulled[-1]]
         scanned = pa.concat_tables([reply.pop(_SCANNED) for reply in replies])
         if stage_name != self.end:

@@ -82,6 +82,8 @@ class Inputs:
     """Cores that the task may use. They never change its output."""
     memory: float = math.inf
     """The bytes that are set aside for it."""
+    avoided: pa.Table | None = None
+    """The rows to avoid. The plan takes them out of `pulled`."""
 
     def require(self, memory: int) -> None:
         """For a task that only learns as it runs how much it needs."""

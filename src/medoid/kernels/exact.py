@@ -49,6 +49,12 @@ def gains_over(
     return _pass(objective, points, candidates, weights, base.closeness.copy(), False, threads).gains
 
 
+def has_neighbour(points: np.ndarray, others: np.ndarray, cosine: float, threads: int = 1) -> np.ndarray:
+    """Marks the points with that cosine or more to one of the others, as `coverage` computes it."""
+    just_below = np.full(len(points), np.nextafter(cosine, -np.inf))
+    return _pass(Coverage(cosine), points, others, None, just_below, True, threads).nearest >= 0
+
+
 def cover_bytes(points: int, picks: int, dim: int) -> int:
     axes = dim * (24 * _AXES_SAMPLE + 48 * dim) * _pays_for_axes(points, picks, dim)
     return points * (2 * dim + 320) + picks * (8 * dim + 320) + axes

@@ -21,6 +21,7 @@ from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem, given_share
+from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
@@ -61,6 +62,7 @@ def coreset(
     frame: Frame,
     leaf: int,
     leaves: int,
+    screen: Screen | None = None,
 ) -> Coreset:
     """Of that one of so many leaves."""
     threads, size = problem.threads, len(vectors)
@@ -76,14 +78,18 @@ def coreset(
     # A share that is sent whole still needs a good set, to tell what one is worth.
     count = budget.picks if budget.picks < size else size // 4 + 1
     picks, finalist, sites = leaf_picks(problem, rough, rough_demand, count, budget.leaves)
-    share = earned(codes[np.setdiff1d(finalist, held_out)], trial, threads)
+    screen = screen or Screen.of(np.ones(size, bool))
+    picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
+    # A share that sends every row that passes hides no hub, however little those earn.
+    tried = finalist if len(picks) == count else usual
+    share = earned(codes[np.setdiff1d(tried, held_out)], trial, threads)
     evidence = problem.evidence(share, given_share(opening, weight))
     if budget.picks >= size or evidence.rows(TUNING.evidence) > opening.effective_rows:
-        picks = np.arange(size)
+        picks = screen.passing(np.arange(size))
     elif evidence.radius:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
         found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
-        picks = _distinct([picks, found, finalist], size)
+        picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
 
     urn = sample_urn(opening, opening.capped(search.nearest(rough, rough[finalist[:64]], threads)[1]))
     count = max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves))

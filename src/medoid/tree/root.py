@@ -30,9 +30,9 @@ class Judges:
 
 
 def of_rows(
-    problem: Problem, rows: Candidates, weight: np.ndarray, is_hurried: bool = False
+    problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray, is_hurried: bool = False
 ) -> tuple[Candidates, Judges | None]:
-    """From every eligible row. Plain greedy's picks are in their best order, and need no judges."""
+    """From the `allowed` of all rows. Plain greedy's picks are in their best order, and need no judges."""
     if not len(rows):
         return rows, None
     order = problem.shuffled(len(rows))
@@ -40,11 +40,12 @@ def of_rows(
         order = order[np.argsort(-weight[order], kind="stable")]
     opening, space = problem.fitted_opening(rows.vectors, weight, None)
     demand = opening.take(order).paired()
-    picks = order[
-        greedy(demand.codes, demand, problem.k, problem.threads, given_share(opening, weight), is_hurried)
-    ]
+    codes, given = demand.codes, given_share(opening, weight)
+    if len(sites := np.flatnonzero(allowed[order])) < len(order):
+        codes, demand, order = codes[sites], demand.among(sites, len(order)), order[sites]
+    picks = order[greedy(codes, demand, problem.k, problem.threads, given, is_hurried)]
     judges = Judges(opening.drawn(2 * TUNING.judge_rows, problem.salt(6)), space)
-    return rows[picks], None if is_small(demand.codes, demand) else judges
+    return rows[picks], None if is_small(codes, demand) else judges
 
 
 def of_demand(

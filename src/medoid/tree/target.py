@@ -20,6 +20,7 @@ from medoid.tree import leaf, root
 from medoid.tree.coreset import Candidates
 from medoid.tree.finalists import finalists
 from medoid.tree.problem import Problem, given_share
+from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
@@ -78,10 +79,11 @@ def leaf_picks(
     count: int,
     leaves: int,
     evidence: Evidence,
+    screen: Screen,
 ) -> np.ndarray:
     """`count` rows by greedy, and any hubs. The `stand_ins` are of all leaves, and the root has them."""
     if len(vectors) <= count or not len(target):
-        return np.arange(min(len(vectors), count))
+        return screen.filled(np.arange(0), count)
     opening, space = target.opening(problem, len(vectors))
     codes, demand = problem.encode(space, vectors), opening
     if len(stand_ins) and count < problem.k:
@@ -91,11 +93,11 @@ def leaf_picks(
             near(opening.codes, sites, len(opening) * _STAND_IN_PAIRS, problem.threads)[1]
         )
     picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8))
-    if evidence.is_safe or not opening.left:
-        return picks
-    effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
-    found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
-    return np.union1d(picks, found[: max(count, 2 * problem.k)])
+    if not evidence.is_safe and opening.left:
+        effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
+        found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
+        picks = np.union1d(picks, found[: max(count, 2 * problem.k)])
+    return screen.mended(codes, problem.threads, picks)[0]
 
 
 def choose(

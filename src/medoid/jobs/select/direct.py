@@ -1,6 +1,7 @@
 """Two rounds: one root takes every eligible row or, if those are too many, every leaf's core-set."""
 
 import msgspec
+import numpy as np
 
 from medoid.jobs.select.common import costs_of, for_scoring, frame_of, joined, problem_of, sizes_of, task_of
 from medoid.jobs.select.leaves import Leaves, Part, check_intake
@@ -21,7 +22,8 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
         candidates = wire.candidates_in(received, job.schema)
         if self.is_whole:
             check_intake(self.intake, len(candidates), 0)
-            picks, judges = root.of_rows(problem, candidates, wire.weights_in(received))
+            weight = wire.weights_in(received)
+            picks, judges = root.of_rows(problem, candidates, np.abs(weight), ~np.signbit(weight))
             return for_scoring(finalists(problem, {"root": picks}, judges), self.candidates, 2)
         sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
         check_intake(self.intake, len(candidates), len(sample))

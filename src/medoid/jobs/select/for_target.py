@@ -19,7 +19,7 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import eligible, least_gain
+from medoid.jobs import avoid, eligible, least_gain
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
@@ -214,21 +214,23 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     points, weight = Candidates.of(eligible.points(share, is_open)), eligible.weights(job, share, is_open)
     whole = Target(points.vectors, np.ones(len(points)) if weight is None else weight)
 
-    first, is_first = rows[: problem.k], np.zeros(len(share), bool)
+    sizes, stand_ins = flat_sizes(job, problem.k, sum(job.rows), max(job.rows)), stand_in_count(job)
+    is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
+    places = np.arange(len(rows))[: None if is_sent else problem.k]
+    places = avoid.screen(job, inputs, allowed & ~given).passing(places)
+    first, is_first = rows[places[: problem.k]], np.zeros(len(share), bool)
     is_first[first] = True
     weighed, left, earned = target.trial(
         problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open]
     )
     evidence = Evidence.of(problem.objective, problem.k, weighed, left, earned)
-    sizes = flat_sizes(job, problem.k, sum(job.rows), max(job.rows))
     wanted = min(max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub)), sizes.most_sampled)
     if job.request.min_gain and len(whole) * leaves <= sizes.most_exact:
         wanted = sizes.most_exact
     drawn, times = whole.draw(problem, -(-wanted // leaves), 5)
 
-    is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
-    stand_ins, none = stand_in_count(job), Sample.none(job.schema.dim)
-    sent = Candidates.of(share.select([ID, VECTOR]).take(rows if is_sent else rows[:stand_ins]))
+    none, places = Sample.none(job.schema.dim), places if is_sent else places[places < stand_ins]
+    sent = Candidates.of(share.select([ID, VECTOR]).take(rows[places]))
     packer, places = wire.Packer(sent, None, none, 8), np.arange(len(sent))
     buckets = (
         wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
@@ -241,7 +243,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
             len(share),
             int(counted.sum()),
             int(allowed.sum()),
-            len(rows),
+            len(sent if is_sent else rows),
             len(whole),
             len(drawn),
         ),
@@ -264,14 +266,14 @@ def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:
 def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
-    rows = Candidates.of(
-        eligible.points(inputs.share, eligible.allowed(job, inputs) & ~eligible.given(inputs))
-    )
+    keep = eligible.allowed(job, inputs) & ~eligible.given(inputs)
+    rows, screen = Candidates.of(eligible.points(inputs.share, keep)), avoid.screen(job, inputs, keep)
     parts = unpack(inputs.pulled[0][0])
     shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
     stand_ins, evidence = to_matrix(parts["stand-ins"][VECTOR]), problem.evidence(order.earned, order.given)
-    picks = target.leaf_picks(problem, rows.vectors, shared, stand_ins, order.picks, len(job.rows), evidence)
-    picks = np.union1d(picks, np.arange(min(stand_in_count(job), len(rows))))
+    wanted = order.picks, len(job.rows), evidence, screen
+    picks = target.leaf_picks(problem, rows.vectors, shared, stand_ins, *wanted)
+    picks = np.union1d(picks, screen.passing(np.arange(min(stand_in_count(job), len(rows)))))
     table = wire.Packer(rows, None, Sample.none(job.schema.dim), 8).bucket(picks)
     return Output(table, msgspec.msgpack.encode(len(picks)))
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
-from medoid.jobs import eligible
+from medoid.jobs import avoid, eligible
 from medoid.jobs.request import objective_of
 from medoid.jobs.select.common import Scan, costs_of, frame_of, on_partitions, problem_of, scans, sizes_of
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -42,7 +42,7 @@ class Part(IntEnum):
     """The buckets of a leaf's output. Two for each routed bucket follow: its picks, then its demand."""
 
     ROWS = 0
-    """Every eligible row, with its weight."""
+    """Every eligible row, with its weight. That has a minus sign if the row may not be picked."""
     PICKS = 1
     SAMPLE = 2
     FINALIST = 3
@@ -172,12 +172,14 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
     report = LeafReport(task.partition, len(inputs.share), len(share), has_rows)
+    screen = avoid.screen(job, inputs, keep)
+    signed = np.copysign(weight, screen.passes(np.arange(len(share))) - 0.5) if has_rows else weight
     if not order.buckets:
-        table = wire.Packer(share, None, Sample.none(job.schema.dim), 8).bucket(None, weight)
+        table = wire.Packer(share, None, Sample.none(job.schema.dim), 8).bucket(None, signed)
         return Output(table, msgspec.msgpack.encode(report), np.arange(2))
 
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
-    core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves)
+    core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, screen)
     core, bucket, (region, row, role), kept = _routed(
         job, problem, frame, order, rows[HASH].to_numpy(), share, core
     )
@@ -195,12 +197,14 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         core.opening.urn.draw(2 * HEAVY_ROWS // leaves + 16, problem.salt(7)) if is_uneven else (_NONE, _NONE)
     )
     parts = {
-        Part.ROWS: packer.bucket(None, weight) if has_rows else packer.bucket(_NONE),
+        Part.ROWS: packer.bucket(None, signed) if has_rows else packer.bucket(_NONE),
         Part.PICKS: packer.bucket(core.picks if has_coreset else _NONE),
         Part.SAMPLE: packer.bucket(_NONE, has_sample=has_coreset),
         Part.FINALIST: packer.bucket(core.finalist if task.partition == 0 else _NONE),
         Part.HEAVY: packer.bucket(heavy, weight[heavy] * times),
-        Part.STAND_INS: packer.bucket(np.arange(min(stand_in_count(job), len(share)) * is_uneven)),
+        Part.STAND_INS: packer.bucket(
+            screen.passing(np.arange(min(stand_in_count(job), len(share)) * is_uneven))
+        ),
     }
     routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], row, role, counts)
     table, counts = (

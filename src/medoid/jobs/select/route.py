@@ -65,7 +65,9 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if leaves.NAME not in reports:
         return leaves.stage(job)
     totals = Leaves.of(job, reports)
-    is_short = totals.count("picks") < min(job.request.k, totals.count("candidates"))
+    budget = sizes_of(job).budget(len(job.rows)).picks
+    has_more = any(budget <= leaf.picks < leaf.candidates for leaf in totals.reports)
+    is_short = has_more and totals.count("picks") < job.request.k
     if is_short and totals.stage != leaves.AGAIN and not direct.takes_rows(job, totals):
         # Only a list made from the placement itself leaves its rows in so few partitions.
         return leaves.stage(job, leaves.AGAIN)

@@ -1,0 +1,107 @@
+"""`avoid`: no pick is near a row that passes that filter.
+
+A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
+only rows that it has checked exactly. So the mergers and the root know nothing of it.
+"""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from medoid.errors import BadRequest, TooLarge
+from medoid.jobs.parts import Parts
+from medoid.jobs.sweep import Sweep, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
+from medoid.rows.filters import filter_mask
+from medoid.rows.schema import VECTOR, to_matrix
+from medoid.tree.screen import Screen
+
+MOST_NUMBERS = 1 << 28
+"""Rows to avoid, times dimensions."""
+
+
+def next_stage(job: Job, reports: Reports) -> Stage | None:
+    def scan_task(partition: int) -> Task:
+        rows = job.rows[partition]
+        return Task(
+            index=partition, partition=partition, memory=2 * share_bytes(job, rows), seconds=rows * 5e-8
+        )
+
+    count = _count(reports)
+    if SWEEP.name in reports and not count:
+        raise BadRequest(f"the filter {job.request.avoid!r} matches no row, so nothing would be avoided")
+    _check_count(job, count, MOST_NUMBERS // job.schema.dim)
+    last_task = Task(index=0, memory=3 * share_bytes(job, count), seconds=count * 2e-7)
+    return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
+
+
+def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
+    """A stage of the picking, with the rows to avoid for each task that reads a partition."""
+    count, dim = _count(reports), job.schema.dim
+
+    def with_rows(task: Task) -> Task:
+        if task.partition is None:
+            return task
+        rows = job.rows[task.partition]
+        return replace(
+            task,
+            pulls=(*task.pulls, OUTPUT),
+            memory=task.memory + share_bytes(job, rows + count) + cover_bytes(rows, count, dim),
+            seconds=task.seconds + cover_seconds(rows // 8, count, dim),
+        )
+
+    return replace(stage, tasks=tuple(map(with_rows, stage.tasks)))
+
+
+def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
+    """For the marked rows of the share."""
+    share, threshold, kept = inputs.share, job.request.avoid_threshold, np.flatnonzero(keep)
+    if inputs.avoided is None:
+        return Screen.of(np.ones(len(kept), bool))
+    assert share is not None and job.request.avoid and isinstance(threshold, float)
+    avoided, is_open = (
+        to_matrix(inputs.avoided[VECTOR]),
+        ~filter_mask(job.request.avoid, share, job.schema)[kept],
+    )
+
+    def fails(rows: np.ndarray) -> np.ndarray:
+        return has_neighbour(to_matrix(share[VECTOR].take(kept[rows])), avoided, threshold, inputs.threads)
+
+    return Screen(is_open, is_open.copy(), fails)
+
+
+def nothing_left(job: Job) -> BadRequest:
+    return BadRequest(
+        f"no row that could be picked has a cosine below {job.request.avoid_threshold!r} to all the rows to "
+        "avoid; raise --avoid-threshold, or avoid fewer rows"
+    )
+
+
+def _count(reports: Reports) -> int:
+    return sum(map(msgspec.msgpack.decode, reports.get(SWEEP.name, ())))
+
+
+def _check_count(job: Job, count: int, most: int) -> None:
+    if count > most:
+        raise TooLarge(
+            f"the filter {job.request.avoid!r} matches too many rows to avoid: with {job.schema.dim:,} "
+            f"dimensions the limit is {MOST_NUMBERS // job.schema.dim:,}"
+        )
+
+
+def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
+    assert inputs.share is not None and job.request.avoid
+    rows = np.flatnonzero(filter_mask(job.request.avoid, inputs.share, job.schema))
+    # Shares are uniform samples, so one can tell that all together are far past the limit.
+    _check_count(job, len(rows), 2 * MOST_NUMBERS // job.schema.dim // len(job.rows) + 4096)
+    return {"rows": pa.table({VECTOR: inputs.share[VECTOR].take(rows)})}
+
+
+def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
+    return Output(replies["rows"].combine_chunks())
+
+
+SWEEP = Sweep("avoid", _scan, _finish, counted="rows")
+OUTPUT = Pull(SWEEP.end, (0, 1))
