@@ -76,11 +76,23 @@ def test_every_kernel_gives_the_same_bytes(rows, sites, dim, dtype, size, unit, 
 
 @pytest.mark.parametrize("name", KERNELS)
 def test_the_largest_codes_neither_saturate_nor_overflow(name):
-    values = np.array([[127] * 4096, [-127] * 4096], np.int8)
-    codes = Codes(values, np.ones(2, np.float32), np.full(2, 127 * 127 * 4096, np.float32))
-    far = 254 * 254 * 4096
+    """Rows with one to all of each 64 numbers at their peak, in one half of the words or in both."""
+    place = np.arange(4096)
+    rows = [(place % 64 < count) & (place % 4 < half) for count in range(1, 65) for half in (2, 4)]
+    rows = np.array(rows, np.float32)
     with with_kernel(name):
-        assert search.distances(codes, codes).tolist() == [[0, far], [far, 0]]
+        codes = Space.around(rows, False).encode(rows).like(np.concatenate([rows, -rows]))
+        values = codes.values.astype(np.int64)
+        bare = Codes(codes.values, np.full_like(codes.scale, 0.5**0.5), np.full_like(codes.norm, 2**21))
+        dots = 2**22 - search.distances(bare, bare)
+    assert np.abs(values).max() == 90
+    assert np.abs(dots - values @ values.T).max() <= 1
+
+
+def test_codes_keep_the_lengths_of_rows_whose_numbers_all_round_one_way():
+    axes = np.vstack([np.eye(64), -np.eye(64)]).astype(np.float32)
+    codes = Space.around(axes, True).encode(axes)
+    assert np.abs(search.distances(codes, codes) - (2 - 2 * axes @ axes.T)).max() < 1e-5
 
 
 @pytest.mark.parametrize("dim", [9, 64, 100, 768, 4096])

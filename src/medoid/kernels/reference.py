@@ -10,6 +10,7 @@ from numpy import ndarray
 
 _LARGEST = np.float32(1e17)
 _BLOCK_PAIRS = 1 << 22
+_PEAK, _SPAN, _HALF_LENGTH = 90, 64, 178
 
 
 def _squared_lengths(rows: ndarray) -> ndarray:
@@ -43,6 +44,20 @@ def embed(vectors: ndarray, unit: bool, out: ndarray, threads: int) -> None:
     out[:] = _read(vectors, unit)
 
 
+def _measured(rows: ndarray) -> tuple[ndarray, ndarray]:
+    """The factors that take the rows to the bounds which tile.h explains, and the rows' lengths."""
+    peak = np.abs(rows).max(axis=1)
+    factor = np.divide(_PEAK, peak, out=np.zeros_like(peak), where=peak > 1e-30)
+    padded = np.pad(rows * factor[:, None], ((0, 0), (0, -rows.shape[1] % _SPAN)))
+    squares = np.square(padded).reshape(len(rows), padded.shape[1] // _SPAN, _SPAN)
+    for half in (32, 16, 8, 4):
+        squares = squares[..., :half] + squares[..., half:]
+    halves = squares[..., ::2] + squares[..., 1::2]
+    most, whole = halves.max(axis=(1, 2), initial=_HALF_LENGTH**2), halves.sum(axis=2).cumsum(axis=1)[:, -1]
+    length = np.divide(np.sqrt(whole), factor, out=np.zeros_like(peak), where=factor > 0)
+    return factor * (_HALF_LENGTH / np.sqrt(most)), length
+
+
 def encode(
     vectors: ndarray,
     unit: bool,
@@ -57,11 +72,11 @@ def encode(
     size = signs.shape[1]
     for part, flips in zip((slice(size), slice(-size, None)), signs, strict=False):
         rows[:, part] = rotated(rows[:, part], flips)
-    peak = np.abs(rows).max(axis=1)
-    factor = np.divide(127, peak, out=np.zeros_like(peak), where=peak > 1e-30)
+    factor, length = _measured(rows)
     values[:] = np.rint(rows * factor[:, None])
-    scale[:] = peak / 127
-    norm[:] = (values.astype(np.int32) ** 2).sum(axis=1).astype(np.float32) * (scale * scale)
+    square = (values.astype(np.int32) ** 2).sum(axis=1).astype(np.float32)
+    scale[:] = length / np.sqrt(np.maximum(square, 1))
+    norm[:] = square * (scale * scale)
 
 
 def group_sums(

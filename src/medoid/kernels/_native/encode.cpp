@@ -1,5 +1,6 @@
 // Stored vectors to codes (normalise, centre, rotate, round), and sums of vectors by group.
 #include "rows.h"
+#include "tile.h"
 
 MEDOID_BEGIN
 
@@ -17,6 +18,34 @@ void embed(In<Stored, 2> vectors, bool unit, Out<float, 2> out, int threads) {
   });
 }
 
+// The factor that takes a row to the bounds of tile.h, or 0, and the row's length. Zeros pad it to whole spans.
+MEDOID_INLINE std::pair<float, float> measure(const float* row, int64_t width) {
+  // Without their signs, floats order as their bits do, and an integer maximum vectorises.
+  int32_t peak_bits = 0;
+  for (int64_t i = 0; i < width; i++) {
+    const int32_t bits = reinterpret_cast<const int32_t*>(row)[i] & 0x7fffffff;
+    peak_bits = bits > peak_bits ? bits : peak_bits;
+  }
+  float peak, most = kHalfLength * kHalfLength, all = 0;
+  std::memcpy(&peak, &peak_bits, 4);
+  if (!(peak > 1e-30f)) return {0, 0};
+  const float factor = kPeak / peak;
+  typedef float Four __attribute__((vector_size(16), aligned(4)));
+  for (const float* span = row; span < row + width; span += kSpan) {
+    Floats squares[kSpan / kLanes];  // folded in halves: the same order whatever the SIMD width
+    MEDOID_UNROLL for (int i = 0; i < kSpan / kLanes; i++) squares[i] = load(span + i * kLanes) * factor, squares[i] *= squares[i];
+    MEDOID_UNROLL for (int half = kSpan / kLanes / 2; half; half /= 2)
+      MEDOID_UNROLL for (int i = 0; i < half; i++) squares[i] += squares[i + half];
+    Four words[kLanes / 4];
+    std::memcpy(words, squares, sizeof(words));
+    MEDOID_UNROLL for (int half = kLanes / 8; half; half /= 2)
+      MEDOID_UNROLL for (int i = 0; i < half; i++) words[i] += words[i + half];
+    const float low = words[0][0] + words[0][1], high = words[0][2] + words[0][3];
+    most = std::max({most, low, high}), all += low + high;
+  }
+  return {factor * (kHalfLength / std::sqrt(most)), std::sqrt(all) / factor};
+}
+
 // `signs` has one row to rotate the first coordinates and, unless those are all, a second for the last.
 template <class Stored>
 void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> signs, Out<int8_t, 2> values,
@@ -26,7 +55,7 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
   require(int64_t(values.shape(0)) == rows && int64_t(scale.size()) == rows && norm.size() == scale.size(), "wrong output shape");
   parallel(divide_up(rows, kChunk), threads, [&](Tasks& tasks) {
     Reader<Stored> reader(vectors, unit);
-    std::vector<float> buffer(width);
+    std::vector<float> buffer(divide_up(width, kSpan) * kSpan);
     const float* __restrict middle = centre.data();
     const int64_t given = dim, length = width;
     for (int64_t task; tasks.next(task);)
@@ -38,22 +67,16 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
         for (size_t pass = 0; pass < signs.shape(0); pass++)
           rotate(row + pass * (length - size), signs.data() + pass * size, size);
 
-        // Without their signs, floats order as their bits do, and an integer maximum vectorises.
-        int32_t peak_bits = 0, square = 0;
-        for (int64_t i = 0; i < length; i++) {
-          const int32_t bits = reinterpret_cast<const int32_t*>(row)[i] & 0x7fffffff;
-          peak_bits = bits > peak_bits ? bits : peak_bits;
-        }
-        float peak;
-        std::memcpy(&peak, &peak_bits, 4);
-        const float factor = peak > 1e-30f ? 127 / peak : 0, step = peak / 127;
+        const auto [factor, true_length] = measure(row, length);
+        int32_t square = 0;
         int8_t* __restrict to = values.data() + index * length;
         for (int64_t i = 0; i < length; i++) {
           const int32_t code = int32_t((row[i] * factor + 0x1.8p23f) - 0x1.8p23f);  // rounds half to even
           to[i] = code;
           square += code * code;
         }
-        scale(index) = step;
+        // The code keeps the row's length. Equal numbers all round one way, which would move every distance alike.
+        const float step = scale(index) = true_length / std::sqrt(float(std::max(square, 1)));
         norm(index) = float(square) * (step * step);
       }
   });

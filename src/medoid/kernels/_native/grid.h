@@ -18,11 +18,9 @@ MEDOID_BEGIN
 
 // AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. It takes two words at a time.
 #if defined(MEDOID_AVX2)
-using ScreenPart = int8_t;
 constexpr int kBox = 63, kPointShift = 64, kStepsAtOnce = 2;
 #else
-using ScreenPart = Part;
-constexpr int kBox = 127, kPointShift = kShift, kStepsAtOnce = 1;
+constexpr int kBox = 127, kPointShift = sizeof(Part) == 1 ? 128 : 0, kStepsAtOnce = 1;
 #endif
 
 using Rows = std::vector<int32_t>;

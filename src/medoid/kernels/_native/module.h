@@ -15,6 +15,7 @@
 #include <system_error>
 #include <thread>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 namespace nb = nanobind;
@@ -51,12 +52,12 @@ inline void require_graph(const int64_t* begin, const int64_t* end, int64_t cand
 
 constexpr int64_t divide_up(int64_t a, int64_t b) { return (a + b - 1) / b; }
 
-// Hands each of the numbers below `count` to exactly one thread.
+// Hands each of the numbers below `count` to exactly one thread. It orders nothing, so a sanitizer sees every race.
 class Tasks {
  public:
   explicit Tasks(int64_t count) : count_(count) {}
-  bool next(int64_t& task) { return (task = next_++) < count_; }
-  void cancel() { next_ = count_; }
+  bool next(int64_t& task) { return (task = next_.fetch_add(1, std::memory_order_relaxed)) < count_; }
+  void cancel() { next_.store(count_, std::memory_order_relaxed); }
 
  private:
   const int64_t count_;

@@ -1,13 +1,13 @@
 // Searches in which a point meets only the sites of some cells: for all near pairs, or for its nearest sites.
 #include <numeric>
 
-#include "tile.h"
+#include "scan.h"
 
 MEDOID_BEGIN
 
 // Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
-  // Sites of one cell, few enough for a panel.
+  // Sites of one cell.
   struct Run {
     int64_t cell, first;
     int count;
@@ -114,7 +114,7 @@ template <class Code>
 void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count,
             const float* limit, int64_t room, Found& found) {
   const Codes<Code>& points = strip.codes;
-  panel.fill(run.first, run.count);
+  panel.fill(From{run.first}, run.count);
   // Lanes that only pad the last block must find nothing.
   for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
   Sheet sheet;
@@ -196,41 +196,44 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
   return used > room ? -1 : used.load();
 }
 
-// Each point's nearest sites among those that it meets, in order, and the first in a tie. Spare places hold -1.
 // Each thread takes a range of points through every cell.
+template <class Search, class Code, class... Outputs>
+void scan_cells(const Codes<Code>& points, const Codes<Code>& sites, const Meetings& meetings, int threads,
+                Outputs... outputs) {
+  const int64_t range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, 1 << 15);
+  parallel(divide_up(points.rows, range), threads, [&](Tasks& tasks) {
+    Panel<Code> panel(points);
+    Strip<Code> strip(sites);
+    Search search(sites.rows, outputs...);
+    for (int64_t task; tasks.next(task);)
+      for (const Meetings::Run& run : meetings.runs) {
+        const int32_t* rows = std::lower_bound(meetings.begin(run), meetings.end(run), task * range);
+        for (const int32_t* end = std::lower_bound(rows, meetings.end(run), (task + 1) * range); rows < end; rows += panel.rows) {
+          panel.fill(rows, std::min<int64_t>(kPanel, end - rows));
+          search.resume(rows, panel.rows, run.first + run.count);
+          stream(panel, strip, run.first, run.first + run.count, search);
+          search.keep(rows, panel.rows);
+        }
+      }
+  });
+}
+
+// Each point's nearest sites among those that it meets, in order, and the first in a tie. Spare places hold -1.
 template <class Code>
 void top_in_cells(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
                   In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int32_t> visited,
                   In<int32_t> visitor, Out<int32_t, 2> index, Out<float, 2> distance, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
-  const int64_t wanted = index.shape(1), range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, 1 << 15);
+  const int64_t wanted = index.shape(1);
   require(points.width == sites.width, "points and sites differ in width");
   require(wanted > 0 && int64_t(index.shape(0)) == points.rows && distance.size() == index.size(), "wrong output shape");
-  const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, kBlock);
+  const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, sites.rows);
   std::fill_n(index.data(), index.size(), -1);
   std::fill_n(distance.data(), distance.size(), kInfinity);
-  std::vector<float> limit(points.rows, kInfinity);
-  parallel(divide_up(points.rows, range), threads, [&](Tasks& tasks) {
-    Panel<Code> panel(sites);
-    Strip<Code> strip(points);
-    Found found;
-    for (int64_t task; tasks.next(task);)
-      for (const Meetings::Run& run : meetings.runs) {
-        const int32_t* first = std::lower_bound(meetings.begin(run), meetings.end(run), task * range);
-        const int32_t* last = std::lower_bound(first, meetings.end(run), (task + 1) * range);
-        search(run, panel, strip, first, last - first, limit.data(), range * kBlock, found);
-        for (int64_t i = 0; i < found.count; i++) {
-          const auto [point, value] = found.pairs[i];
-          if (!(value < limit[point])) continue;
-          float* best = distance.data() + point * wanted;
-          int32_t* site = index.data() + point * wanted;
-          int64_t rank = wanted - 1;
-          for (; rank && value < best[rank - 1]; rank--) best[rank] = best[rank - 1], site[rank] = site[rank - 1];
-          best[rank] = value, site[rank] = run.first + found.lanes[i];
-          limit[point] = best[wanted - 1];
-        }
-      }
-  });
+  if (wanted == 1)
+    scan_cells<Nearest>(points, sites, meetings, threads, index.data(), distance.data());
+  else
+    scan_cells<Top>(points, sites, meetings, threads, wanted, index.data(), distance.data());
 }
 
 MEDOID_END

@@ -1,7 +1,5 @@
 // Reading one stored vector, and rotating it.
 #pragma once
-#include <utility>
-
 #include "simd.h"
 
 MEDOID_BEGIN

@@ -4,7 +4,20 @@
 
 MEDOID_BEGIN
 
-// Streams all sites past each panel of points. A Search sees every tile, in order of site.
+// Streams some sites past a panel of points. A Search sees every tile, in order of site.
+template <class Search, class Code>
+MEDOID_INLINE void stream(const Panel<Code>& panel, Strip<Code>& strip, int64_t site, int64_t end, Search& search) {
+  for (; site < end; site += kStrip) {
+    strip.fill(site, end);
+    for (int first = 0; first < panel.rows; first += kBlock) {
+      Floats distance[kStrip][2];
+      distance_tile(panel, first, strip, distance);
+      search.see(first, site, distance);
+    }
+  }
+}
+
+// All sites, past each panel of the points.
 template <class Search, class Code, class... Outputs>
 void scan(const Codes<Code>& points, const Codes<Code>& sites, int threads, Outputs... outputs) {
   require(points.width == sites.width, "points and sites differ in width");
@@ -14,16 +27,9 @@ void scan(const Codes<Code>& points, const Codes<Code>& sites, int threads, Outp
     Strip<Code> strip(sites);
     Search search(sites.rows, outputs...);
     for (int64_t task; tasks.next(task);) {
-      panel.fill(task * size, std::min(size, points.rows - task * size));
+      panel.fill(From{task * size}, std::min(size, points.rows - task * size));
       search.start(task * size, panel.rows);
-      for (int64_t site = 0; site < sites.rows; site += kStrip) {
-        strip.fill(site);
-        for (int first = 0; first < panel.rows; first += kBlock) {
-          Floats distance[kStrip][2];
-          distance_tile(panel, first, strip, distance);
-          search.see(first, site, distance);
-        }
-      }
+      stream(panel, strip, 0, sites.rows, search);
       search.finish(task * size, panel.rows);
     }
   });
@@ -45,7 +51,7 @@ MEDOID_INLINE Ints first_within(const Floats (&distance)[kStrip][2], int half, F
 struct Nearest {
   int32_t* index_out;
   float* distance_out;
-  int32_t index[kPanel];
+  int32_t index[kPanel] = {};
   float best[kPanel];
 
   Nearest(int64_t, int32_t* index, float* distance) : index_out(index), distance_out(distance) {}
@@ -62,35 +68,43 @@ struct Nearest {
       store(best + lane, lesser(low, before));
     }
   }
-  void finish(int64_t point, int count) {
-    std::copy_n(index, count, index_out + point);
-    std::copy_n(best, count, distance_out + point);
+  void finish(int64_t point, int count) { keep(From{point}, count); }
+
+  // Goes on from what was kept for those rows.
+  void resume(const int32_t* rows, int count, int64_t) {
+    for (int lane = 0; lane < count; lane++) index[lane] = index_out[rows[lane]], best[lane] = distance_out[rows[lane]];
+    std::fill(best + count, best + kPanel, 0);
+  }
+  template <class Rows>
+  void keep(Rows rows, int count) {
+    for (int lane = 0; lane < count; lane++) index_out[rows[lane]] = index[lane], distance_out[rows[lane]] = best[lane];
   }
 };
 
 // Keeps a sorted list in each lane. A new distance sinks to its place, and the rest of the list moves down.
 struct Top {
-  const int64_t sites, wanted;
+  int64_t sites;
+  const int64_t wanted;
   int32_t* index_out;
   float* distance_out;
   std::vector<int32_t> index;  // [vector of lanes][rank][lane]
   std::vector<float> best;
 
   Top(int64_t sites, int64_t wanted, int32_t* index, float* distance)
-      : sites(sites), wanted(wanted), index_out(index), distance_out(distance) {}
+      : sites(sites), wanted(wanted), index_out(index), distance_out(distance) { start(0, 0); }
   void start(int64_t, int) {
     index.assign(kPanel * wanted, -1);
     best.assign(kPanel * wanted, kInfinity);
   }
   // A short list is gone through whole, which costs less than guessing where to stop.
   static MEDOID_INLINE void insert(float* best, int32_t* index, int64_t last, Floats value, Ints site) {
-    Floats here = load(best + last * kLanes);
-    for (int64_t rank = last; rank >= 0 && (last < 4 || below(value, here)); rank--) {
-      const Floats above = rank ? load(best + (rank - 1) * kLanes) : splat(-1.0f);
-      const Ints moved = value < above ? load(index + (rank ? rank - 1 : 0) * kLanes) : site;
-      store(index + rank * kLanes, value < here ? moved : load(index + rank * kLanes));
-      store(best + rank * kLanes, lesser(here, greater(above, value)));
-      here = above;
+    int64_t rank = last < 16 ? 0 : last;
+    while (rank && below(value, load(best + (rank - 1) * kLanes))) rank--;
+    for (Floats pushed = value; rank <= last; rank++) {
+      const Floats here = load(best + rank * kLanes);
+      const Ints whose = load(index + rank * kLanes);
+      store(best + rank * kLanes, lesser(here, pushed)), store(index + rank * kLanes, value < here ? site : whose);
+      pushed = greater(here, pushed), site = value < here ? whose : site;
     }
   }
   // Seldom does a lane take more than one of a strip, so all lanes insert their nearest together.
@@ -108,13 +122,23 @@ struct Top {
       }
     }
   }
-  void finish(int64_t point, int count) {
-    for (int lane = 0; lane < count; lane++)
-      for (int64_t rank = 0; rank < wanted; rank++) {
-        const int64_t from = (lane / kLanes * wanted + rank) * kLanes + lane % kLanes;
-        index_out[(point + lane) * wanted + rank] = index[from];
-        distance_out[(point + lane) * wanted + rank] = best[from];
-      }
+  void finish(int64_t point, int count) { keep(From{point}, count); }
+
+  // Goes on from what was kept for those rows, with the sites up to `end`.
+  void resume(const int32_t* rows, int count, int64_t end) {
+    sites = end;
+    std::fill(best.begin() + count / kLanes * kLanes * wanted, best.end(), 0);
+    each(rows, count, [&](int64_t ours, int64_t out) { index[ours] = index_out[out], best[ours] = distance_out[out]; });
+  }
+  template <class Rows>
+  void keep(Rows rows, int count) {
+    each(rows, count, [&](int64_t ours, int64_t out) { index_out[out] = index[ours], distance_out[out] = best[ours]; });
+  }
+  template <class Rows, class Move>
+  MEDOID_INLINE void each(Rows rows, int count, Move move) const {
+    for (int64_t lane = 0, size = wanted; lane < count; lane++)
+      for (int64_t rank = 0, ours = lane / kLanes * size * kLanes + lane % kLanes, out = rows[lane] * size; rank < size; rank++)
+        move(ours + rank * kLanes, out + rank);
   }
 };
 

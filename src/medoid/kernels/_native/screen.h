@@ -13,7 +13,7 @@ constexpr int kTileVectors = kLanes == 16 ? 3 : 2;
 constexpr int kTilePoints = kTileVectors * kLanes;
 constexpr int64_t kHitsAtOnce = 1024;
 constexpr int64_t kAhead = 6;  // pairs or points between a prefetch and its use
-constexpr int kWordParts = 4 / sizeof(ScreenPart);
+constexpr int kWordParts = 4 / sizeof(Part);
 
 MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step, int shift) {
   int32_t word;
@@ -21,7 +21,7 @@ MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step, int shift) {
     std::memcpy(&word, code + 4 * step, 4);
     return shift == 128 ? word ^ 0x80808080 : shift == 64 ? (word ^ 0x40404040) & 0x7f7f7f7f : word;
   }
-  ScreenPart parts[kWordParts];
+  Part parts[kWordParts];
   for (int i = 0; i < kWordParts; i++) parts[i] = code[step * kWordParts + i] + shift;
   std::memcpy(&word, parts, 4);
   return word;
@@ -48,16 +48,6 @@ MEDOID_INLINE uint64_t signs(const Ints* four) {
 // lane. A term of the point's and one of the pick's make each such sum half a squared distance, rounded up by at most
 // 1. That is never negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
 constexpr int64_t kBlock = 32, kPointTerms = 1;
-
-// With the intrinsics, GCC 12 keeps the sums in memory.
-MEDOID_INLINE Ints add_halves(Ints a, Ints b) {
-  __asm__("vpaddw %2, %1, %0" : "=x"(a) : "x"(a), "x"(b));
-  return a;
-}
-MEDOID_INLINE Ints join_halves(Ints a) {
-  __asm__("vpmaddwd %1, %0, %0" : "+x"(a) : "x"(splat(0x10001)));
-  return a;
-}
 
 // For each half of some words: half its square, `shift` times its sum, and `offset`.
 MEDOID_INLINE int32_t block_term(const int8_t* code, int64_t words, int32_t shift, int32_t offset) {
@@ -135,13 +125,7 @@ MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const in
     MEDOID_UNROLL for (int step = 0; step < kStepsAtOnce; step++, points += kTilePoints, strip += kTilePicks) {
       Ints lanes[kTileVectors];
       MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[v] = load(points + v * kLanes);
-      MEDOID_EACH_SUM {
-#if defined(MEDOID_AVX2)
-        sums[v][i] = add_halves(sums[v][i], (Ints)_mm256_maddubs_epi16((__m256i)lanes[v], (__m256i)splat(strip[i])));
-#else
-        sums[v][i] = multiply_add(sums[v][i], lanes[v], splat(strip[i]));
-#endif
-      }
+      MEDOID_EACH_SUM sums[v][i] = multiply_add(sums[v][i], lanes[v], splat(strip[i]));
     }
   } while (points < end);
 }

@@ -55,7 +55,7 @@ constexpr int kLanes = 16;
 using Part = int8_t;
 #elif defined(MEDOID_AVX2)
 constexpr int kLanes = 8;
-using Part = int16_t;  // vpmaddubsw on bytes would saturate
+using Part = int8_t;
 #elif defined(__SSE2__)  // every x86-64 has it, but no fast 32-bit multiply
 constexpr int kLanes = 4;
 using Part = int16_t;
@@ -74,12 +74,44 @@ MEDOID_INLINE void store(int32_t* to, Ints value) { *reinterpret_cast<Ints*>(to)
 MEDOID_INLINE Floats splat(float value) { return value - Floats{}; }
 MEDOID_INLINE Ints splat(int32_t value) { return value - Ints{}; }
 
-// multiply_add: each lane adds the dot product of the codes in its two words. Those of the first are stored
-//   with kShift added, because VNNI wants one side unsigned.
+// Swaps the blocks of Stride lanes that lie off the diagonal, and then smaller ones.
+template <int Stride, int... Lane>
+MEDOID_INLINE void transpose(Ints (&rows)[kLanes], std::integer_sequence<int, Lane...> lanes) {
+#if defined(__clang__)
+#define MEDOID_SHUFFLE(a, b, ...) __builtin_shufflevector(a, b, __VA_ARGS__)
+#else
+#define MEDOID_SHUFFLE(a, b, ...) __builtin_shuffle(a, b, Ints{__VA_ARGS__})
+#endif
+  MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
+    if (i & Stride) continue;
+    const Ints a = rows[i], b = rows[i + Stride];
+    rows[i] = MEDOID_SHUFFLE(a, b, (Lane & Stride ? kLanes + Lane - Stride : Lane)...);
+    rows[i + Stride] = MEDOID_SHUFFLE(a, b, (Lane & Stride ? kLanes + Lane : Lane + Stride)...);
+  }
+  if constexpr (Stride > 1) transpose<Stride / 2>(rows, lanes);
+}
+
+// Puts each of kLanes rows of so many words in a lane. Word i of them all goes to `to + i * stride`.
+MEDOID_INLINE void to_lanes(const int32_t* const (&rows)[kLanes], int64_t words, int32_t* to, int64_t stride) {
+  if (words < kLanes) {
+    for (int lane = 0; lane < kLanes; lane++)
+      for (int64_t i = 0; i < words; i++) to[i * stride + lane] = rows[lane][i];
+    return;
+  }
+  for (int64_t next = 0; next < words; next += kLanes) {
+    const int64_t first = std::min(next, words - kLanes);
+    Ints square[kLanes];
+    MEDOID_UNROLL for (int lane = 0; lane < kLanes; lane++) square[lane] = load(rows[lane] + first);
+    transpose<kLanes / 2>(square, std::make_integer_sequence<int, kLanes>{});
+    MEDOID_UNROLL for (int i = 0; i < kLanes; i++) store(to + (first + i) * stride, square[i]);
+  }
+}
+
+// multiply_add: each lane adds the dot product of the codes in its two words. Where those are bytes, the first must
+//   have no sign. With AVX2 each half of a lane has a sum of its own, in 16 bits, until join_halves.
 // below: a bit for each lane in which a < b.
 #if defined(MEDOID_VNNI)
 
-constexpr int kShift = 128;
 MEDOID_INLINE Ints multiply_add(Ints sum, Ints shifted, Ints plain) {
   // With the intrinsic, GCC 12 copies every sum to another register at each step.
   __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(shifted), "v"(plain));
@@ -91,10 +123,20 @@ MEDOID_INLINE unsigned below(Floats a, Floats b) { return _mm512_cmp_ps_mask(a, 
 
 #else
 
-constexpr int kShift = 0;
 #if defined(MEDOID_AVX2)
+// With the intrinsics, GCC 12 keeps the sums in memory.
+MEDOID_INLINE Ints add_halves(Ints a, Ints b) {
+  __asm__("vpaddw %2, %1, %0" : "=x"(a) : "x"(a), "x"(b));
+  return a;
+}
+MEDOID_INLINE Ints join_halves(Ints a) {
+  __asm__("vpmaddwd %1, %0, %0" : "+x"(a) : "x"(splat(0x10001)));
+  return a;
+}
 MEDOID_INLINE Ints multiply_add(Ints sum, Ints shifted, Ints plain) {
-  return sum + (Ints)_mm256_madd_epi16((__m256i)shifted, (__m256i)plain);
+  Ints products;
+  __asm__("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(shifted), "x"(plain));
+  return sum;
 }
 MEDOID_INLINE Floats lesser(Floats a, Floats b) { return _mm256_min_ps(a, b); }
 MEDOID_INLINE Floats greater(Floats a, Floats b) { return _mm256_max_ps(a, b); }

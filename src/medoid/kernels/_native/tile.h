@@ -7,6 +7,13 @@
 
 namespace medoid {
 
+// Int8 codes keep two bounds on every CPU, so that AVX2 can multiply them as bytes and sum in 16 bits, exactly:
+// - No number passes kPeak. Then two products, with kPeak added to one side, fit.
+// - In each span, the numbers of the words' lower halves have a length under the root of 2^15, as have those of the
+//   upper halves. Then their dot products fit, by Cauchy and Schwarz, however the sums wrap on the way.
+constexpr int kPeak = 90, kSpan = 64;
+constexpr float kHalfLength = 178;  // before rounding, which adds up to 2.83
+
 // Encoded vectors. With int8, a row stands for values * scale, and `norm` is its squared length.
 template <class Code>
 struct Codes {
@@ -32,6 +39,8 @@ MEDOID_BEGIN
 constexpr int kStrip = kLanes == 16 ? 8 : 4;  // rows in a strip: what the registers hold
 constexpr int kBlock = 2 * kLanes;            // panel rows in a tile
 constexpr int kPanel = 256;                   // most rows in a panel
+constexpr int kShift = sizeof(Part) == 1 ? kPeak : 0;              // is added to a strip, which must have no sign
+constexpr int64_t kSpanSteps = kLanes == 8 ? kSpan / 4 : 1 << 20;  // words that are summed before widening
 
 template <class Code>
 constexpr bool kQuantised = std::is_same_v<Code, int8_t>;
@@ -42,6 +51,12 @@ using PartOf = std::conditional_t<kQuantised<Code>, Part, float>;
 inline int64_t panel_rows(int64_t rows, int threads) {
   return std::clamp<int64_t>(divide_up(rows, int64_t{kBlock} * std::max(threads, 1)) * kBlock, kBlock, kPanel);
 }
+
+// The rows from one on, where a list of rows would do too.
+struct From {
+  int64_t first;
+  int64_t operator[](int64_t place) const { return first + place; }
+};
 
 template <class Code>
 struct Strip {
@@ -58,19 +73,19 @@ struct Strip {
     PartOf<Code>* __restrict to = parts.data() + slot * codes.width;
     const int64_t width = codes.width;
     int64_t i = 0;
-#if defined(MEDOID_VNNI)
-    if constexpr (kQuantised<Code>)
-      for (; i + 64 <= width; i += 64)
-        store(reinterpret_cast<int32_t*>(to + i), load(reinterpret_cast<const int32_t*>(from + i)) ^ int32_t(0x80808080));
-#endif
-    for (; i < width; i++) to[i] = kQuantised<Code> && kShift ? PartOf<Code>(int(from[i]) ^ kShift) : from[i];
+    if constexpr (kQuantised<Code> && kShift) {
+      typedef uint8_t Bytes __attribute__((vector_size(sizeof(Ints)), aligned(1)));
+      for (; i + int64_t{sizeof(Bytes)} <= width; i += sizeof(Bytes))
+        *reinterpret_cast<Bytes*>(to + i) = *reinterpret_cast<const Bytes*>(from + i) + kShift;
+    }
+    for (; i < width; i++) to[i] = kQuantised<Code> ? PartOf<Code>(from[i] + kShift) : from[i];
     twice_scale[slot] = 2 * codes.scale[row];
     norm[slot] = codes.norm[row];
   }
 
-  // Takes the rows from `first` on. Past the end, the last row repeats.
-  MEDOID_INLINE void fill(int64_t first) {
-    for (int slot = 0; slot < kStrip; slot++) set(slot, std::min(first + slot, codes.rows - 1));
+  // Takes the rows from `first` on. Past the `end`, the last row repeats.
+  MEDOID_INLINE void fill(int64_t first, int64_t end) {
+    for (int slot = 0; slot < kStrip; slot++) set(slot, std::min(first + slot, end - 1));
   }
   const int32_t* words(int slot) const { return reinterpret_cast<const int32_t*>(parts.data()) + slot * steps; }
 };
@@ -81,39 +96,44 @@ struct Panel {
   const int64_t steps;
   std::vector<int32_t> storage;
   int32_t* words;  // [block][step][kBlock], on a cache line
+  int32_t* bias;   // [span][lane]: takes the strip's shift out again
   alignas(64) float scale[kPanel], norm[kPanel];
-  alignas(64) int32_t bias[kPanel];  // takes the strip's shift out again
   int rows = 0;
 
   explicit Panel(const Codes<Code>& codes)
-      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), storage(kPanel * steps + 16) {
+      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4),
+        storage(kPanel * (steps + divide_up(steps, kSpanSteps)) + 16) {
     words = storage.data() + (-reinterpret_cast<uintptr_t>(storage.data()) % 64) / 4;
+    bias = words + kPanel * steps;
   }
 
-  // Takes `count` rows from `first` on. The last of them repeats to the end of its block.
-  void fill(int64_t first, int count) {
+  // Takes `count` rows. The last of them repeats to the end of its block.
+  template <class Rows>
+  void fill(Rows from, int count) {
     constexpr int kParts = 4 / sizeof(PartOf<Code>);
     rows = count;
-    for (int lane = 0; lane < divide_up(count, kBlock) * kBlock; lane++) {
-      const int64_t row = first + std::min(lane, count - 1), length = steps;
-      const Code* from = codes.row(row);
-      int32_t* to = words + lane / kBlock * length * kBlock + lane % kBlock;
-      for (int64_t step = 0; step < length; step++) {
-        PartOf<Code> parts[kParts];
-        for (int i = 0; i < kParts; i++) parts[i] = from[step * kParts + i];
-        std::memcpy(to + step * kBlock, parts, 4);
+    for (int first = 0; first < divide_up(count, kBlock) * kBlock; first += kLanes) {
+      const int32_t* sources[kLanes];
+      int32_t* to = words + first / kBlock * steps * kBlock + first % kBlock;
+      for (int lane = 0; lane < kLanes; lane++) {
+        const int64_t row = from[std::min(first + lane, count - 1)];
+        sources[lane] = reinterpret_cast<const int32_t*>(codes.row(row));
+        scale[first + lane] = codes.scale[row], norm[first + lane] = codes.norm[row];
+        if constexpr (sizeof(PartOf<Code>) != sizeof(Code))
+          for (int64_t i = 0; i < codes.width; i++)
+            reinterpret_cast<PartOf<Code>*>(to + i / kParts * kBlock + lane)[i % kParts] = codes.row(row)[i];
       }
-      scale[lane] = codes.scale[row];
-      norm[lane] = codes.norm[row];
+      if constexpr (sizeof(PartOf<Code>) == sizeof(Code)) to_lanes(sources, steps, to, kBlock);
     }
-    if constexpr (kQuantised<Code>)
-      for (int lane = 0; lane < divide_up(count, kBlock) * kBlock; lane += kLanes) {
-        const int32_t* from = words + lane / kBlock * steps * kBlock + lane % kBlock;
-        Ints sum{};
-        for (int64_t step = 0; kShift && step < steps; step++)
-          sum = multiply_add(sum, splat(int32_t(kShift * 0x01010101u)), load(from + step * kBlock));
-        store(bias + lane, -sum);
-      }
+    if constexpr (kQuantised<Code> && kShift)
+      for (int lane = 0; lane < divide_up(count, kBlock) * kBlock; lane += kLanes)
+        for (int64_t start = 0; start < steps; start += kSpanSteps) {
+          const int32_t* from = words + lane / kBlock * steps * kBlock + lane % kBlock;
+          Ints sum = splat(-1);  // so that flipping the bits gives minus the sum, also in each half
+          for (int64_t step = start; step < std::min(steps, start + kSpanSteps); step++)
+            sum = multiply_add(sum, splat(kShift * 0x01010101), load(from + step * kBlock));
+          store(bias + start / kSpanSteps * kPanel + lane, ~sum);
+        }
   }
 
   // Puts a lane infinitely far from everything.
@@ -123,21 +143,35 @@ struct Panel {
   }
 };
 
+#define MEDOID_EACH_DOT MEDOID_UNROLL for (int i = 0; i < kStrip; i++) MEDOID_UNROLL for (int half = 0; half < 2; half++)
+
+// The products of one span, which begins at `step`.
+MEDOID_INLINE void dot_span(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip, int64_t step,
+                            Ints (&dot)[kStrip][2]) {
+  const int64_t steps = panel.steps, stop = std::min(steps, step + kSpanSteps);
+  const int32_t *block = panel.words + first * steps, *rows = strip.words(0);
+  const int32_t* bias = panel.bias + uint64_t(step) / kSpanSteps * kPanel + first;
+  MEDOID_EACH_DOT dot[i][half] = load(bias + half * kLanes);
+  do {
+    const Ints lanes[2] = {load(block + step * kBlock), load(block + step * kBlock + kLanes)};
+    MEDOID_EACH_DOT dot[i][half] = multiply_add(dot[i][half], splat(rows[i * steps + step]), lanes[half]);
+  } while (++step < stop);
+#if defined(MEDOID_AVX2)
+  MEDOID_EACH_DOT dot[i][half] = join_halves(dot[i][half]);
+#endif
+}
+
 // dot[i][half]: integer dot products of strip row i with the panel rows from `first + half * kLanes` on.
 MEDOID_INLINE void dot_tile(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip, Ints (&dot)[kStrip][2]) {
-  const int64_t steps = panel.steps;
-  const int32_t *block = panel.words + first * steps, *rows = strip.words(0);
-  MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
-    MEDOID_UNROLL for (int half = 0; half < 2; half++) dot[i][half] = load(panel.bias + first + half * kLanes);
-  int64_t step = 0;
-  do {
-    const Ints low = load(block + step * kBlock), high = load(block + step * kBlock + kLanes);
-    MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-      const Ints word = splat(rows[i * steps + step]);
-      dot[i][0] = multiply_add(dot[i][0], word, low);
-      dot[i][1] = multiply_add(dot[i][1], word, high);
-    }
-  } while (++step < steps);
+  dot_span(panel, first, strip, 0, dot);
+#if defined(MEDOID_AVX2)
+  for (int64_t step = kSpanSteps; step < panel.steps; step += kSpanSteps) {
+    volatile Ints before[kStrip][2];  // the registers do not hold both
+    MEDOID_EACH_DOT before[i][half] = dot[i][half];
+    dot_span(panel, first, strip, step, dot);
+    MEDOID_EACH_DOT dot[i][half] += before[i][half];
+  }
+#endif
 }
 
 // The same layout, as squared distances. They are symmetric to the bit, and rounding can take one below 0.
