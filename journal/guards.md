@@ -28,6 +28,7 @@ a limit of the design. A compare for each write would add two calls to every sma
 uncounted bytes with its refresh each second, and at once when a request takes the unpublished part past 1/64 of the quota.
 That needs no compare: writing one's own claim and reading the others' are one transaction, so of two racers the later sees
 the earlier. The exchange runs outside the request's fence, since a retry that already has a receipt must not be stopped by it.
+Three coordinators could still pass a quota by 1/32, so now they share one 1/64, which is kept back. And a reservation lasts until its request ends, or a count could miss a slow write.
 
 Left soft: the three epochs of unsealed writes and the rate of recorded answers. Both only push back, and what passes them is paid for by waiting.
 

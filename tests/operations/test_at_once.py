@@ -3,17 +3,21 @@
 import asyncio
 import contextlib
 from collections import Counter
+from types import SimpleNamespace
 
 import aiohttp
 import pyarrow as pa
 import pytest
 
 from medoid import Client
+from medoid.api.operations import Health, NodeNames
 from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
+from medoid.catalog.usage import LEDGER
 from medoid.coordinator.data import purges
 from medoid.coordinator.data.imports import MAX_UNFINISHED
 from medoid.coordinator.data.quota import COLLECTION_BYTES
-from medoid.errors import Busy
+from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.errors import Busy, Conflict, TooLarge
 from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
 
@@ -90,3 +94,51 @@ def test_unfinished_imports_and_jobs(start_cluster):
     ]
     assert at_once(cluster, "jobs", jobs) == {200: MAX_JOBS_OF_TEAM, 429: 400 - MAX_JOBS_OF_TEAM}
     assert len(cluster.transport().call("GET", "/v1/jobs?limit=1000")) == MAX_JOBS_OF_TEAM + 3
+
+
+async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(cluster):
+    """Nor is a write forgotten by a count that it has yet to commit for."""
+    room, step, taken = 4 << 20, 256, 0
+
+    async def take_all(data):
+        nonlocal taken
+        with pytest.raises(TooLarge):
+            while True:
+                await data.quota.reserve("greedy", catalog=step)
+                taken += step
+
+    async def a_count(data):
+        await data.quota.refresh()
+        told = data.context.etcd.revision
+        while not (count := await LEDGER.get(data.context.etcd, "")) or count.record.revision <= told:
+            await asyncio.sleep(0.1)
+        await data.quota.refresh()
+
+    async with contextlib.AsyncExitStack() as stack:
+        three = [await stack.enter_async_context(coordinator(cluster, catalog_room=room)) for _ in range(3)]
+        for data in three:
+            data.context.lease.id = int((await data.context.etcd.call("lease/grant", {"TTL": 300}))["ID"])
+            await a_count(data)
+        quota = three[0].quota._free["etcd"] / 4
+        for data in three:
+            await take_all(data)
+        assert 0.98 * quota < taken <= quota
+        await a_count(three[0])
+        await take_all(three[0])
+        assert taken <= quota
+
+
+async def test_a_node_that_is_undrained_as_it_is_removed_stays(cluster):
+    node = cluster.slots("node")[-1].name
+
+    async def drained_and_then_not():
+        await asyncio.to_thread(cluster.run, "nodes", "undrain", node)
+        return Health()
+
+    async with coordinator(cluster) as data:
+        await data.context.members.set_draining([node], True)
+        call = SimpleNamespace(means=lambda _: None, body=NodeNames(names=[node]))
+        with pytest.raises(Conflict, match="not yet drained"):
+            await NodeRoutes(data.context, drained_and_then_not)._remove(call)
+        await data.context.members.refresh()
+        assert node in data.context.members.nodes

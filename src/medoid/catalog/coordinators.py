@@ -23,6 +23,10 @@ async def announce(store: Etcd, info: CoordinatorInfo) -> None:
         await store.txn([etcd.at_revision(key, known.revision if known else 0)], [etcd.put(key, value)])
 
 
+def read_all() -> etcd.Op:
+    return etcd.read(_COORDINATORS, prefix=True)
+
+
 async def list_all(store: Etcd) -> list[CoordinatorInfo]:
     return [records.decode(entry.value, CoordinatorInfo) for entry in await store.scan(_COORDINATORS)]
 

@@ -96,13 +96,13 @@ class Members:
                 del left[: len(some)]
         await self.refresh()
 
-    async def remove(self, name: str) -> None:
+    async def remove(self, name: str, as_of: int) -> bool:
+        """False if it has started again, or been drained or undrained, since that revision."""
         key = _NODES + name
         writes = [etcd.delete(key), etcd.put(_REMOVED, b""), etcd.put(_CHANGED, b"")]
-        while revision := (await self._read(name))[1]:
-            if (await self._etcd.txn([etcd.at_revision(key, revision)], writes)).succeeded:
-                break
+        outcome = await self._etcd.txn([etcd.none_written_after(key, as_of, prefix=False)], writes)
         await self.refresh()
+        return outcome.succeeded
 
     async def _read(self, name: str) -> tuple[NodeInfo | None, int]:
         entry = await self._etcd.get(_NODES + name)

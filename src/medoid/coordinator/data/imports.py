@@ -77,7 +77,9 @@ class Imports:
                 under = f"{collection.uid}/{_digest(made.prefix)}/"
                 files = await self._unclaimed(under, made, request.source, [s.record for s in unfinished])
                 claim = f"{under}{number:06}" if files else None
-            self._quota.admit(collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files)))
+            await self._quota.reserve(
+                collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files))
+            )
             new = Import(
                 number=number,
                 fingerprint=request.fingerprint,

@@ -63,12 +63,12 @@ class Purges:
             )
         key = f"{collection.uid}/{purge}"
         async with self._place(collection, key) as still_claimed:
-            self._quota.admit(collection.owner, catalog=RECORD_BYTES)
+            await self._quota.reserve(collection.owner, catalog=RECORD_BYTES)
             self._quota.tally(collection.owner, RECORD_BYTES)
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
             file = encode_table(wanted.replace_schema_metadata({RECORD_KEY: records.encode(record)}))
-            async with self._blobs.staged({ids_name(key): file}, IDS_KIND) as (in_time, named):
+            async with self._blobs.staged({ids_name(key): file}) as (in_time, named):
                 yield [still_claimed, *in_time], [PURGES.put(key, record), *named]
 
     @contextlib.asynccontextmanager

@@ -14,6 +14,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from medoid.api.operations import Gauge, some_of
+from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.usage import ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
@@ -26,7 +27,7 @@ COLLECTION_BYTES = 256 << 10
 """What a collection counts as: it may have a wide schema, and every round of upkeep visits it."""
 
 _TALLIES_A_WINDOW = 12
-_UNTOLD = 1 / 64  # of a quota: what a coordinator may let in before the others know
+_UNTOLD = 1 / 64  # of a quota: kept back for what the coordinators let in before the others know
 _NEARLY = 0.9
 
 
@@ -66,31 +67,39 @@ class Quota:
         self._telling = asyncio.Lock()
         self._process = secrets.token_hex(6)
         self._uncounted: dict[int, _Sizes] = {}
-        """By the catalog's revision when they were let in, to the nearest refresh."""
-        self._fresh = _Sizes()
+        """By the catalog's revision when their tasks ended, to the nearest refresh."""
+        self._fresh, self._under_way, self._untold = _Sizes(), _Sizes(), _Sizes()
+        self._part = 0.0
+        """This coordinator's, of what is kept back."""
         self._tallies = defaultdict[int, Counter[str]](Counter)
         self._changed_tallies: set[int] = set()
         self._add_up(Ledger(), [])
 
-    def admit(self, team: str, **sizes: int) -> None:
+    async def reserve(self, team: str, **sizes: int) -> None:
         """Count that many more bytes of each Kind against the team, or refuse them all. Files count once.
 
-        The other coordinators learn of it within a second, so this is for small records.
+        Of two coordinators that want one room, the later sees the earlier. The caller commits before its task
+        ends, so only a count that begins after that takes the place of this.
         """
-        for (kind, _), size in self._checked(team, sizes).items():
-            self._fresh[kind, team] += size
-            self._held[kind, team] += size
-            self._free[_BOUNDS[kind].space] -= size
-
-    async def reserve(self, team: str, **sizes: int) -> None:
-        """As `admit`, for any size. Of two coordinators that want one room, the later sees the earlier."""
         asked = self._checked(team, sizes)
-        if any(self._fresh[key] + size > _UNTOLD * self._bound(*key) for key, size in asked.items()):
+        if any(self._untold[key] + size > self._part * self._bound(*key) for key, size in asked.items()):
             async with self._telling:
                 # In a task of its own, since it is no write of the request that may be fenced.
                 await asyncio.create_task(self._exchange(self._checked(team, sizes)))
-                return self.admit(team, **sizes)
-        self.admit(team, **sizes)
+                self._checked(team, sizes)
+        else:
+            self._untold += asked
+        self._under_way += asked
+        self._held.update(asked)
+        for (kind, _), size in asked.items():
+            self._free[_BOUNDS[kind].space] -= size
+
+        def ended(_: object) -> None:
+            self._under_way -= asked
+            self._fresh += asked
+
+        if task := asyncio.current_task():
+            task.add_done_callback(ended)
 
     def tally(self, team: str, size: int, ticket: int | None = None) -> None:
         """Note a record that lasts a request window from `ticket`, or now. The steward reads none."""
@@ -133,16 +142,19 @@ class Quota:
         puts = [TALLIES.put(f"{sortable(last)}/{self._process}", self._tallies[last]) for last in changed]
         self._changed_tallies = set()
         fresh, own, lease = self._fresh.copy(), defaultdict[Kind, dict[str, int]](dict), self._lease.id
-        for (kind, team), size in sum(self._uncounted.values(), fresh + wanted).items():
+        for (kind, team), size in sum(self._uncounted.values(), fresh + self._under_way + wanted).items():
             own[kind][team] = size
         tell = ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process)
+        reads, told = [LEDGER.read(""), ADMITTED.read_under(""), coordinators.read_all()], self._untold.copy()
         try:
-            outcome = await self._etcd.txn((), [LEDGER.read(""), ADMITTED.read_under(""), tell, *puts])
+            outcome = await self._etcd.txn((), [*reads, tell, *puts])
         except BaseException:
             self._changed_tallies.update(changed)
             raise
         ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
         self._fresh -= fresh
+        self._untold -= told
+        self._part = _UNTOLD / max(1, len(outcome.reads[2]))
         self._uncounted[outcome.revision] = fresh + self._uncounted.get(outcome.revision, _Sizes())
         self._uncounted = {
             at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
@@ -157,7 +169,7 @@ class Quota:
         """What the team holds when that is just `times_free` times what is left."""
         bound = _BOUNDS[kind]
         room = self._free[bound.space] + min(self._held[kind, team], self._most(kind))
-        return max(bound.least, room * bound.times_free / (1 + bound.times_free))
+        return max(bound.least, (1 - _UNTOLD) * room * bound.times_free / (1 + bound.times_free))
 
     def _most(self, kind: Kind) -> float:
         """The most that counts against others: before quotas, one team could store more than all the room."""
@@ -165,7 +177,7 @@ class Quota:
         return self._config.catalog_room * share / (1 + share) if kind == "catalog" else math.inf
 
     def _add_up(self, ledger: Ledger, of_others: Sequence[Held]) -> None:
-        uncounted = sum([*self._uncounted.values(), *map(_sizes, of_others)], self._fresh.copy())
+        uncounted = sum([*self._uncounted.values(), *map(_sizes, of_others)], self._fresh + self._under_way)
         self._counted = _sizes(ledger.held)
         self._held = uncounted + self._counted
 

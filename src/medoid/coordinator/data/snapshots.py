@@ -201,7 +201,7 @@ class Snapshots:
             record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
             key = f"{uid}/{record.name}"
             if name or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
-                self._quota.admit(
+                await self._quota.reserve(
                     team if team and not name else collection.owner, catalog=RECORD_BYTES, jobs=0
                 )
             record = await self._with_wide_schema_aside(uid, record, head.record.schema)

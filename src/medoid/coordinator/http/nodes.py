@@ -66,7 +66,7 @@ class NodeRoutes:
     async def _remove(self, call: Call) -> list[str]:
         """Forget nodes that are drained or dead, and dead coordinators. Returns their names."""
         call.means(members.RECORDS)
-        names = set(call.body.names)
+        names, as_of = set(call.body.names), (await self._context.etcd.txn((), ())).revision
         nodes = [node for node in await self._list() if names & {node.name, node.machine}]
         for node in nodes:
             if node.up and (node.copies_to_move or not node.draining):
@@ -78,7 +78,8 @@ class NodeRoutes:
             elif known.name in names:
                 raise Conflict(f"{known.name} is up: stop it first")
         for node in nodes:
-            await self._members.remove(node.name)
+            if not await self._members.remove(node.name, as_of):
+                raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return [*(node.name for node in nodes), *dead]
