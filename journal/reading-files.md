@@ -132,6 +132,11 @@ ragged rows. That takes the GIL; during the exit Python ends such a thread with 
 
 `Result.read` uses no threads now: 0 in 700.
 
+## Syntax trees on two threads
+
+An import of `.npy` files failed once with `AST constructor recursion depth mismatch`. Python 3.11 keeps that depth for the whole interpreter, and NumPy reads a header with
+`ast.literal_eval`. A lock would not have kept out the caller's own threads, so the header is rewritten as JSON. Jinja does the same for a float in a template, and the report had one.
+
 ## Importers that lose rows
 
 | how | now |
@@ -148,6 +153,10 @@ ragged rows. That takes the GIL; during the exit Python ends such a thread with 
 - The digest of the body's bytes was there already, but depends on how Arrow lays rows out, and a false alarm would block a resumed import.
   The snapshots' checksum does not, and took 0.9 GB/s, which cost the importer 8 to 21% more CPU time. xxh3 over each column's values does 15 GB/s,
   and costs 3 to 6%. The import's median time stayed 11.7 s (three runs each of `python -m bench.importing --gigabytes 0.6 --importers 1 --nodes 3`, four busy cores).
+- For `--id-from-path` the sample was no proof: once an import has finished its parts' digests are gone, and a file that differed in one value replaced the rows.
+  Those files are now hashed whole, remote ones too, since a server may give no version. Four `.npy` files of 0.61 GB in all take 0.056 s from the page cache and
+  0.17 to 0.27 s from the disk. Their import took a median of 3.6 s with that, and 3.9 s without, which is noise (three runs each, 3 nodes, four busy cores).
+  A remote file pays a second download, which was not measured. Hashing while sending would cost none, but would refuse only after rows had been replaced.
 - Putting the content into made IDs would need no record, but would change every documented ID, and double the rows of a file imported before.
 
 ## Credentials

@@ -1,10 +1,13 @@
 """An import that succeeds has written every row, and replaced none under an ID that it made up."""
 
 import os
+import socket
 import sys
 import zipfile
 from datetime import date
+from functools import partial
 
+import fsspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -175,3 +178,56 @@ def test_a_parts_name_follows_its_values_and_not_their_layout():
     assert importer._name_of(pa.concat_tables([rows[:1], rows[:0], rows.take([0, 1, 2, 3])[1:]])) == name
     for place, column in enumerate(rows.columns):
         assert importer._name_of(rows.set_column(place, rows.field(place), column.take([1, 0, 2, 3]))) != name
+
+
+@pytest.mark.parametrize("differs", ["machine", "container"])
+def test_a_namesake_of_this_machine_is_another_importer(client, name, tmp_path, monkeypatch, differs):
+    """Clones have the same disks. Containers have the same kernel, and each its own folder at that path."""
+    boot, folder = tmp_path / "boot", tmp_path / "share"
+    monkeypatch.setattr(importer, "_BOOT_ID", boot, raising=False)
+    boot.write_text("one")
+    folder.mkdir()
+    np.save(folder / "a.npy", FIRST)
+    all_but_finish(client, name, folder, socket.gethostname(), id_from_path="p")
+    if differs == "machine":
+        boot.write_text("another")
+    else:
+        folder.rename("elsewhere")
+        folder.mkdir()
+    np.save(folder / "a.npy", SECOND)
+    assert "another prefix" in refusal("import", name, folder, "--id-from-path", "p")
+    assert holds(client, name, FIRST, made("a"))
+    done = cli_json("import", name, folder, "--id-from-path", "p", "--replace")
+    assert len(done["others_unfinished"]) == 1
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_one_prefix_is_refused_for_a_file_that_differs_in_one_value(client, name, is_finished):
+    def save(vectors):
+        np.save("a.npy", vectors)
+        os.utime("a.npy", (1e9, 1e9))
+
+    other = VECTORS.copy()
+    other[600, 7] += 1
+    save(VECTORS)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(source, "BATCH_BYTES", 1 << 20)
+        first = client.import_files if is_finished else partial(all_but_finish, client)
+        first(name, "a.npy", id_from_path="p")
+        save(other)
+        assert "another prefix" in refusal("import", name, "a.npy", "--id-from-path", "p")
+    assert holds(client, name, VECTORS, made("a", len(VECTORS)))
+
+
+def test_one_prefix_is_refused_for_another_file_at_a_url_that_has_no_version(name):
+    disk, command = (
+        fsspec.filesystem("memory"),
+        ("import", name, f"memory://{name}/a.npy", "--id-from-path", "p"),
+    )
+    with disk.open(f"/{name}/a.npy", "wb") as file:
+        np.save(file, FIRST)
+    cli(*command)
+    cli(*command)
+    with disk.open(f"/{name}/a.npy", "wb") as file:
+        np.save(file, SECOND)
+    assert "another prefix" in refusal(*command)

@@ -158,7 +158,8 @@ class Client:
             made_ids=source.made_ids(replace),
         )
         feeds = [partial(feed, index) for index in range(len(source.files))]
-        done = Import(self._transport, collection, begin).run(feeds, source.expected_rows, progress)
+        running = Import(self._transport, collection, begin, source.files[0].vectors.file)
+        done = running.run(feeds, source.expected_rows, progress)
         done.ignored_columns = source.ignored_columns
         return done
 

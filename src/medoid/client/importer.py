@@ -4,12 +4,15 @@ The cluster remembers which parts have landed, so the same input, sent again, ca
 Each part is named by a digest of its rows, so that other rows are never taken for those that have landed.
 """
 
+import os
 import socket
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +21,7 @@ import xxhash
 
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
+from medoid.client.readers.files import File
 from medoid.client.transport import Transport
 from medoid.client.window import Window
 from medoid.errors import HIDDEN, BadRequest, Conflict, Error, Unavailable
@@ -27,6 +31,7 @@ Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
 """One file's checked rows and skipped rows, cut the same way every time."""
 
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _READERS = 6
 _IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
@@ -57,11 +62,13 @@ Progress = Callable[[Imported], None]
 
 
 class Import:
-    def __init__(self, transport: Transport, collection: Collection, begin: BeginImport) -> None:
+    def __init__(
+        self, transport: Transport, collection: Collection, begin: BeginImport, first: File | None = None
+    ) -> None:
         self._transport = transport
         self._collection = collection
         # Loading machines may keep different shares under one path, and must not close each other's imports.
-        source = f"{begin.source} (on {socket.gethostname()})"
+        source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
         self._info = collection.begin_import(
             BeginImport(fingerprint=begin.fingerprint, source=source, made_ids=begin.made_ids)
         )
@@ -100,7 +107,8 @@ class Import:
 
         If a bad file was removed instead, part of it is still there, and the user must decide.
         """
-        earlier = other.source == self._info.source and other.started < self._info.started
+        same = self._info.source  # of which release 0.2.0 left out the last word
+        earlier = other.source in (same, same.rpartition(" ")[0]) and other.started < self._info.started
         # URLs that differ only in their hidden queries may be different inputs.
         return earlier and f"?{HIDDEN}" not in other.source and other.rows <= self._state.replaced
 
@@ -164,6 +172,13 @@ class Import:
                 f"import {self._info.import_id} is unfinished: run it again to complete it, or abandon it"
             )
         return failure
+
+
+def _place_of(file: File | None) -> str:
+    """Host names repeat. Clones of a machine differ in their boots, and its containers in their folders."""
+    boot = _BOOT_ID.read_text() if _BOOT_ID.exists() else uuid.getnode()
+    folder = os.stat(file.folder) if file and file.is_local else None
+    return xxhash.xxh32_hexdigest(repr((boot, folder and (folder.st_dev, folder.st_ino))).encode())
 
 
 def _name_of(rows: pa.Table) -> str:

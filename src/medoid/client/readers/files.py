@@ -7,7 +7,6 @@ import os
 import posixpath
 import re
 import stat
-import tokenize
 import zipfile
 import zlib
 from collections.abc import Iterator
@@ -43,8 +42,6 @@ _READ_ERRORS = (
     csv.Error,
     zipfile.BadZipFile,
     zlib.error,
-    SyntaxError,  # these two from a .npy header
-    tokenize.TokenError,
 )
 
 
@@ -101,7 +98,16 @@ class File:
 
     @cached_property
     def content(self) -> str:
-        """Tells other files of this name apart, from pieces all over it: hashing all would read it twice."""
+        """A digest of every byte."""
+        digest = xxhash.xxh3_64()
+        with reading(self.name), self.open() as source:
+            while block := source.read_buffer(1 << 20):
+                digest.update(block)
+        return digest.hexdigest()
+
+    @cached_property
+    def sample(self) -> str:
+        """Tells most other files of this name apart, without reading it twice."""
         digest = xxhash.xxh3_64(b"%d" % self.size)
         if not self.is_local:  # a URL means the same on every machine, unless a part of it is hidden
             digest.update(f"{self.name}{self.changed}".encode(errors="replace"))

@@ -5,6 +5,7 @@ import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -121,18 +122,27 @@ class Source:
         """Changes when the files, the options or the batches do."""
         files = [reader.file for shard in self.files for reader in shard.readers]
         with ThreadPoolExecutor(_THREADS) as pool:
-            facts = list(pool.map(lambda file: (shown(file.path), file.changed, file.content), files))
+            facts = list(pool.map(lambda file: (shown(file.path), file.changed, file.sample), files))
         options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
-        return _digest([facts, options, self.schema, BATCH_BYTES, _READING])
+        return _digest([facts, self._contents, options, self.schema, BATCH_BYTES, _READING])
 
     def made_ids(self, replace: bool) -> MadeIds | None:
         """What the IDs are made from, so that the cluster can refuse to make the same from other files."""
         if self.options.id_from_path is None:
             return None
-        vectors = [shard.vectors for shard in self.files if shard.rows]
-        files = {each.file.stem: _digest([each.file.content, each.vector]) for each in vectors}
-        files = files if len(files) <= MAX_CLAIMS else {EVERY_FILE: _digest(files)}
+        files = self._contents if len(self._contents) <= MAX_CLAIMS else {EVERY_FILE: _digest(self._contents)}
         return MadeIds(prefix=self.options.id_from_path, files=files, replace=replace)
+
+    @cached_property
+    def _contents(self) -> dict[str, str]:
+        """Of the files whose names make IDs. Other rows bring their own, and each part is checked."""
+        readers = [each.vectors for each in self.files if each.rows and self.options.id_from_path is not None]
+        if (size := sum(each.file.size for each in readers)) > 1 << 30:
+            _log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
+        with ThreadPoolExecutor(_THREADS) as pool:
+            return dict(
+                pool.map(lambda each: (each.file.stem, _digest([each.file.content, each.vector])), readers)
+            )
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
