@@ -28,14 +28,14 @@ Each has a test that failed before its fix: `tests/data/test_purge_restores.py`,
 | Let it delete the ownerless files | One purge would cost every other backup its rows |
 | Search those files | A segment does not say whose it is, and a backup cannot be mended without its hold |
 | Read every blob, to find the holds | There may be 168,000 results among them |
-| **Give holds a kind of their own, and a label** | Chosen. Files that no backup names now go at once. They were of no use without a catalog |
+| **Give holds a kind of their own, and a label** | Chosen, until [the roll](#a-file-on-a-node-proves-nothing). Files that no backup names now go at once. They were of no use without a catalog |
 
 That opened a leak of its own. A purge erases up to an epoch, and a later backup has epochs that the restored collection has yet to reach. My first answer was to erase every
 epoch in backups older than the purge. But a file that two layouts share is rewritten once, and a resumed purge would then have taken newer rows from the live one. So the
 restored collection goes on from the latest epoch in any label, and one bound stays right everywhere.
 
-For unfinished purges I first meant to compare stamps, to tell whether a backup came before one. That is needless: a purge is done only when no node has its list. So a list
-that is found is unfinished. If the backup has the purge's record and delete, the record's bound holds. If not, every version in the backup is older, and the delete is made again.
+For unfinished purges I first meant to compare stamps, to tell whether a backup came before one. That is needless: a list
+on the roll is of an unfinished purge. If the backup has the purge's record and delete, the record's bound holds. If not, every version in the backup is older, and the delete is made again.
 
 ## Ruled out
 
@@ -54,12 +54,37 @@ that is found is unfinished. If the backup has the purge's record and delete, th
 | A late part after an import is abandoned, or two beginnings at once | The part compares the import, and a beginning the collection |
 | A purge should reach a dropped collection of the same name | Equal IDs there may be other rows, or another team's |
 
+## A file on a node proves nothing
+
+That reading left four orders. Three had one cause: the restore took a hold or a list that it found as proof that the catalog had it.
+
+| Order | What happened | Now |
+|---|---|---|
+| A purge's list is written, the request is refused, and the catalog is lost | The restore carried it out | It is not on the roll |
+| A node that was away returns with a released backup's hold, or a finished purge's list | The backup was kept again, with purged rows. The purge was made again, and took the rows written since | The same |
+| Back up, purge, write the IDs again, back up, restore the first | The purge, asked for again, took the new rows and their kept results from the second | A hold's label has each unfinished purge's bound, and the results from after it |
+| Two machines with one host name import one path with one prefix | The second passed for the first with mended files, and replaced its rows | An importer is also known by its kernel's boot and its folder's inode |
+
+| To know what the catalog had | |
+|---|---|
+| Delete the list when its request is refused | A node may be away, and a coordinator may die first |
+| Believe a file that two nodes have | With two nodes down, a restore would let a good backup's files go |
+| A receipt after each purge's commit, and a tombstone for each released hold | Two more kinds of file, and the tombstones need a cap |
+| **The roll: one file that names the holds and the lists, written after a commit and before its reply** | Chosen. The latest wins, by the cluster's clock |
+
+The roll replaced the two kinds of file and a flag in the backup. It also names the holds of 0.2.0, and shows that a restored backup was released, so purges after such
+restores no longer wait for an admin. With no roll, or one that is older than the backup or names a hold out of reach, a restore keeps every file as before.
+Garbage collection does not wait for the roll: releasing a backup is the remedy for full disks, on which none could be written.
+
+I first meant to give every backup that lacks a purge's delete an unlimited bound, and drop the leap in epochs. But a backup by 0.2.0 has no label, and may share a file with
+the live collection, which would then lose a newer row. So a label only corrects the bound, and such a backup's epoch is read from its layout.
+
+For the importers, comparing the parts that have landed would tell a mended file by its content. But a rival that has sent nothing yet would pass, and go on to write.
+
 ## Left
 
-- A list is written before its purge commits. If the request is then refused and the catalog is lost within 40 s, the restore carries it out.
-- A purge that is asked for again also takes, from backups later than the restored one, rows that were written again under its IDs.
-- A node that was away may still have the hold of a released backup. A restore keeps that backup again, with what the node has of it.
-- Two machines with one host name that import one path with one prefix at once pass for one importer with mended files.
+- A released backup can be restored from a node that was away during a purge, with the purged rows.
+- A purge that 0.2.0 began is not carried on by a restore: its list has no record, and no backup says whether it came before the delete.
 
 ## The tests that had been changed
 

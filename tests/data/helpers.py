@@ -103,6 +103,11 @@ async def coordinator(cluster, **settings):
         yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))
 
 
+def shares_files(layout):
+    """Whether compaction has yet to give every part of a split its own segments."""
+    return any(segment.shared for segment, _ in layout.stored())
+
+
 def flip(path):
     """Change one bit, and leave the file's times as they were."""
     before, data = path.stat(), bytearray(path.read_bytes())

@@ -16,15 +16,15 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS
 from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import UNHELD, Purge
+from medoid.catalog.purges import PURGES, UNHELD, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.backups import Backups
+from medoid.coordinator.steward import garbage
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.schema import ID
 from tests.data.helpers import coordinator, copies
-from tests.data.stepping import Stepper
 from tests.data.test_purge import People, holders
 from tests.operations.test_backups import back_up, lose_catalog
 
@@ -37,11 +37,9 @@ def cluster(start_shared_cluster):
     return start_shared_cluster(nodes=3, coordinators=1)
 
 
-@pytest.fixture
-def steward(cluster):
-    stepper = Stepper(cluster)
-    stepper.take_over()
-    yield stepper
+@pytest.fixture(autouse=True)
+def no_backup_is_left(cluster):
+    yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
 
 
@@ -128,6 +126,27 @@ def test_a_purge_says_what_matched_and_leaves_no_list(cluster, steward):
     assert not crowd.left_of(half)
     assert crowd.purge([*half, "nobody"], **once)()["state"] == "done"
     assert not crowd.left_of(half), "a late copy of the request"
+
+
+def test_a_purge_takes_at_most_40_s_of_waiting(cluster, steward, tmp_path):
+    """By a clock that only the steward's rests move. So it holds the grace, the floor and the rounds."""
+    crowd, grace, seconds = Crowd(cluster), garbage._GRACE, 0
+    back_up(cluster, tmp_path / "backup.json")
+    state = crowd.purge(crowd.names[:1])
+
+    async def rounds():
+        nonlocal seconds
+        async with steward.steward() as (data, acting):
+            with patch.multiple(garbage, _GRACE=grace, time=SimpleNamespace(monotonic=lambda: seconds)):
+                while seconds < 40 and await PURGES.scan(data.context.etcd):
+                    seconds += 1.2
+                    await data.clock.advance(1.2, 3600)
+                    await acting._purge()
+                    await acting._mend()
+
+    asyncio.run(rounds())
+    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
+    assert grace < seconds <= 40
 
 
 def test_a_purge_that_waits_for_a_node_keeps_no_list_on_the_others(cluster, steward):

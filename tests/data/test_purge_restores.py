@@ -1,6 +1,7 @@
 """A purge beside the loss of the catalog, in orders that the tests choose."""
 
 import asyncio
+import shutil
 from unittest.mock import patch
 
 import pytest
@@ -9,23 +10,15 @@ from medoid.api.operations import RestoreOptions
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
 from medoid.errors import Conflict, NotFound
-from tests.data.helpers import coordinator
-from tests.data.stepping import Stepper
+from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import holders
 from tests.data.test_purge_orders import NODES, Crowd
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.operations.test_backups import back_up, backups_held, lose_catalog
 
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(nodes=3, coordinators=1)
-
-
-@pytest.fixture
-def steward(cluster):
-    stepper = Stepper(cluster)
-    stepper.take_over()
-    return stepper
 
 
 def test_a_purge_that_no_steward_has_seen_goes_on_after_a_restore(cluster, steward, tmp_path):
@@ -144,3 +137,78 @@ def test_no_purge_ends_while_a_restore_is_cut_short(cluster, steward, tmp_path):
     cluster.run("catalog", "restore", file)
     steward.until()
     assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
+
+
+def test_a_restore_does_not_carry_out_a_purge_that_was_refused(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1], request_id="used")
+    with pytest.raises(Conflict, match="another write"):
+        crowd.purge(crowd.names[1:2], request_id="used")
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+def test_a_purge_that_is_asked_for_again_spares_later_rows_in_later_backups(cluster, steward, tmp_path):
+    crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
+    first, second = crowd.names[:2]
+    back_up(cluster, older)
+    crowd.purge([first, second])
+    old = crowd.written.pop(first) + crowd.written.pop(second)
+    crowd.write([first])
+    digest, job = crowd.points.snapshot("after").digest, crowd.keep(199, snapshot="after")
+    back_up(cluster, newer)
+
+    crowd.restore(older)
+    steward.take_over()
+    steward.until()
+    assert crowd.ids() == set(crowd.names[2:])
+    assert not holders(cluster, [*old, second.encode()], NODES)
+    crowd.restore(newer)
+    assert crowd.points.snapshot().digest == crowd.points.snapshot_info("after").digest == digest
+    result = cluster.client().job(job.id).wait()
+    assert (first in result.ids, result.repeatable) == (True, True)
+
+
+def test_what_a_returning_node_has_of_a_released_backup_and_a_finished_purge_is_ignored(
+    cluster, steward, tmp_path
+):
+    crowd, file, folder = Crowd(cluster), tmp_path / "backup.json", cluster.data_dir("node-0") / "files"
+    back_up(cluster, tmp_path / "released.json")
+    crowd.purge(crowd.names[:1])
+    crowd.points.snapshot()
+    shutil.copytree(folder, tmp_path / "away")
+    cluster.run("catalog", "release")
+    steward.until()
+    old = crowd.written.pop(crowd.names[0])
+    crowd.write(crowd.names[:1])
+    kept = back_up(cluster, file)
+    cluster.down()
+    shutil.copytree(tmp_path / "away", folder, dirs_exist_ok=True)
+
+    crowd.restore(file)
+    assert (backups_held(cluster), crowd.ids()) == ({kept}, set(crowd.names))
+    steward.take_over()
+    steward.do("mend", "mend", "mend")  # the first only notes them
+    assert not holders(cluster, old, NODES)
+
+
+def test_a_purge_ends_after_a_restore_of_a_released_backup(cluster, steward, tmp_path):
+    crowd, released, kept = Crowd(cluster), tmp_path / "released.json", tmp_path / "kept.json"
+    before = set(copies(cluster))
+    cluster.transport().call("DELETE", "/v1/catalog/backups", query={"through": back_up(cluster, released)})
+    of_the_hold = [path for path in set(copies(cluster)) - before if b'["@{' in path.read_bytes()]
+    crowd.write(crowd.names[:2])
+    back_up(cluster, kept)
+    cluster.down()
+    assert len(of_the_hold) == 3
+    for path in of_the_hold:  # as garbage collection does first
+        path.unlink()
+
+    crowd.restore(released)
+    steward.take_over()
+    state = crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    assert (state()["state"], len(state()["backups"]), crowd.left_of(crowd.names[:1])) == ("done", 2, set())
+    crowd.restore(kept)
+    assert crowd.ids() == set(crowd.names[1:])

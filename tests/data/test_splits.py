@@ -10,7 +10,7 @@ from medoid.api.collections import Write
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from medoid.rows.placement import SPLIT_AT
-from tests.data.helpers import Tracked, coordinator, copies
+from tests.data.helpers import Tracked, coordinator, copies, shares_files
 from tests.data.test_late_requests import HeldCommits
 from tests.support.cluster import eventually
 
@@ -69,7 +69,7 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
     held = points.delete([5, 3200, 20_000])["snapshots"]
     assert {name: held[name] for name in ("v0", "v1", "v3")} == {"v0": 1, "v1": 2, "v3": 3}
 
-    eventually(lambda: not points.layout().shares_files, what="each part to get its own files")
+    eventually(lambda: not shares_files(points.layout()), what="each part to get its own files")
     cluster.wait_healthy()
     firsts = [part.homes[0] for part in points.layout().partitions]
     assert {firsts.count(node.name) for node in cluster.slots("node")} == {12}

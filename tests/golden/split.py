@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.data.helpers import coordinator
+from tests.data.helpers import coordinator, shares_files
 from tests.golden import folder
 from tests.support.cluster import Cluster
 
@@ -33,9 +33,8 @@ def expected_rows():
 async def _shares_files(cluster):
     async with coordinator(cluster) as data:
         collection = (await data.collections.get("grown")).record
-        return (
-            await data.layouts.load(collection.uid, (await data.layouts.head(collection)).record)
-        ).shares_files
+        head = await data.layouts.head(collection)
+        return shares_files(await data.layouts.load(collection.uid, head.record))
 
 
 def main():

@@ -42,7 +42,7 @@ def test_a_backup_of_format_2_loses_only_the_purged_row(start_cluster, tmp_path)
     steward.take_over()
     cluster.transport().call("POST", "/v1/collections/cited/deletes", message=message)
     steward.until()
-    # A restore cannot find that release's holds, and must spare their files all the same.
+    # A restore of another backup spares that release's files.
     back_up(cluster, tmp_path / "later.json")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "later.json")
@@ -52,3 +52,23 @@ def test_a_backup_of_format_2_loses_only_the_purged_row(start_cluster, tmp_path)
     cluster.run("catalog", "restore", kept.FOLDER / "backup.json")
     assert rows(cluster, "cited").keys() == set(range(1, kept.ROWS))
     assert_result_stays(cluster, kept.FOLDER, ("ids", "gains", "value"))
+
+
+def test_a_purge_ends_after_a_restore_beside_a_backup_of_format_2(start_cluster, tmp_path):
+    cluster, file = (
+        reopen(start_cluster(nodes=folder.NODES, coordinators=1), kept.FOLDER),
+        tmp_path / "b.json",
+    )
+    steward = Stepper(cluster)
+    steward.take_over()
+    steward.until()
+    back_up(cluster, file)
+    for number, restored in enumerate([kept.FOLDER / "backup.json", file, kept.FOLDER / "backup.json"]):
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", restored)
+        assert rows(cluster, "cited").keys() == set(range(number, kept.ROWS))
+        steward.take_over()
+        cluster.transport().call(
+            "POST", "/v1/collections/cited/deletes", message={"ids": [number], "purge": True}
+        )
+        steward.until()

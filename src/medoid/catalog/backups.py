@@ -30,7 +30,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.holds import Label
+from medoid.catalog.holds import Label, Since
 from medoid.catalog.jobs import JOBS, JobRecord, erased, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import Mend
@@ -61,6 +61,11 @@ class Saved(msgspec.Struct, kw_only=True):
     purges: dict[str, Purge] = {}
     """The unfinished ones whose deletes it has."""
 
+    def since(self, purge: Purge) -> Since:
+        later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
+        jobs = tuple(job_blob(job.info, "") for job in self.jobs if job.snapshot_key in later)
+        return Since(purge.through, [file.name for key, file in self.blobs.items() if key.startswith(jobs)])
+
 
 class Backup(msgspec.Struct, kw_only=True):
     id: str
@@ -70,13 +75,12 @@ class Backup(msgspec.Struct, kw_only=True):
     tokens: dict[str, TokenInfo]
     keep: int = DEFAULT_KEEP
     """The most later backups that this one, or any before it, was to outlast."""
-    holds_labelled: bool = False
-    """A restore can find the holds of all backups that are kept along with this one."""
 
     @property
     def label(self) -> Label:
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
-        return Label(self.id, self.time.catalog, epochs)
+        purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
+        return Label(epochs, purges)
 
 
 class _Sealed(msgspec.Struct):

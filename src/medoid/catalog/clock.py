@@ -38,7 +38,7 @@ class Time(msgspec.Struct, frozen=True):
 
 
 FLOOR = Table(_FLOOR, str)
-_TIME = Table("clock", Time)
+TIME = Table("clock", Time)
 _MARKS = Table("marks/", int)  # lease: the oldest stamp that a coordinator has yet to commit
 
 
@@ -57,7 +57,7 @@ def horizon_allows(ticket: int) -> Compare:
 def setting(moment: Time) -> list[Op]:
     """Sets the clock and its fences together."""
     return [
-        _TIME.put("", moment),
+        TIME.put("", moment),
         etcd.put(_FLOOR, records.encode(sortable(moment.floor))),
         etcd.put(_HORIZON, records.encode(sortable(moment.horizon))),
     ]
@@ -101,11 +101,11 @@ class Clock:
         else:  # every time, since a put may commit late
             mark = _MARKS.delete(str(self._lease.id))
         try:
-            stored = _TIME.one((await self._etcd.txn((), [_TIME.read(""), mark])).reads[0])
+            stored = TIME.one((await self._etcd.txn((), [TIME.read(""), mark])).reads[0])
         except etcd.LeaseEnded:  # and its mark with it
-            stored = await _TIME.get(self._etcd, "")
+            stored = await TIME.get(self._etcd, "")
         if stored is None:
-            await self._etcd.txn([_TIME.absent("")], setting(Time(secrets.token_hex(3))))
+            await self._etcd.txn([TIME.absent("")], setting(Time(secrets.token_hex(3))))
             return await self.refresh()
         if stored.revision >= self._stored.revision:
             self._stored, self._read_at = stored, start
@@ -120,5 +120,5 @@ class Clock:
         horizon = max(old.horizon, int(now - request_window))
         expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))
         await self._etcd.txn(
-            [_TIME.unchanged(stored)], [*setting(Time(old.catalog, now, floor, horizon)), expired]
+            [TIME.unchanged(stored)], [*setting(Time(old.catalog, now, floor, horizon)), expired]
         )

@@ -5,6 +5,7 @@ releases nothing: only word that a whole one is safely stored counts against tho
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -17,8 +18,6 @@ from medoid.errors import NotFound
 
 HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
-HOLD_KIND = "hold"
-"""In the name of a hold's file, if it has a label. Up to release 0.2.0 none had."""
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
 _OF = "@"  # in a hold, this and a collection's uid come before that collection's files
@@ -27,13 +26,28 @@ _LEDGER = Table("backups", list[HeldBackup])
 Ledger = list[HeldBackup]
 
 
-class Label(msgspec.Struct, frozen=True):
-    """What a restore must know of a backup that it has not been given."""
+class Since(msgspec.Struct, frozen=True):
+    """What a backup has from after a purge's delete."""
 
-    backup: str
-    catalog: str
-    epochs: dict[str, int]
+    through: int
+    """The epoch before it."""
+    results: list[str]
+    """The files of the kept jobs on later snapshots."""
+
+
+class Label(msgspec.Struct, frozen=True):
+    """What must be known of a backup that is not at hand. Up to release 0.2.0 a hold had none."""
+
+    epochs: dict[str, int] = {}
     """Each collection's last, by uid."""
+    purges: dict[str, Since] = {}
+    """By key, the unfinished ones whose deletes it has."""
+
+
+class Hold(NamedTuple):
+    label: Label
+    files: dict[str, frozenset[str]]
+    """By uid."""
 
 
 def encode_hold(label: Label, files: Mapping[str, Iterable[str]]) -> bytes:
@@ -42,11 +56,7 @@ def encode_hold(label: Label, files: Mapping[str, Iterable[str]]) -> bytes:
     return msgspec.json.encode([name for uid, names in parts.items() for name in (_OF + uid, *names)])
 
 
-def label_of(hold: bytes) -> Label:
-    return msgspec.json.decode(msgspec.json.decode(hold, type=list[str])[0].removeprefix(_OF), type=Label)
-
-
-def decode_hold(hold: bytes | memoryview) -> dict[str, frozenset[str]]:
+def decode_hold(hold: bytes | memoryview) -> Hold:
     files, uid = dict[str, set[str]](), UNKNOWN
     for name in msgspec.json.decode(hold, type=list[str]):
         if name.startswith(_OF):
@@ -55,7 +65,8 @@ def decode_hold(hold: bytes | memoryview) -> dict[str, frozenset[str]]:
             files.setdefault(uid, set()).add(name)
     if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
         files[UNKNOWN] = set().union(*files.values())
-    return {uid: frozenset(names) for uid, names in files.items() if names}
+    label = msgspec.json.decode(next((uid for uid in files if uid.startswith("{")), "{}"), type=Label)
+    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names})
 
 
 def backup_id(revision: int, suffix: str) -> str:

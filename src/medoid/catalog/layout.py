@@ -47,11 +47,6 @@ class Layout(msgspec.Struct, frozen=True):
     placed_on: str = ""
     """Stands for the set of nodes over which the homes were dealt."""
 
-    @property
-    def shares_files(self) -> bool:
-        """Whether compaction has yet to give every part of a split its own segments."""
-        return any(segment.shared for partition in self.partitions for segment in partition.segments)
-
     def stored(self) -> Iterator[tuple[Segment, tuple[str, ...]]]:
         """Each segment once, with its homes. A shared one has none: it stays where it is."""
         shared = set()

@@ -6,9 +6,8 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog.tables import Table
 
 EVERY_EPOCH = 1 << 32
-IDS_KIND = "purge"
 RECORD_KEY = b"medoid.purge"
-"""The file of a purge's IDs is of that kind, and has its first record under this key, for a restore."""
+"""The file of a purge's IDs has its first record under this key, for a restore."""
 
 
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
@@ -27,6 +26,10 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier backups that were found to hold none of the rows, or none any more."""
     ids_file: str = ""
     """The file of its IDs, once that is no longer needed or listed."""
+
+    @property
+    def key(self) -> str:
+        return f"{self.uid}/{self.info.purge}"
 
     @property
     def is_uncounted(self) -> bool:

@@ -14,15 +14,14 @@ from msgspec.structs import replace
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
-from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS
+from medoid.catalog.data import BATCHES, COLLECTIONS
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLD_KIND, HOLDS, Holds, backup_id, encode_hold
+from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import whereabouts
 from medoid.coordinator.steward.garbage import grace
-from medoid.coordinator.upgrade import not_upgraded
 from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
@@ -55,9 +54,6 @@ class Backups:
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held())])
-        labelled = not await not_upgraded(self._data.context) and all(
-            f"-{HOLD_KIND}-" in hold.record.name for hold in await BLOBS.scan(self._etcd, HOLDS)
-        )
         for _ in range(_ATTEMPTS):
             began = time.monotonic()
             await self._data.clock.refresh()
@@ -68,7 +64,6 @@ class Backups:
                 collections=await backups.read_collections(self._etcd),
                 tokens=tokens.by_digest,
                 keep=keep,
-                holds_labelled=labelled,
             )
             names = await asyncio.gather(*(names_of(self._data, saved) for saved in backup.collections))
             files = dict(zip(backup.label.epochs, names, strict=True))
@@ -76,6 +71,7 @@ class Backups:
             if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
                 if (await whereabouts(self._data.context)).keys() >= set().union(*files.values()):
                     await self._holds.mark_whole(backup.id)
+                await self._data.publish_roll()
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
 
@@ -99,7 +95,7 @@ class Backups:
 
     async def _hold(self, backup: Backup, left: int, files: dict[str, set[str]]) -> None:
         await self._holds.add(HeldBackup(id=backup.id, left=left))
-        await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files), HOLD_KIND)
+        await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files))
 
     async def _catalog(self) -> str:
         await self._data.clock.refresh()

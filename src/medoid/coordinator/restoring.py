@@ -15,15 +15,15 @@ from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Compare
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLD_KIND, HOLDS, UNKNOWN, Holds, encode_hold
+from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
 from medoid.catalog.layout import Manifest, manifest_name
 from medoid.catalog.mends import Mend, mend_name
-from medoid.catalog.purges import EVERY_EPOCH, IDS_KIND, PURGES, Purge, ids_name
+from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.backups import names_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
-from medoid.coordinator.leftovers import FoundHold, Leftovers
+from medoid.coordinator.leftovers import Leftovers
 from medoid.errors import Conflict
 from medoid.rows.schema import ID
 
@@ -65,10 +65,8 @@ class _Restore:
                 f"no running node has all the files of {some_of(lost)}: start every node and try "
                 "again, or leave such collections out with --skip-lost"
             )
-        holds, request = (
-            await self._left.holds(backup.time.catalog),
-            options.request_id or secrets.token_hex(8),
-        )
+        await self._left.find(backup.time)
+        request = options.request_id or secrets.token_hex(8)
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
         if progress.record.finished_by is None:
@@ -76,9 +74,9 @@ class _Restore:
             # An earlier restore may have put the clock further than this backup knows.
             now = max(int(backup.time.now), self._places.latest_stamp) + LEAP
             for each in whole:
-                await self._write(each.saved, holds, guard, now - int(backup.time.now))
-            await self._hold(whole, holds, guard)
-            await self._resume_purges(whole, holds, guard)
+                await self._write(each.saved, guard, now - int(backup.time.now))
+            await self._hold(whole, guard)
+            await self._resume_purges(whole, guard)
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info)
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
@@ -94,6 +92,7 @@ class _Restore:
         elif progress.record.finished_by != request:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
+        await self._data.publish_roll()
         return Restored(
             created=backup.created, collections=[name for name in found if found[name]], lost=lost
         )
@@ -112,10 +111,10 @@ class _Restore:
                     return _Whole(now, names, mend, source)
         return None
 
-    async def _write(self, saved: Saved, holds: dict[str, FoundHold], guard: Compare, leap: int) -> None:
+    async def _write(self, saved: Saved, guard: Compare, leap: int) -> None:
         """Epochs go on from the latest in any backup, since a purge erases up to an epoch in all of them."""
         uid, head = saved.collection.uid, saved.head
-        epoch = max([head.epoch, *(each.label.epochs.get(uid, 0) for each in holds.values())])
+        epoch = max([head.epoch, *(each.epochs.get(uid, 0) for each in self._left.holds.values())])
         await backups.write_collection(
             self._etcd, replace(saved, head=replace(head, epoch=epoch)), guard, leap
         )
@@ -123,37 +122,31 @@ class _Restore:
             manifest = Manifest.of(await self._data.layouts.load(uid, head, saved.collection.partitions))
             await self._data.blobs.put(manifest_name(uid, epoch), records.encode(manifest), "manifest")
 
-    async def _hold(self, whole: list[_Whole], holds: dict[str, FoundHold], guard: Compare) -> None:
+    async def _hold(self, whole: list[_Whole], guard: Compare) -> None:
         """This may be the wrong backup, so all of them stay usable for a while."""
-        backup, places, ledger = self._backup, self._places, Holds(self._etcd)
+        backup, places, ledger, holds = self._backup, self._places, Holds(self._etcd), dict(self._left.holds)
         held = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
         blobs = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
-        if not (backup.holds_labelled and backup.id in holds):  # so any file may be another backup's
+        if not (self._left.has_all_holds and backup.id in holds):
             files = {each.mend.uid: each.names - each.mend.held(frozenset()) for each in whole}
-            rest = {name for name in places if foreign.writer(name) in self._writers}
-            files[UNKNOWN] = {name for name in rest if f"-{IDS_KIND}-" not in name}.difference(
-                *files.values()
-            )
+            if not self._left.has_all_holds:  # so any file may be another backup's
+                rest = {name for name in places if foreign.writer(name) in self._writers}
+                lists = {each.file.name for each in self._left.purges.values()}
+                files[UNKNOWN] = rest.difference(lists, *files.values())
             await ledger.add(held)
-            await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files), HOLD_KIND)
-            holds = {name: each for name, each in holds.items() if name != backup.id}
+            await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files))
+            holds.pop(backup.id, None)
         for name, hold in sorted(holds.items()):
-            needed = {hold.file.name}
-            for uid, named in hold.files.items():
-                mends = await self._left.mends(name, uid)
-                mend, file = next((m for m in mends if m[0].held(named) <= places.keys()), mends[0])
-                blobs.setdefault(mend_name(name, uid), file)
-                needed |= mend.held(named)
-            self._writers.update(map(foreign.writer, needed))
-            await ledger.add(replace(held, id=name, whole=needed <= places.keys()))
+            blobs = {mend_name(name, mend.uid): file for mend, file in hold.mends} | blobs
+            self._writers.update(map(foreign.writer, hold.needed))
+            await ledger.add(replace(held, id=name, whole=hold.needed <= places.keys()))
             await self._etcd.txn([guard], [BLOBS.put(HOLDS + name, hold.file)])
         await self._etcd.in_batches((BLOBS.put(key, to) for key, to in blobs.items() if to), [guard])
 
-    async def _resume_purges(self, whole: list[_Whole], holds: dict[str, FoundHold], guard: Compare) -> None:
+    async def _resume_purges(self, whole: list[_Whole], guard: Compare) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
         sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
-        ours = {*self._backup.label.epochs, *(uid for each in holds.values() for uid in each.files)}
-        restored, found = {each.mend.uid for each in whole}, await self._left.purges()
+        restored, found = {each.mend.uid for each in whole}, self._left.purges
 
         async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
             self._writers.add(foreign.writer(file.name))
@@ -167,5 +160,4 @@ class _Restore:
                 await self._data.intake.write(stored, Write(), lambda _: ids.select([ID]), 0, "", along=along)
 
         for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):
-            if found[key].record.uid in ours:
-                await resume(key, *found[key])
+            await resume(key, *found[key])

@@ -14,6 +14,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.purges import Purges
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.roll import publish_roll
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
@@ -38,6 +39,10 @@ class Data:
         )
         self.purges = Purges(context, self.blobs, quota)
         self.search = Search(context.peers, replicas, self.layouts)
+
+    async def publish_roll(self) -> None:
+        """In a task of its own, since it is no write of a request that may be fenced."""
+        await asyncio.create_task(publish_roll(self.context, self.clock, self.blobs))
 
     async def health(self) -> Health:
         return Health(notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))

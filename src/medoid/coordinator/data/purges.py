@@ -14,7 +14,7 @@ from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import FINISHED_PURGES, IDS_KIND, PURGES, RECORD_KEY, Purge, ids_name
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, ids_name
 from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs

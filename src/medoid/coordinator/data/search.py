@@ -31,6 +31,8 @@ class Findings:
     """What a purge must erase from one layout."""
 
     layout: Layout = field(default_factory=lambda: Layout(()))
+    through: int = 0
+    """The last epoch whose versions go."""
     traces: dict[int, Traces] = field(default_factory=dict)
     """By partition."""
     files: dict[str, pa.Table] = field(default_factory=dict)
@@ -83,7 +85,7 @@ class Search:
 
     async def trace(self, layout: Layout, wanted: pa.Table, through: int, clean: set[str]) -> Findings:
         """Look for a purge's sorted IDs. The files in `clean` are known to lack them, and more are added."""
-        found, ask = Findings(layout), partial(Trace, through)
+        found, ask = Findings(layout, through), partial(Trace, through)
         segments = [each for each, _ in layout.stored()]
         await self._replicas.know(each.file for each in segments)
         parts = {

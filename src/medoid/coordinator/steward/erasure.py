@@ -99,11 +99,11 @@ class Erasure:
     async def _rewrite(self, stamp: int) -> Rewritten:
         """A wave of whole partitions. A file is written once, however many layouts list it."""
         data, rewritten, turns = self._data, Rewritten(), defaultdict[str, asyncio.Lock](asyncio.Lock)
-        builds, through = Builds(data.context.peers, data.clock, data.replicas), self._stored.record.through
+        builds = Builds(data.context.peers, data.clock, data.replicas)
 
         async def rewrite(found: Findings, index: int, old: Segment) -> None:
             def order(name: str, targets: list[Target]) -> Erase:
-                return Erase(through, data.replicas.ref(old.file), name, stamp, targets)
+                return Erase(found.through, data.replicas.ref(old.file), name, stamp, targets)
 
             partition, bulk = found.layout.partitions[index], [encode_table(found.files[old.file.name])]
             file, built = await builds.run(

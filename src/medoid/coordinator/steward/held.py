@@ -5,7 +5,7 @@ from typing import NamedTuple
 from medoid.catalog import records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.holds import HOLDS, begun_at, decode_hold
+from medoid.catalog.holds import HOLDS, Hold, Label, begun_at, decode_hold
 from medoid.catalog.mends import MENDS, Mend, mend_name
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tables import Stored
@@ -22,13 +22,14 @@ class Held(NamedTuple):
     """The backup is of the catalog at this revision, or at a later one."""
     mend: Mend
     mend_blob: Stored[File] | None
+    label: Label
 
 
 class HeldFiles:
     def __init__(self, store: Etcd, replicas: Replicas) -> None:
         self._etcd = store
         self._replicas = replicas
-        self._holds: dict[str, dict[str, frozenset[str]]] = {}
+        self._holds: dict[str, Hold] = {}
         self._mends: dict[str, Mend] = {}
 
     async def read(self) -> list[Held]:
@@ -38,15 +39,18 @@ class HeldFiles:
         holds, mends, held, released = {}, {}, [], set(unheld)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
-            holds[file.name] = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
-            for uid, files in holds[file.name].items():
+            hold = holds[file.name] = self._holds.get(file.name) or decode_hold(
+                await self._replicas.read(file)
+            )
+            for uid, files in hold.files.items():
                 mend, since = Mend(backup=backup, uid=uid), min(stored.created, begun_at(backup))
                 if blob := blobs.pop(mend_name(backup, uid), None):
                     name = blob.record.name
                     mend = mends[name] = self._mends.get(name) or await read_mend(self._replicas, blob.record)
                 released.discard(key := f"{backup}/{uid}")
                 if key not in unheld:
-                    held.append(Held(backup, uid, mend.held(files) if blob else files, since, mend, blob))
+                    files = mend.held(files) if blob else files
+                    held.append(Held(backup, uid, files, since, mend, blob, hold.label))
         self._holds, self._mends = holds, mends
         await self._etcd.in_batches([*map(UNHELD.delete, released), *map(BLOBS.delete, blobs)])
         return held

@@ -44,6 +44,7 @@ class Purger:
         """True if some purge has work that need not wait."""
         purges, busy = sorted(await PURGES.scan(self._etcd), key=lambda stored: stored.created), False
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
+        await self._data.publish_roll()  # so that a restore knows of every purge that has erased anything
         # A steward of an earlier release knows no mends, and would delete the files that they name.
         if not purges or await not_upgraded(self._data.context, nodes=True):
             return False

@@ -19,7 +19,7 @@ from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.api.results import picks_alone
 from medoid.catalog import records
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
-from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.holds import UNKNOWN, Since
 from medoid.catalog.jobs import ERASED, job_blob
 from medoid.catalog.layout import FRAMES, Layout, frame_name
 from medoid.catalog.purges import Purge
@@ -122,7 +122,8 @@ class Look:
         if known and known.record.uid == purge.uid and not purge.erased:
             reach.collection = known.record
             head = await data.layouts.head(known.record)
-            reach.segments = await self._search(await data.layouts.load(purge.uid, head.record))
+            layout = await data.layouts.load(purge.uid, head.record)
+            reach.segments = await self._search(layout, purge.through)
         await self._in_stock(await stocktaker.take())
         reach.unsearched = [each.backup for each in holds if each.uid == UNKNOWN]
         if own := uncleared(purge, holds):
@@ -135,8 +136,8 @@ class Look:
                     reach.unsearched.append(each.backup)
         return reach
 
-    async def _search(self, layout: Layout) -> Findings:
-        found = await self._data.search.trace(layout, self._wanted, self._purge.through, self._clean)
+    async def _search(self, layout: Layout, through: int) -> Findings:
+        found = await self._data.search.trace(layout, self._wanted, through, self._clean)
         self._reach.matched[found.matched] = True
         return found
 
@@ -178,13 +179,15 @@ class Look:
         """A hold has only names, so the digests of its layout and blobs are those of most of their copies."""
         context, layout, found = self._data.context, "", Findings()
         blobs: dict[str, pa.Buffer | None] = {}
-        for name in sorted(held.files - self._clean):
+        # A restore of an earlier backup makes the delete again, at another epoch than this backup has it.
+        since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
+        for name in sorted(held.files.difference(self._clean, since.results)):
             if "-blob-" in name:
                 blobs |= await self._in_blob(await identify(context, name, places.get(name, ())))
             elif "-layout-" in name:
                 file = await identify(context, layout := name, places.get(name, ()))
                 content = await self._data.replicas.read(file)
-                found = await self._search(places.moved_layout(_layout_of(held, content)))
+                found = await self._search(places.moved_layout(_layout_of(held, content)), since.through)
         return InBackup(held, layout, found, blobs)
 
     async def _in_blob(self, file: File) -> dict[str, pa.Buffer | None]:

@@ -14,7 +14,7 @@ from medoid.api.purges import MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Op
 from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import FINISHED_PURGES, IDS_KIND, PURGES, Purge, ids_name
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.held import Held
@@ -23,7 +23,7 @@ from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 
-_WITH_ROWS = ("segment", "batch", "blob", IDS_KIND)
+_WITH_ROWS = ("segment", "batch", "blob")
 
 
 @dataclass

@@ -1,0 +1,55 @@
+"""The roll: a file on the nodes that names the holds and the purges' lists, for a restore.
+
+That the nodes have such a file proves nothing. It may be of a request that was refused, or have stayed on a
+node that was away.
+"""
+
+from typing import ClassVar
+
+import msgspec
+from msgspec.structs import replace
+
+from medoid.catalog import records
+from medoid.catalog.clock import TIME, Clock
+from medoid.catalog.data import BLOBS, File
+from medoid.catalog.holds import HOLDS
+from medoid.catalog.layout import digest_of
+from medoid.catalog.purges import ids_name
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.upgrade import not_upgraded
+
+ROLL_KIND = "roll"
+_ROLL = "roll/"  # one blob, followed by the digest of what it names
+
+
+class Roll(msgspec.Struct, frozen=True):
+    """Of one moment, so it is true whether or not it was committed."""
+
+    least_format: ClassVar[int] = 3
+
+    catalog: str
+    at: tuple[float, int]
+    """The cluster's clock, which a restore puts forward, and the catalog's revision."""
+    blobs: dict[str, File]
+
+
+async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
+    """Afterwards the nodes have a roll that is no older than this call."""
+    while True:
+        reads = [TIME.read(""), *map(BLOBS.read_under, (_ROLL, HOLDS, ids_name("")))]
+        found = await context.etcd.txn((), reads)
+        time, old = TIME.one(found.reads[0]), BLOBS.one(found.reads[1])
+        entries = map(BLOBS.decode, found.reads[2] + found.reads[3])
+        named = {each.key: replace(each.record, holders=()) for each in entries}
+        # An earlier release would make backups that are not on the roll, and a restore would not spare them.
+        if time is None or (old is None and (not named or await not_upgraded(context))):
+            return
+        key = _ROLL + digest_of(time.record.catalog, named)
+        if old and old.key == key:
+            return
+        roll = Roll(time.record.catalog, (time.record.now, found.revision), named)
+        await clock.refresh()
+        async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
+            same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ROLL)
+            await context.etcd.txn([same, *in_time], [*ops, BLOBS.delete(old.key)] if old else ops)
