@@ -1,9 +1,11 @@
 """The main job on a cluster of many machines, one step at a time. The cluster is found through MEDOID_URL.
 
     python -m bench.scale files DIR --part 3/25          on each loading machine; then `medoid import big DIR`
+    python -m bench.scale snapshot big@v1                time a new snapshot, with its frame
     python -m bench.scale job big@v1 -k 50000            time cold jobs; one JSON line each
     python -m bench.scale strike ID merge STOP PID       on the victim, before `job --ids ID`
     python -m bench.scale strike ID root KILL PID --log LOG     on every machine: the root's own strikes
+    python -m bench.scale strike ID merge STOP PID --log LOG    on every coordinator: the job's own strikes
     python -m bench.scale check JOB --part 3/125         on each machine; the parts add up to the job's value
 
 Every machine generates its own rows, so give all steps the same --points, --dim, --dtype and --planted.
@@ -19,6 +21,7 @@ import time
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -135,6 +138,18 @@ def job(options: argparse.Namespace) -> None:
         )
 
 
+def snapshot(options: argparse.Namespace) -> None:
+    """With --rewrite, so many rows first get each other's vectors, so that the last frame will not do."""
+    name, _, label = options.arguments[0].partition("@")
+    collection, data = medoid.Client().collection(name), data_of(options)
+    if options.rewrite:
+        ids = np.random.default_rng().choice(len(data), options.rewrite, replace=False)
+        collection.insert(ids, data[ids[::-1]], **data.attributes(ids))
+    started = time.perf_counter()
+    collection.snapshot(label)
+    report(snapshot=label, rewritten=options.rewrite, seconds=round(time.perf_counter() - started, 2))
+
+
 def cpu_of(pid: int | None) -> float:
     return sum(psutil.Process(pid).cpu_times()[:2]) if pid else 0
 
@@ -146,13 +161,17 @@ def strike(options: argparse.Namespace) -> None:
     """
     name, stage, how, pid = options.arguments
     client, parent = medoid.Client(), psutil.Process(int(pid))
-    if options.log:
-        if not _runs_root(options.log, name, options.wait):
+    if options.log and stage == "root":
+        if not _logs(options.log, "the root task starts", name, options.wait):
             return
         if any(trace.name == stage and trace.retries for trace in client.job(name).poll().trace):
             return  # the first root's machine has been struck already
     else:
+        if options.log and not _logs(options.log, "driving a", name, options.wait):
+            return
         watched = _once_submitted(client, name, options.wait)
+        if options.log and watched.info.seconds > 1:
+            return  # this coordinator has taken over from the one that was struck
         while stage not in [trace.name for trace in watched.poll().trace] and watched.info.state == "running":
             time.sleep(0.05)
     time.sleep(options.after)
@@ -179,14 +198,14 @@ def _once_submitted(client: medoid.Client, name: str, wait: float) -> medoid.Job
     sys.exit(f"the job {name} never came")
 
 
-def _runs_root(log: Path, name: str, wait: float) -> bool:
-    """Wait until these nodes say that they run the job's root."""
+def _logs(log: Path, words: str, name: str, wait: float) -> bool:
+    """Wait until the log says that of the job."""
     deadline = time.monotonic() + wait
     with log.open() as lines:
         while time.monotonic() < deadline:
             if not (line := lines.readline()):
                 time.sleep(0.02)
-            elif "the root task starts" in line and f'"{name}"' in line:
+            elif words in line and f'"{name}"' in line:
                 return True
     return False
 
@@ -198,7 +217,7 @@ def check_part(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    steps = {"files": files, "job": job, "strike": strike, "check": check_part}
+    steps = {"files": files, "snapshot": snapshot, "job": job, "strike": strike, "check": check_part}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("step", choices=steps)
     parser.add_argument("arguments", nargs="+")
@@ -212,13 +231,14 @@ def main() -> None:
     parser.add_argument("--routing", choices=("hash", "region"))
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--where")
+    parser.add_argument("--rewrite", type=int, default=0)
     parser.add_argument("--ids", nargs="+", help="one job under each of these, in place of --repeats")
     parser.add_argument(
         "--coordinator", type=int, metavar="PID", help="count its CPU time; list only its URL"
     )
     parser.add_argument("--after", type=float, default=0.3, help="seconds into the stage at which to strike")
     parser.add_argument("--wait", type=float, default=600, help="seconds for which to wait for the job")
-    parser.add_argument("--log", type=Path, help="that of this machine's nodes")
+    parser.add_argument("--log", type=Path, help="that of this machine's nodes, or of its coordinator")
     options = parser.parse_args()
     steps[options.step](options)
 

@@ -2,6 +2,7 @@
 
     python -m bench.teams big@v1 --per-hour 1000 --seconds 300      jobs arrive at random
     python -m bench.teams big@v1 --seconds 90 --burst 50            and 50 more within the middle 40 s
+    python -m bench.teams big@v1 --seconds 90 --burst 50 --hubs 5   of which five search for hubs
     python -m bench.teams big@v1 --at-once 8 --seconds 120          the most jobs an hour: 8 are always open
 
 It needs an admin's token. Each job has its own seed, so none shares work with another. The job in the middle
@@ -34,6 +35,7 @@ KINDS = {
     "middling, filtered": (4, (5_000, 10_000, 20_000), True),
     "main": (1, (50_000,), False),
 }
+HUBS = {"k": 1_000, "objective": "coverage", "threshold": 0.95}  # few rows have so close a neighbour
 FRESH = 0.3  # the share of jobs that name no snapshot
 BURST_SECONDS = 40
 
@@ -59,9 +61,11 @@ class Load:
         while True:
             yield from self.random.sample(deck, len(deck))
 
+    def draw_team(self) -> medoid.Collection:
+        return self.random.choices(self.teams, [1 / rank for rank in range(1, TEAMS + 1)])[0]
+
     def draw_job(self) -> tuple:
-        draw, kind = self.random, next(self.kinds)
-        (team,) = draw.choices(self.teams, [1 / rank for rank in range(1, TEAMS + 1)])
+        draw, kind, team = self.random, next(self.kinds), self.draw_team()
         _, sizes, filtered = KINDS[kind]
         rule = (draw.choice(SOURCE_NAMES), draw.randrange(DAYS * 3 // 4)) if filtered else None
         snapshot = None if draw.random() < FRESH else self.snapshot
@@ -75,8 +79,7 @@ class Load:
         if kind.startswith("small"):
             self.waits[f"k <= 1,000, {'named' if snapshot else 'fresh'}"].append(seconds)
             self.slowest_small = max(self.slowest_small, (seconds, f"k={k} {where}: {brief(result)}"))
-        stages = {stage.name: round(stage.seconds, 2) for stage in result.trace}
-        report(job=result.job, kind=kind, k=k, fresh=not snapshot, seconds=round(seconds, 2), stages=stages)
+        self.note(kind, result, seconds, fresh=not snapshot)
 
         # The inserts replace rows with themselves, so every snapshot holds exactly the corpus.
         ids, start, stop = np.array(result.ids), 0, len(self.data)
@@ -88,6 +91,22 @@ class Load:
         assert len(set(result.ids)) == min(k, result.points)
         assert math.isclose(math.fsum(result.gains), result.value, rel_tol=1e-9)
 
+    def search_for_hubs(self, team, seed) -> None:
+        started = time.perf_counter()
+        result = select(team, None, snapshot=self.snapshot, seed=seed, **HUBS)
+        self.waits["hubs"].append(seconds := time.perf_counter() - started)
+        self.note("hubs", result, seconds, fresh=False)
+
+    @staticmethod
+    def note(kind: str, result: medoid.Result, seconds: float, fresh: bool) -> None:
+        # seconds, CPU seconds, and the longest that a task waited for its turn
+        stages = {
+            s.name: (round(s.seconds, 2), round(s.cpu_seconds, 1), s.times.get("wait", (0, 0))[1])
+            for s in result.trace
+        }
+        about = {"k": len(result.ids), "points": result.points, "fresh": fresh}
+        report(job=result.job, kind=kind, **about, seconds=round(seconds, 2), stages=stages)
+
     def keep_selecting(self, lock: threading.Lock, end: float) -> None:
         while time.monotonic() < end:
             with lock:
@@ -95,12 +114,13 @@ class Load:
             self.run_job(*job)
 
     def arrivals(self, options: argparse.Namespace) -> list[tuple[float, str | None]]:
-        """The second at which each job is submitted, and its ID if it has one."""
+        """The second at which each job is submitted, with its ID if it has one, or "hubs"."""
         draw, seconds = self.random, options.seconds
         usual = [draw.uniform(0, seconds) for _ in range(round(options.per_hour * seconds / 3_600))]
         length = min(BURST_SECONDS, seconds)
         burst = sorted((seconds - length) / 2 + draw.uniform(0, length) for _ in range(options.burst))
         peak = {burst[len(burst) // 2]: f"the-peak-{options.seed}"} if burst else {}
+        peak |= dict.fromkeys(draw.sample([at for at in burst if at not in peak], options.hubs), "hubs")
         return [(at, peak.get(at)) for at in sorted(usual + burst)]
 
 
@@ -127,7 +147,7 @@ def summarise(load: Load, seconds: float) -> None:
         p50, p90, p99, most = np.percentile(waits, [50, 90, 99, 100], method="higher").round(3).tolist()
         report(kind=kind, count=len(waits), p50=p50, p90=p90, p99=p99, most=most)
         say(f"{kind:20} {len(waits):4}: median {p50}, p90 {p90}, p99 {p99}, slowest {most}")
-    jobs = sum(len(load.waits[kind]) for kind in KINDS)
+    jobs = sum(len(load.waits[kind]) for kind in (*KINDS, "hubs"))
     report(jobs_an_hour=(rate := round(3_600 * jobs / seconds)))
     say(f"{jobs} jobs in {seconds:.0f} s, or {rate} an hour. The slowest small one: {load.slowest_small[1]}")
 
@@ -140,6 +160,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--per-hour", type=float, default=1_000)
     parser.add_argument("--burst", type=int, default=0)
+    parser.add_argument("--hubs", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=0)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
@@ -153,7 +174,12 @@ def main() -> None:
             ]
             for at, job in () if options.at_once else load.arrivals(options):
                 time.sleep(max(0, started + at - time.monotonic()))
-                work.append(pool.submit(load.run_job, *load.draw_job(), job))
+                if job == "hubs":
+                    work.append(
+                        pool.submit(load.search_for_hubs, load.draw_team(), load.random.randrange(1 << 31))
+                    )
+                else:
+                    work.append(pool.submit(load.run_job, *load.draw_job(), job))
     if not inserts.exception():
         load.waits["insert"] = inserts.result()
     summarise(load, max(time.monotonic() - started, options.seconds))
