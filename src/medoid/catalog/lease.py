@@ -12,8 +12,8 @@ from medoid.net.loops import every, running
 from medoid.net.peers import open_session
 from medoid.net.security import Security
 
-TTL = 3
-RENEW_EVERY = 0.5
+TTL = 2  # the least that etcd grants
+RENEW_EVERY = 0.4
 _HUNG_AFTER = 30.0  # seconds for which the event loop may stand still and still count as busy
 
 

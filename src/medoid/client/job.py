@@ -78,7 +78,7 @@ class Job:
             raise Cancelled(f"job {self.id} was cancelled")
         query = {"columns": columns if isinstance(columns, str | None) else ",".join(columns)}
         reply = self._transport.request(
-            "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}
+            "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}, stays=True
         )
         result = Result.from_arrow(decode_table(reply.data))
         self.info.trace = result.trace  # a finished job keeps its trace only in its result
@@ -114,5 +114,5 @@ class Job:
     def _look(self, wait: float, each_step: bool = False) -> JobInfo:
         query = {"wait": wait, "after": self.info.step if each_step else None} if wait else None
         path = path_of("jobs", self.id)
-        self.info = self._transport.call("GET", path, JobInfo, query=query, expect=wait + _POLL)
+        self.info = self._transport.call("GET", path, JobInfo, query=query, expect=wait + _POLL, stays=True)
         return self.info

@@ -58,6 +58,7 @@ class _Request:
     body: bytes | memoryview | None
     headers: Mapping[str, str]
     stream: bool
+    stays: bool
 
 
 class Transport:
@@ -82,6 +83,7 @@ class Transport:
         self._turn = random.randrange(len(self.urls))
         self._shunned_until = dict.fromkeys(self.urls, 0.0)
         self._contacted = False
+        self._last_to_answer = ""
         self._copying: dict[int, object] = {}  # for each process, the one large request that may be copied
         self._now = LONG_AGO
 
@@ -124,18 +126,21 @@ class Transport:
         patience: float | None = None,
         limit: float = math.inf,
         expect: float = math.inf,
+        stays: bool = False,
     ) -> BaseHTTPResponse:
         """The first successful answer. A refusal is raised as its own kind of error.
 
         Failures are retried for `patience` seconds. A live coordinator may work for up to `limit` seconds,
-        but after `expect` seconds another one is asked as well.
+        but after `expect` seconds another one is asked as well. One that `stays` goes first to the
+        coordinator that answered last, which is known to be alive.
         """
         fields = {name: _text(value) for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(fields, errors='replace')}" if fields else path
         patience, began = self.patience if patience is None else patience, time.monotonic()
         for turn in itertools.count():
             name = {} if method == "GET" else {REQUEST: f"{self._now}.{secrets.token_hex(12)}"}
-            request = _Request(method, target, body, {**self._headers, **name, **(headers or {})}, stream)
+            sent = {**self._headers, **name, **(headers or {})}
+            request = _Request(method, target, body, sent, stream, stays)
             try:
                 return self._race(request, patience, limit, expect)
             except Stale:  # only a sender who is still here can ask anew, so a late copy never does
@@ -155,7 +160,7 @@ class Transport:
         failures = 0
         ask_another = True
         while True:
-            if ask_another and self._may_send(request, running) and (url := self._next_url(busy=running)):
+            if ask_another and self._may_send(request, running) and (url := self._next_url(request, running)):
                 running[url] = time.monotonic()
                 threading.Thread(target=self._attempt, args=(url, request, outcomes), daemon=True).start()
             try:
@@ -173,7 +178,7 @@ class Transport:
                     working_at = time.monotonic()
             else:
                 if isinstance(outcome, BaseHTTPResponse):
-                    self._shunned_until[url] = 0.0
+                    self._shunned_until[url], self._last_to_answer = 0.0, url
                     return outcome
                 if isinstance(outcome, Cancelled) or not isinstance(outcome, Unavailable | HTTPError):
                     raise outcome
@@ -196,9 +201,12 @@ class Transport:
         is_due = time.monotonic() - last >= last - first
         return is_due and self._copying.setdefault(os.getpid(), request) is request
 
-    def _next_url(self, busy: Mapping[str, float]) -> str | None:
+    def _next_url(self, request: _Request, busy: Mapping[str, float]) -> str | None:
         """Coordinators take turns. Those that failed lately come last, the longest ago first."""
-        self._turn = turn = (self._turn + 1) % len(self.urls)
+        if request.stays and self._last_to_answer:
+            turn = self.urls.index(self._last_to_answer)
+        else:
+            self._turn = turn = (self._turn + 1) % len(self.urls)
         now = time.monotonic()
         free = [url for url in self.urls[turn:] + self.urls[:turn] if url not in busy]
         return min(free, key=lambda url: max(self._shunned_until[url], now), default=None)
