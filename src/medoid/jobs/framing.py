@@ -4,12 +4,14 @@ import msgspec
 import pyarrow as pa
 from xxhash import xxh3_128_digest
 
+from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
 from medoid.tree.frame import cell_count, fit_frame, sample_size
 
 KINDS = ("frame", "frame-input")
+_SEARCH_BYTES = 600  # for each sampled row
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -17,15 +19,15 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         return None
     cells = cell_count(sum(job.rows), job.schema.dim)
     wanted = sample_size(sum(job.rows), job.schema.dim)
-    memory = 16 * wanted * job.schema.dim + 32 * cells * cells + (64 << 20)
     if "draw" in reports:
-        task = Task(
-            index=0, pulls=(Pull("draw", (0, len(reports["draw"]))),), memory=memory, seconds=cells / 2000
-        )
+        memory = wanted * (12 * job.schema.dim + _SEARCH_BYTES) + (128 << 20)
+        pull = Pull("draw", (0, len(reports["draw"])))
+        task = Task(index=0, pulls=(pull,), memory=memory, seconds=cells / 2000)
         return Stage(name="frame", round=0, tasks=(task,))
     tasks: list[Task] = []
     for partition, rows in enumerate(job.rows):
         params = msgspec.msgpack.encode(wanted)
+        memory = share_bytes(job, rows + 2 * min(rows, wanted)) + (16 << 20)
         tasks.append(Task(index=partition, partition=partition, params=params, memory=memory, seconds=0.01))
         if (wanted := wanted - rows) <= 0:
             break

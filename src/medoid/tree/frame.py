@@ -17,7 +17,6 @@ from medoid.kernels.objectives import Rbf
 from medoid.kernels.search import top
 from medoid.tree.tuning import TUNING
 
-_ROUNDS = 3
 _NEIGHBOURS = 8
 _PAIRS = 2048  # for each row, in each search
 
@@ -87,10 +86,11 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
     effort = Effort(len(few) * _PAIRS, 0, threads)
     stand, left = stand_ins(few, Demand.of(gentle, few).paired(0), cells // 8 + 1, len(few), effort)
     centres = few[np.union1d(stand, shortlist(few, left, cells, max(cells - len(stand), 1), effort))[:cells]]
-    for _ in range(_ROUNDS):
-        centres = recentred(codes, *near(codes, centres, len(codes) * _PAIRS, threads), threads)
-    counts = np.bincount(near(codes, centres, len(codes) * _PAIRS, threads)[0], minlength=len(centres))
-    order = np.array(_joined(centres, np.maximum(counts, 1), threads))
+    for rows in few, codes, codes:
+        cell, distance = near(rows, centres, len(rows) * _PAIRS, threads)
+        centres = recentred(rows, cell, distance, threads)
+    counts = np.unique(cell, return_counts=True)[1]
+    order = np.array(_joined(centres, counts, threads))
     assert space.centre is not None
     return [each.tobytes() for each in (space.centre, counts[order], *axes.arrays, *centres[order].arrays)]
 
