@@ -245,3 +245,12 @@ def test_every_large_write_gets_past_a_paused_coordinator(serve, paused):
     with ThreadPoolExecutor(6) as pool:
         writes = [pool.submit(transport.call, "POST", "/v1/x", body=bytes(1 << 20)) for _ in range(6)]
     assert [write.result() for write in writes] == ["ok"] * 6
+
+
+def test_a_request_that_stays_goes_to_the_coordinator_that_answered_last(serve):
+    servers = [serve(ok) for _ in range(3)]
+    transport = Transport([server.url for server in servers], None)
+    transport.call("POST", "/v1/x")
+    for _ in range(5):
+        transport.call("GET", "/v1/x", stays=True)
+    assert sorted(len(server.seen) for server in servers) == [0, 0, 6]
