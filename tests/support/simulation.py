@@ -71,6 +71,7 @@ def make_nodes(count, per_box):
 class Simulation:
     def __init__(self, nodes, stages, seed):
         self.nodes, self.stages, self.random = nodes, stages, random.Random(seed)
+        self.roster = Roster(nodes)
         self.now = 0.0
         self.outputs = defaultdict(dict)
         self.silent = {}  # node -> since when
@@ -132,8 +133,7 @@ class Simulation:
         def is_up(name):
             return self.now - self.silent.get(name, self.now) < DETECTION
 
-        roster = Roster(self.nodes)
-        return Driver(plan, World(lambda: roster, is_up, self.holders), "seed")
+        return Driver(plan, World(lambda: self.roster, is_up, self.holders), "seed")
 
     def _start(self, attempt):
         name, task = attempt.node.name, attempt.task

@@ -42,6 +42,7 @@ class Driver:
         self._plan = plan
         self._world = world
         self._seed = seed
+        self._roster = world.roster()
         self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
         self._wanted = Wanted()
@@ -131,6 +132,10 @@ class Driver:
         """
         if not self._wanted and not self._plan_ended:
             self._advance(now)
+        if self._roster is not (roster := self._world.roster()):
+            self._roster = roster
+            for stage in self._stages.values():
+                stage.placement.admit(roster, max(slot.task.memory for slot in stage.slots))
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + _REVIEW_EVERY

@@ -64,6 +64,16 @@ class Placement:
         self.relays: list[str] = []
         """A node of each box that has any."""
 
+    def admit(self, roster: Roster, memory: int) -> None:
+        """Take in the nodes that have joined, or been upgraded, since the stage began."""
+        new = [node for name, node in roster.nodes.items() if name not in self._nodes]
+        new = [node for node in new if not node.memory or fits(memory, node.memory)]
+        self._nodes = {**self._nodes, **{node.name: node for node in new}}
+        for node in new:
+            self._sites[node.box].append([node])
+            self._loads.setdefault(node.box, 0.0)
+            self._turns.pop(node.box, None)
+
     def choose(
         self, task: Task, holders: Sequence[str], avoid: Collection[str], full: Collection[str], again: bool
     ) -> NodeInfo | None:
