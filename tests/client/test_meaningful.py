@@ -245,3 +245,9 @@ def test_the_worst_represented_are_not_hidden_by_groups_with_no_pick():
     result = medoid.select(TOPICS, 3, attributes=SOURCES, balance="label")
     assert len(result.examples.worst) == 24
     assert {each.id % 10 for each in result.examples.worst} <= topics_of(result)
+
+
+@pytest.mark.parametrize("option", ["weight", "balance", "stratify"])
+def test_values_in_place_of_a_columns_name_get_a_short_refusal_with_the_cure(option):
+    with pytest.raises(medoid.BadRequest, match=r"^.{,80}names a column.*attributes="):
+        medoid.select(TOPICS, 3, **{option: SOURCES["label"]})

@@ -1,12 +1,17 @@
-"""Promises 2 to 5, for one result. The arithmetic is plain float64, written from docs/objectives.md."""
+"""Promises 2 to 5 for one result, and whether a refusal is due.
+
+The arithmetic is plain float64, written from docs/objectives.md.
+"""
 
 import numpy as np
 
 import medoid
+from medoid.coordinator.jobs.requests import REFUSED
 from tests.faults import model
 from tests.faults.user import as_options
 
 TOLERANCE = 1e-9
+_COSINE = {"objective": "cosine"}
 
 
 def check_result(shape, rows, op):
@@ -46,26 +51,94 @@ def _groups(rows, request):
     return getattr(rows, column) if column else np.zeros(len(rows.numbers), int)
 
 
-def _check_quotas(rows, op, eligible, candidates, picks, most):
-    """Each group is within one pick of its due: one rate for all, less its given points, as far as its
-    candidates go.
+def _candidates(rows, request):
+    marks = _passing(rows, request, "candidates") & ~np.isin(rows.numbers, request.get("given", []))
+    if "avoid" in request:
+        avoided = rows.vectors[model.FILTERS[request["avoid"]](rows)]
+        marks[marks] = _highest_cosine(rows.vectors[marks], avoided) < request["avoid_threshold"]
+    return marks
 
-    A least gain may leave it fewer.
-    """
-    request, is_new = op["request"], op["algorithm"] > 2  # 0.2.0 heeded neither given points nor weights
+
+def _highest_cosine(points, others):
+    blocks = np.array_split(points, len(points) * len(others) // 4_000_000 + 1)
+    return np.concatenate([_nearness(each, others, _COSINE).max(axis=1, initial=-1) for each in blocks])
+
+
+def _refusal_due(rows, request, candidates):
+    """Words of the refusal that the docs prescribe for these rows before any pick is made, if any."""
+    if "avoid" in request and not candidates.any():
+        return "raise --avoid-threshold"
     group = _groups(rows, request)
+    most = np.isin(group[candidates], group[_passing(rows, request, "represent")]).sum()
+    return (
+        f"with rows that count have {most:,} candidates" if most < request["k"] < candidates.sum() else None
+    )
+
+
+def check_refusal(rows, op):
+    """Yields a complaint unless it is the one that is due. `rows` are None if no job was started."""
+    request, reason = op["request"], op["reason"]
+    has_target = request.keys() & {"represent", "represent_ids"}
+    if "k" in request and has_target and not request.keys() & {"candidates", "candidates_ids"}:
+        due = "needs --candidates"
+    elif rows is None or "k" not in request:
+        due = None
+    else:
+        candidates = _candidates(rows, request)
+        due = _refusal_due(rows, request, candidates)
+        due = due or ("the picks score 0" if _may_score_nothing(rows, request, candidates) else None)
+    # The reason is in a file, which may be out of reach.
+    if due is None or (due not in reason and reason != REFUSED.error):
+        yield f"{request} is refused with {reason!r}, and {due or 'no refusal'!r} is due"
+
+
+def _may_score_nothing(rows, request, candidates):
+    """Whether no given point scores, nor any candidate of groups that can take all of k within their dues."""
+    if "auto" in request.values():  # which covers about half of the points
+        return False
+    eligible, group = _passing(rows, request, "represent"), _groups(rows, request)
+    weighty = eligible & (rows.clicks > 0) if "weight" in request else eligible
+
+    def scores(sites, number):
+        points, sites = (rows.vectors[marks & (group == number)] for marks in (weighty, sites))
+        return _scores(_nearness(points, sites, request), request).any()
+
+    due, given = (
+        _dues(rows, request, eligible, candidates)[0],
+        np.isin(rows.numbers, request.get("given", [])),
+    )
+    if any(scores(given, number) for number in np.unique(group[given])):
+        return False
+    is_barren = np.array([not scores(candidates, number) for number in range(len(due))])
+    is_spared = (due[~is_barren] < 1 - TOLERANCE).all()
+    return is_spared and np.ceil(due[is_barren]).sum() >= min(request["k"], candidates.sum())
+
+
+def _dues(rows, request, eligible, candidates, is_new=True):
+    """Each group's due, and its claim: one rate for all, less its given points, as far as its candidates go.
+
+    0.2.0 heeded neither given points nor weights.
+    """
+    group, most = _groups(rows, request), min(request["k"], candidates.sum())
     given = np.isin(rows.numbers, request.get("given", [])) & is_new
     weighty = eligible & (rows.clicks > 0) if "weight" in request and is_new else eligible
-    points, weighty, room, held, got = (
-        np.bincount(group[x], minlength=group.max() + 1)
-        for x in (eligible, weighty, candidates, given, picks)
+    points, weighty, room, held = (
+        np.bincount(group[x], minlength=group.max() + 1) for x in (eligible, weighty, candidates, given)
     )
     claims = np.sign(weighty) * (points if "stratify" in request else 1)
     low, high = 0.0, float(most + held.sum())
     for _ in range(60):
         rate = (low + high) / 2
         low, high = (rate, high) if np.clip(rate * claims - held, 0, room).sum() < most else (low, rate)
-    excess = got - np.clip(high * claims - held, 0, room)
+    return np.clip(high * claims - held, 0, room), claims
+
+
+def _check_quotas(rows, op, eligible, candidates, picks):
+    """Each group is within one pick of its due. A least gain may leave it fewer."""
+    request = op["request"]
+    due, claims = _dues(rows, request, eligible, candidates, op["algorithm"] > 2)
+    got = np.bincount(_groups(rows, request)[picks], minlength=len(due))
+    excess = got - due
     error = excess if "min_gain" in request else np.abs(excess)
     if len(wrong := np.flatnonzero((error >= 1 - TOLERANCE) & (claims > 0))):
         yield "3", f"the groups {wrong} got {got[wrong]} picks, which are not their quotas"
@@ -73,8 +146,15 @@ def _check_quotas(rows, op, eligible, candidates, picks, most):
 
 def _check_picks(rows, op, eligible, picks):
     request = op["request"]
-    candidates = _passing(rows, request, "candidates") & ~np.isin(rows.numbers, request.get("given", []))
+    candidates = _candidates(rows, request)
     most = min(request["k"], candidates.sum())
+    if op["algorithm"] > 2:
+        if due := _refusal_due(rows, request, candidates) or (len(picks) and not op["value"]):
+            yield "refusal", f"it is answered, with the value {op['value']}, and a refusal is due: {due}"
+        if request.keys() & {"represent", "represent_ids"}:
+            copies = (_highest_cosine(rows.vectors[picks], rows.vectors[eligible]) >= 0.95).sum()
+            if op["near_copies"] != copies:
+                yield "3", f"it counts {op['near_copies']} near copies of the target, and has {copies}"
     # With a least gain, the checker's run in process says how many there must be.
     if min(op["gains"], default=np.inf) < request.get("min_gain", 0):
         yield "3", f"a pick gains {min(op['gains'])}, less than {request['min_gain']}"
@@ -84,7 +164,7 @@ def _check_picks(rows, op, eligible, picks):
             f"{len(picks)} picks, {candidates[picks].sum()} of them among {candidates.sum()} candidates",
         )
     if request.keys() & {"balance", "stratify"}:
-        yield from _check_quotas(rows, op, eligible, candidates, picks, most)
+        yield from _check_quotas(rows, op, eligible, candidates, picks)
     stored = {"version": rows.versions, "vector": rows.vectors}
     if op["columns"] != {name: stored[name][picks].tolist() for name in request.get("columns", ())}:
         yield "3", "its columns are not those of the snapshot's rows"

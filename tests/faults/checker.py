@@ -19,25 +19,27 @@ import numpy as np
 
 import medoid
 from tests.faults import model
-from tests.faults.check_results import TOLERANCE, check_result, in_process, planted_optimum
+from tests.faults.check_results import TOLERANCE, check_refusal, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
 from tests.faults.history import FORMAT, read_history, succeeded
+from tests.faults.user import ending_of
 
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
-    *("snapshot", "delete_snapshot", "export", "select", "score", "keep", "purged", "expect"),
+    *("snapshot", "delete_snapshot", "export", "select", "score", "refusal", "keep", "purged", "expect"),
 )
 _NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished", "logs")
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
-    *("merge_capacity", "candidates_ids", "represent_ids"),
+    *("merge_capacity", "candidates_ids", "represent_ids", "avoid"),
 )
 
 
 @dataclass(frozen=True)
 class Violation:
     promise: str
-    """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "available", for
+    """1 to 5; "rounds"; "errors", for a valid call that ends in anything but Unavailable; "refusal", for a
+    job that is refused though no rule says so, or answered though one does; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
     "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with
     another digest; "expect", for a job or a token that is not as its user left it; or "history"."""
@@ -142,7 +144,11 @@ def _check_collection(shape, ops, report):
             if any(not np.array_equal(op[key], first[key]) for key in ("numbers", "versions", "fingerprint")):
                 report.add("2", op, f"snapshot {op['snapshot']} has changed since operation {first['op']}")
     takings, repeats = [], 0
-    for op in (op for op in done if op["kind"] in ("snapshot", "select", "score")):
+    for op in (op for op in done if op["kind"] in ("snapshot", "select", "score", "refusal")):
+        if "snapshot" not in op:  # it was refused as it was submitted
+            for complaint in check_refusal(None, op):
+                report.add("refusal", op, complaint)
+            continue
         name = op["snapshot"]
         if name not in exports:
             report.add("history", op, f"the rows of snapshot {name} were never read")
@@ -165,6 +171,8 @@ def _check_collection(shape, ops, report):
                 report.add("1", op, f"it claims {op['rows']} rows, and holds {exports[name]['rows']}")
             continue
         results[name].append(op)
+        if op["kind"] == "refusal":
+            continue
         first = answers.setdefault((name, _question(op)), op)
         repeats += first is not op and op["recompute"]
         if any(op[key] != first[key] for key in ("ids", "gains", "represents", "value")):
@@ -214,7 +222,12 @@ def _check_snapshot(work, earlier=None):
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
     if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
         report.add("1", export, f"vectors or attributes in {export['snapshot']} are not those that were sent")
-    if not results:
+    for op in (op for op in results if op["kind"] == "refusal"):
+        for complaint in check_refusal(rows, op):
+            report.add("refusal", op, complaint)
+        if ending_of(in_process(shape, rows, op["partitions"]), op["request"]) is None:
+            report.add("2", op, f"in process, {op['request']} is answered")
+    if not (results := [op for op in results if op["kind"] != "refusal"]):
         return report.violations
     releases = {op["algorithm"]: (earlier or {}).get(op["algorithm"], medoid) for op in results}
     runs = {key: in_process(shape, rows, results[0]["partitions"], each) for key, each in releases.items()}

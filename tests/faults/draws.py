@@ -63,14 +63,15 @@ def _varied(request, shape):
     for name in ("candidates_ids", "represent_ids"):
         if not request.keys() & {"where", name.removesuffix("_ids")} and rng.random() < 0.15:
             request[name] = rng.sample(range(model.PERMANENT), 400) + rng.sample(range(2 * shape.rows), 50)
-    if request.keys() & {"represent", "represent_ids"}:
-        if request.keys() & {"balance", "stratify"}:  # the target's groups must have k candidates
-            request = {name: value for name, value in request.items() if "candidates" not in name}
-            request |= {"candidates": "true"} | ({"k": min(request["k"], 10)} if "k" in request else {})
-        elif not request.keys() & {"candidates", "candidates_ids"}:
-            request["candidates"] = rng.choice(["true", "@rest"])
+    if request.keys() & {"represent", "represent_ids"} and not request.keys() & {
+        "candidates",
+        "candidates_ids",
+    }:
+        request |= rng.choice([{"candidates": "true"}] * 3 + [{"candidates": "@rest"}] * 3 + [{}])
     if "columns" in request and rng.random() < 0.5:
         request["columns"] = ["version", "vector"]
+    if "k" in request and rng.random() < 0.2:
+        request |= {"avoid": "day < 15", "avoid_threshold": rng.choice([0.8, 0.95, 0.99])}
     return request
 
 

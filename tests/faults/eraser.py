@@ -7,7 +7,6 @@ import time
 import medoid
 from medoid.api.collections import Delete, Deleted
 from medoid.api.purges import PurgeInfo
-from tests.faults.draws import draw_request
 from tests.faults.model import PERMANENT
 from tests.faults.user import JOB_LIMIT, until_done
 
@@ -36,7 +35,7 @@ class Eraser:
             written = self._shape.make(PURGED, until_done(lambda: user.insert(PURGED))["op"])
             self._vectors.update(map(bytes, _unique(self._shape, written)))
             holding = self._snapshot()
-        result = until_done(lambda: user.job(draw_request(rng, self._shape), holding))
+        _, result = user.answered(rng, holding)
         job, picked = result["job"], set(result["ids"]) & set(self._shape.ids(PURGED))
         with self._operation("keep", job=job):
             user.client.job(job).keep()
@@ -56,9 +55,9 @@ class Eraser:
         if self._clean:  # it never held them, so it must be as it was
             until_done(lambda: user.export(self._clean))
             user.delete_snapshot(self._clean)
-        self._clean, request = self._snapshot(), draw_request(rng, self._shape)
-        for recompute in (False, True):
-            until_done(lambda recompute=recompute: user.job(request, self._clean, recompute))
+        self._clean = self._snapshot()
+        request, _ = user.answered(rng, self._clean)
+        until_done(lambda: user.job(request, self._clean, recompute=True))
 
     def search(self, folders):
         """Wait for every purge to be done, then for any old disk to be cleaned, and record what is left."""

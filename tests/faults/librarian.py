@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 
 import medoid
-from tests.faults.draws import draw_request
 from tests.faults.user import JOB_LIMIT, ending_of, until_done
 
 _SHELF = 3  # jobs that stay kept
@@ -28,8 +27,9 @@ class Librarian:
     def live(self, rng):
         user = self._user
         self._workload.write(rng, user)
-        snapshot, request = until_done(user.snapshot)["snapshot"], draw_request(rng, self._shape)
+        snapshot = until_done(user.snapshot)["snapshot"]
         until_done(lambda: user.export(snapshot))
+        request, _ = user.answered(rng, snapshot)
         until_done(lambda: user.cancel(request, snapshot, after=rng.expovariate(20)))
         for recompute in (False, True):
             job = until_done(lambda recompute=recompute: user.job(request, snapshot, recompute))["job"]

@@ -3,7 +3,7 @@
 import dataclasses
 import itertools
 
-from tests.faults.draws import draw_numbers, draw_request
+from tests.faults.draws import draw_numbers
 from tests.faults.user import until_done
 
 
@@ -35,9 +35,8 @@ class Tenant:
             name = until_done(lambda: user.snapshot(next(names)))["snapshot"]
             until_done(lambda name=name: user.export(name))
             taken.append(name)
-        name, request = rng.choice(taken), draw_request(rng, shape)
-        for recompute in (False, True):
-            until_done(lambda recompute=recompute: user.job(request, name, recompute))
+        request, _ = user.answered(rng, name := rng.choice(taken))
+        until_done(lambda: user.job(request, name, recompute=True))
         if rng.random() < 0.5:
             user.delete_snapshot(name, may_be_busy=True)
         until_done(user.listing)

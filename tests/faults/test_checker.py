@@ -7,7 +7,7 @@ import pytest
 
 import medoid
 from tests.faults import model
-from tests.faults.check_results import check_result, in_process
+from tests.faults.check_results import check_refusal, check_result, in_process
 from tests.faults.checker import check
 from tests.faults.history import Recorder, read_history
 from tests.faults.toy import Toy
@@ -141,6 +141,50 @@ def test_wrong_or_missing_assignments_are_caught():
     assert promises(right) == []
     assert promises(right[1:]) == ["4"]
     assert promises([[right[0][0], other], *right[1:]]) == ["3"]
+
+
+FOR_WEB = {"objective": "cosine", "k": 30, "balance": "source", "represent": "source = 'web'"}
+APART = {"represent_ids": [9], "candidates": "@rest", "objective": "coverage", "k": 3}
+AVOID = {"objective": "cosine", "k": 30, "avoid": "day < 15"}
+
+
+@pytest.mark.parametrize(
+    ("refused", "answered"),
+    [
+        (FOR_WEB, {"candidates": "true"}),
+        (FOR_WEB | {"candidates": "@rest"}, {"balance": "day"}),
+        (FOR_WEB | {"candidates": "day < 15", "k": 50}, {"k": 5}),
+        (APART | {"balance": "source", "threshold": 0.99999}, {"threshold": 0.5}),
+        (AVOID | {"avoid_threshold": 0.0}, {"avoid_threshold": 0.9}),
+    ],
+)
+def test_just_the_refusal_that_is_due_passes(refused, answered):
+    shape = model.shapes("any")[3]
+    rows, answered = shape.make(range(shape.rows), 1), refused | answered
+    with pytest.raises(medoid.BadRequest) as refusal:
+        in_process(shape, rows, 3)(refused)
+    assert not list(check_refusal(rows, {"request": refused, "reason": str(refusal.value)}))
+    assert list(check_refusal(rows, {"request": refused, "reason": "k is too large"}))
+    assert list(check_refusal(rows, {"request": answered, "reason": str(refusal.value)}))
+
+
+def test_a_wrong_refusal_in_a_history_is_caught(good):
+    assert "refusal" in broken(changed(good, "select", kind="refusal", reason="the picks score 0"))
+
+
+def test_an_answer_in_place_of_a_refusal_a_pick_too_near_or_a_wrong_count_of_copies_is_caught():
+    shape = model.shapes("any")[3]
+    rows, request = shape.make(range(shape.rows), 1), FOR_WEB | {"candidates": "true"}
+    op = msgspec.json.decode(in_process(shape, rows, 3)(request).to_json()) | {"kind": "select", "stages": []}
+
+    def complaints(options, **fields):
+        found = check_result(shape, rows, op | fields | {"request": request | options})
+        return " ".join(text for _, text in found)
+
+    assert not complaints({})
+    assert "a refusal is due" in complaints({"candidates": "@rest"})
+    assert "of them among" in complaints({"avoid": "day < 15", "avoid_threshold": 0.99})
+    assert "near copies" in complaints({}, near_copies=29)
 
 
 def test_what_cannot_be_checked_does_not_pass(good):

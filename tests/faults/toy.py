@@ -6,6 +6,7 @@ A bug strikes once, and covers its tracks where it can: `points` is still right,
 import itertools
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -101,7 +102,7 @@ class _Collection:
         return SimpleNamespace(name=name, rows=len(rows), digest=name, partitions=self._partitions)
 
     def snapshots(self):
-        return [SimpleNamespace(name=name) for name in self.taken]
+        return [SimpleNamespace(name=name, digest=name, partitions=self._partitions) for name in self.taken]
 
     def imports(self):
         return self.unfinished
@@ -121,9 +122,16 @@ class _Collection:
     def _job(self, run, snapshot, recompute, timeout, **options):
         snapshot = snapshot or self.snapshot(f"auto-{next(self._serials)}").name
         rows = self.taken[snapshot]
-        result = run(self._points(rows), **options)
+        try:
+            result = run(self._points(rows), **options)
+        except medoid.BadRequest as refusal:
+            if "needs --candidates" in str(refusal):
+                raise
+            return SimpleNamespace(
+                id="", info=SimpleNamespace(snapshot=snapshot), wait=Mock(side_effect=refusal)
+            )
         narrowing = {"given", "exclude", "where", "candidates", "represent", "balance", "stratify"}
-        narrowing |= {"candidates_ids", "represent_ids"}
+        narrowing |= {"candidates_ids", "represent_ids", "avoid"}
         if "routing" in options and not options.keys() & narrowing:
             self._spoil(result, rows, options)
         result.snapshot = result.snapshot_digest = snapshot

@@ -15,6 +15,7 @@ import medoid
 from medoid.client.discovery import connect
 from medoid.client.streams import download
 from medoid.client.transport import path_of
+from tests.faults.draws import draw_request
 from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
@@ -188,11 +189,34 @@ class User:
         self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
 
     def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None):
-        """Select or, if the request has `ids`, score. Its lists hold row numbers."""
+        """Select or, if the request has `ids`, score. Its lists hold row numbers.
+
+        If it is a bad request, the operation becomes a "refusal", which the checker must find to be due.
+        """
         with self._job_operation(request, snapshot, recompute) as reply:
-            job = self._submit(request, snapshot=snapshot, recompute=recompute, timeout=timeout)
-            _record_result(reply, job, progress)
+            job = None
+            try:
+                job = self._submit(request, snapshot=snapshot, recompute=recompute, timeout=timeout)
+                _record_result(reply, job, progress)
+            except Exception as error:
+                if type(error).__name__ != "BadRequest":  # of any release's client
+                    raise
+                if job:
+                    (info,) = (each for each in self.collection.snapshots() if each.name == job.info.snapshot)
+                    reply |= {
+                        "snapshot": info.name,
+                        "snapshot_digest": info.digest,
+                        "partitions": info.partitions,
+                    }
+                reply |= {"kind": "refusal", "reason": str(error)}
         return reply
+
+    def answered(self, rng, snapshot):
+        """A random request that has a result, and its reply. Those before it were refused."""
+        while True:
+            request = draw_request(rng, self.shape)
+            if "ids" in (reply := until_done(functools.partial(self.job, request, snapshot))):
+                return request, reply
 
     def read_again(self, job_id, request, snapshot):
         """A stored result, with its assignments."""
@@ -239,6 +263,7 @@ def _record_result(reply, job, progress=None):
     result = _outcome(job, progress)
     reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
+    reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
     reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
 

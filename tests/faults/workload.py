@@ -123,7 +123,7 @@ class Workload:
         for name in [last, *old, *(name for name, recorded in seen.items() if not recorded)]:
             until_done(lambda name=name: user.export(name), deadline)
         user.export_files(last)
-        again = [(draw_request(rng, user.shape), last)] * 2 + rng.sample(jobs, min(_REREAD, len(jobs)))
+        again = [(user.answered(rng, last)[0], last)] * 2 + rng.sample(jobs, min(_REREAD, len(jobs)))
         for job in again:
             until_done(lambda job=job: user.job(*job, recompute=True), deadline)
 
@@ -177,9 +177,8 @@ class Workload:
             return 0.5
         snapshot = rng.choice(list(self._seen[user.shape.name])) if chance < 0.55 else None
         request = draw_request(rng, user.shape)
-        reply = user.job(request, snapshot)
-        self.observe(user, reply)
-        if "error" not in reply:
+        if "snapshot" in (reply := user.job(request, snapshot)):
+            self.observe(user, reply)
             jobs.append((request, reply["snapshot"]))
         return 0.5
 

@@ -20,6 +20,7 @@ from medoid.tree.screen import Screen
 
 MOST_NUMBERS = 1 << 28
 """Rows to avoid, times dimensions."""
+_SECONDS = 2
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -70,6 +71,11 @@ def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
         return has_neighbour(to_matrix(share[VECTOR].take(kept[rows])), avoided, threshold, inputs.threads)
 
     return Screen(is_open, is_open.copy(), fails)
+
+
+def is_dear(job: Job, inputs: Inputs, rows: int) -> bool:
+    """Whether checking so many rows would take longer than picking among them."""
+    return inputs.avoided is not None and cover_seconds(rows, len(inputs.avoided), job.schema.dim) > _SECONDS
 
 
 def nothing_left(job: Job) -> BadRequest:

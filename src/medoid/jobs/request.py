@@ -1,6 +1,7 @@
 """What a user asks for, and the checks and defaults that complete it."""
 
 import math
+import reprlib
 from collections.abc import Collection
 from typing import Any, Final, Literal
 
@@ -187,7 +188,9 @@ def _check_types(request: Request) -> Request:
         try:
             fields[field.name] = msgspec.convert(fields[field.name], field.type)
         except msgspec.ValidationError as error:
-            raise BadRequest(f"{field.name} cannot be {fields[field.name]!r}: {error}") from None
+            is_column = field.name in ("weight", "balance", "stratify")
+            why = "it names a column. Pass the values as attributes={...}" if is_column else error
+            raise BadRequest(f"{field.name} cannot be {reprlib.repr(fields[field.name])}: {why}") from None
     return Request(**fields)
 
 

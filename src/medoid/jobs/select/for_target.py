@@ -216,6 +216,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
 
     sizes, stand_ins = flat_sizes(job, problem.k, sum(job.rows), max(job.rows)), stand_in_count(job)
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
+    is_sent &= not avoid.is_dear(job, inputs, len(rows) * leaves)
     places = np.arange(len(rows))[: None if is_sent else problem.k]
     places = avoid.screen(job, inputs, allowed & ~given).passing(places)
     first, is_first = rows[places[: problem.k]], np.zeros(len(share), bool)
