@@ -168,6 +168,16 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select(
         "`--candidates-ids` 10% of the rows", ["--candidates-ids", "many.txt"], candidates_ids=lists["many"]
     )
+    avoided = f"id < {min(count // 2, 100_000)}"
+    flags, away = (
+        ["--avoid", avoided, "--avoid-threshold", "0.95"],
+        {"avoid": avoided, "avoid_threshold": 0.95},
+    )
+    select("`--avoid` 100,000 rows, or half", flags, **away)
+    select("`--avoid` them, k = 50,000", flags, picks=50_000, **away)
+    select("`--avoid` them, with the 365 groups", [*flags, "--balance", "day"], balance="day", **away)
+    flags += ["--represent", avoided, "--candidates", "@rest"]
+    select("`--avoid` them, and `--represent` them", flags, represent=avoided, candidates="@rest", **away)
     flags = ["--balance", "source", "--given", "few.txt"]
     select(f"`--balance` with {k:,} given", flags, balance="source", given=lists["few"])
     select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")

@@ -42,19 +42,34 @@ def test_the_tutorial(tmp_path):
     def value(points, ids):
         return pytest.approx(check.value(vectors[points.row], vectors[rows.row[ids]]), rel=1e-9)
 
-    other, both = (float(text.replace(",", "")) for text in re.findall(r"value ([\d,]+\.\d+)", ran.stdout))
-    result, then = json.loads((tmp_path / "january.json").read_text()), eligible[eligible.row < 6000]
+    other, _, _, like, *_ = (
+        float(x.replace(",", "")) for x in re.findall(r"value ([\d,]+\.\d+)", ran.stdout)
+    )
+    result, both = (json.loads((tmp_path / f"{month}.json").read_text()) for month in ("january", "february"))
+    then, evaluation = eligible[eligible.row < 6000], rows[rows.url.str.contains("t10k")]
     assert result["value"] == value(then, january.id)
     assert other == value(then, then.index[:500])
-    assert both == value(eligible, picks.id)
+    assert both["value"] == value(eligible, picks.id)
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
-    balanced, aimed = (
-        json.loads((tmp_path / f"{x}.json").read_text()) for x in ("balanced", "like-evaluation")
+    balanced, leaky, aimed, distinct = (
+        pd.read_csv(tmp_path / f"{x}.csv", dtype=str).id
+        for x in ("balanced", "leaky", "like-evaluation", "distinct")
     )
-    assert rows.label[balanced["ids"]].value_counts().tolist() == [10] * 10
-    assert set(aimed["ids"]) <= set(rows.index[rows.url.str.contains("train")])
-    assert aimed["value"] == value(rows[rows.url.str.contains("t10k")], aimed["ids"])
+    assert rows.label[balanced].value_counts().tolist() == [10] * 10
+    assert like == value(evaluation, aimed)
+
+    units = vectors / np.linalg.norm(vectors.astype(np.float64), axis=1, keepdims=True)
+
+    def near(ids, others):
+        return ((units[rows.row[ids]] @ units[rows.row[others]].T).max(axis=1) >= 0.95).sum()
+
+    assert [near(ids, evaluation.index) for ids in (picks.id, balanced, aimed)] == [0, 0, 0]
+    assert (leaks := near(leaky, evaluation.index)) and f"{leaks} of the 100 picks are near" in ran.stderr
+    training = rows.index[:6000].difference(evaluation.index)
+    assert near(training, distinct) == len(training) > len(distinct) + 300
+    handed = np.load(tmp_path / "training.npz")
+    assert np.array_equal(handed["x"], vectors[rows.row[picks.id]]) and list(handed["y"]) == list(picks.label)
     page = (tmp_path / "january.html").read_text()
     assert result["snapshot_digest"] in page
     assert f'<img src="{rows.picture[result["ids"][0]]}"' in page

@@ -22,7 +22,7 @@ _FILE_OPTIONS = (
     "placement_key",
     "threads",
 )
-_PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain")
+_PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain", "avoid")
 _TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
 _FROM = options.together(
     click.option(
