@@ -12,9 +12,10 @@ NUMBER = r"(?i:[+-]?(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?|nan|inf|inf
 
 # What Python prints around a vector or its values.
 _WRAPPER = r"(?:array|tensor|DenseVector|np\.float[0-9]+)\(|,\s*(?:dtype|device|grad_fn)=.*$|\)"
-_GAP = r"(?:\s*[,;|]\s*|\s+)"
 _VECTOR_START = re.compile(
-    rf"[\[{{]+\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,|{NUMBER}{_GAP}{NUMBER}{_GAP}{NUMBER}"
+    rf"[\[{{]+\s*{NUMBER}[\s,\]}}]|\(\s*{NUMBER}\s*,"
+    # One kind of gap throughout, since 1 200,5 is a price.
+    rf"|{NUMBER}\s*([,;|])\s*{NUMBER}\s*\1\s*{NUMBER}|{NUMBER}\s+{NUMBER}\s+{NUMBER}"
 )
 _NOT_IN_A_VECTOR = re.compile(r"[^\s0-9eE+\-.,;|\[\](){}…]")
 

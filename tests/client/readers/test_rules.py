@@ -259,6 +259,7 @@ ONE_READING = {
     "boxes": {"x1": IDS, "y1": IDS, "x2": IDS, "y2": IDS, "embedding": PRINTED},
     "one-hot labels": {"v": ROWS, **{f"label{n}": [n % 2] * 12 for n in range(9)}},
     "tags": {"v": ROWS, "tags": [[1, 1, 2, 3, 5, 8, 13]] * 12},
+    "prices with spaces for thousands": {"price": ["1\xa0200,5", "1 200,5"] * 6, **WIDE},
     "the model's name": {"v": ROWS, "embedding_model": ["m"] * 12},
     "a sparse vector too": {"dense": ROWS, "indices": [[1, 9]] * 12, "values": PLACES},
     "numbered columns": WIDE,
