@@ -105,6 +105,16 @@ a shard named by a UUID, and a whole folder that was given beside a good one. Al
 | Tables must be one series, as arrays must | It refuses `books.parquet` beside `web.parquet` |
 | Follow Hugging Face's `state.json` | It mends one writer. Two counts in `-of-N` names show any folder that was saved twice |
 
+The shorter lists, of what one writer leaves, were tried against general rules on paper too. Each rule lost rows or refused an ordinary folder, so they stay.
+
+| list | rule in its place | why not |
+|---|---|---|
+| `cache-*` | Beside shards that count themselves, files named by a hash are left out | So is a `part-UUID.parquet` that was added later |
+| `dataset_dict.json` | Two folders with counted shards are two sets | It refuses `books/` beside `web/` |
+| `state.json` in a folder of IDs | Lone JSON objects are settings | `{"blocked": [...]}` would leak |
+| `rank1`, `gpu0` and the like | Any number is a shard's | `b16_0.npy` and `b32_0.npy` would be joined |
+| `img_emb`, `text_emb` | Any folder of arrays pairs with a `metadata` beside it | It changes the IDs of inputs that are read today |
+
 **Length ranks columns.** Lists of floats always beat text, so a pair of coordinates beat a printed embedding. Up to four numbers now lose to any
 longer vector. A wrong guess: counting every longer column as a rival refused a vector beside word counts or one-hot labels, so counts have no length.
 Sparse vectors are known by content: distinct counts, beside a list with as many entries in every row.
@@ -114,7 +124,7 @@ So an integer index that is not the row numbers is refused with both spellings. 
 
 **Hive's folders count anywhere in the path**, as in DuckDB. Counting only those below the given path made an attribute depend on how the files were named.
 
-The choice of column moved to `rows/`, where Python and HTTP share it. That is why `readers/` is about 100 lines shorter; the source as a whole grew by about 450 lines,
+The choice of column moved to `rows/`, where Python and HTTP share it. That is why `readers/` is about 80 lines shorter; the source as a whole grew by about 450 lines,
 with the importers' checks below.
 
 ## An abort at exit
@@ -141,7 +151,7 @@ An import of `.npy` files failed once with `AST constructor recursion depth mism
 
 | how | now |
 |---|---|
-| Two shares had the same path, size and time, so one's parts counted as the other's | The fingerprint samples the content, and each part is named by a digest of its rows |
+| Two shares had the same path, size and time, so one's parts counted as the other's | The fingerprint has each file's first 64 KiB, and each part is named by a digest of its rows |
 | A part number that came again with other rows was acknowledged and dropped | It is refused |
 | A second run cut other parts, as the collection had meanwhile been made with wider vectors | The schema is in the fingerprint |
 | `SystemExit` from a progress function ended one file's reading, and the import finished | It stops the import, and the rows read must add up |

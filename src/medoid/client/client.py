@@ -149,15 +149,12 @@ class Client:
                 placing |= {"partitions": exported["partitions"], "split_at": most}
         collection = self._target(name, collection, source.schema, expected or source.expected_rows, placing)
 
-        def feed(index: int) -> Iterator[Part]:
-            return ((batch.rows, batch.skipped) for batch in source.batches(index))
-
         begin = BeginImport(
             fingerprint=source.fingerprint,
             source=_describe_input(paths, options),
             made_ids=source.made_ids(replace),
         )
-        feeds = [partial(feed, index) for index in range(len(source.files))]
+        feeds = [partial(source.batches, index) for index in range(len(source.files))]
         running = Import(self._transport, collection, begin, source.files[0].vectors.file)
         done = running.run(feeds, source.expected_rows, progress)
         done.ignored_columns = source.ignored_columns

@@ -112,6 +112,6 @@ def test_batches_repeat_until_a_file_changes(laion, monkeypatch):
     first, second = opened(), opened()
     assert first.fingerprint == second.fingerprint
     assert list(first.batches(2)) == list(second.batches(2))
-    assert [batch.rows_read for batch in first.batches(2)] == [8, 8, 8, 6]
+    assert [len(batch.rows) for batch in first.batches(2)] == [8, 8, 8, 6]
     np.save(laion / "img_emb/img_emb_2.npy", np.ones((30, 2), np.float32))
     assert opened().fingerprint != first.fingerprint

@@ -100,13 +100,10 @@ class ArrayReader(Reader):
                 blocks = {name: _read(src, self._arrays[name], start, count) for name, src in sources.items()}
                 matrix = blocks.pop(VECTOR)
                 vectors = vector_array(_vecs_values(matrix, start) if matrix.dtype.names else matrix)
-                table = {name: as_column(block) for name, block in blocks.items()}
-                texts = {
-                    name: table[name].cast(pa.large_string())
-                    for name in table
-                    if self.kinds[name] == "string"
+                table = {
+                    name: as_column(block, self.kinds[name] == "string") for name, block in blocks.items()
                 }
-                yield pa.table({VECTOR: vectors} | table | texts)
+                yield pa.table({VECTOR: vectors} | table)
 
     def _choose(self, named: str | None) -> str:
         arrays, chosen = self._arrays, next(iter(self._arrays), "")
@@ -136,9 +133,8 @@ class ArrayReader(Reader):
 
     @contextmanager
     def _open(self, name: str) -> Iterator[Any]:
-        member = self._arrays[name].member
         with self.file.open() as source:
-            if member is None:
+            if (member := self._arrays[name].member) is None:
                 yield source
             else:
                 with zipfile.ZipFile(source) as archive, archive.open(member) as inner:
@@ -265,7 +261,8 @@ def _vecs_values(block: np.ndarray, start: int) -> np.ndarray:
     return values
 
 
-def as_column(block: np.ndarray) -> pa.Array:
+def as_column(block: np.ndarray, as_text: bool = False) -> pa.Array:
     if block.dtype.kind == "S":
         return pa.array(block.tolist(), pa.large_string())
-    return pa.array(block.astype(block.dtype.newbyteorder("="), copy=False))
+    column = pa.array(block.astype(block.dtype.newbyteorder("="), copy=False))
+    return column.cast(pa.large_string()) if as_text else column

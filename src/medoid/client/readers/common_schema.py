@@ -34,12 +34,11 @@ def common_id_type(shards: Sequence[Shard], column: str) -> IdType:
     return "string" if "string" in types else "int64"
 
 
-def common_vector_column(shards: Sequence[Shard]) -> str | None:
+def check_vector_columns(shards: Sequence[Shard]) -> None:
     found = {shard.vectors.vector: shard for shard in reversed(shards) if shard.vectors.vector is not None}
     if len(found) > 1:
         cases = ", ".join(f"{shard.name} has {name!r}" for name, shard in found.items())
         raise BadRequest(f"the files differ in their column of vectors: {cases}; import each kind by itself")
-    return next(iter(found), None)
 
 
 def common_dim(shards: Sequence[Shard], required: int | None) -> int:

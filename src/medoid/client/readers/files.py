@@ -23,8 +23,6 @@ from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
 
-_HEAD_BYTES = 512
-_SAMPLES, _SAMPLE_BYTES = 32, 1 << 13
 _HIDDEN_PART = re.compile(r"(?<![^/])(\.[^/]*|_[^/=]*(?=/))")
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
@@ -94,9 +92,9 @@ class File:
 
     @cached_property
     def head(self) -> bytes:
-        return self.first(_HEAD_BYTES)
+        return self.first(512)
 
-    @cached_property
+    @property
     def content(self) -> str:
         """A digest of every byte."""
         digest = xxhash.xxh3_64()
@@ -105,19 +103,11 @@ class File:
                 digest.update(block)
         return digest.hexdigest()
 
-    @cached_property
+    @property
     def sample(self) -> str:
-        """Tells most other files of this name apart, without reading it twice."""
-        digest = xxhash.xxh3_64(b"%d" % self.size)
-        if not self.is_local:  # a URL means the same on every machine, unless a part of it is hidden
-            digest.update(f"{self.name}{self.changed}".encode(errors="replace"))
-            digest.update(self.first(1 << 16) if HIDDEN in self.name else b"")
-            return digest.hexdigest()
-        last = max(self.size - _SAMPLE_BYTES, 0)
-        with reading(self.name), self.open() as source:
-            for start in [*range(0, last, max(last // _SAMPLES, _SAMPLE_BYTES)), last]:
-                digest.update(source.read_at(_SAMPLE_BYTES, start))
-        return digest.hexdigest()
+        """Tells most other files of this name apart. A URL does that by itself, unless a part is hidden."""
+        is_named = not (self.is_local or HIDDEN in self.name)
+        return self.name if is_named else xxhash.xxh3_64_hexdigest(self.first(1 << 16))
 
     def first(self, size: int) -> bytes:
         with reading(self.name), self.open() as source:

@@ -46,10 +46,8 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Batch(NamedTuple):
-    number: int  # within its file
     rows: pa.Table  # checked, with all the source's attributes; empty if every row was skipped
     skipped: list[BadRow]
-    rows_read: int
 
 
 def open_source(
@@ -81,7 +79,7 @@ class Source:
             raise BadRequest(
                 f"{shards[0].name}: vectors must be a 2-D array, a row each, but it holds a 1-D one"
             )
-        common_schema.common_vector_column(shards)
+        common_schema.check_vector_columns(shards)
         self.id_column, id_type = self._ids(shards)
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
@@ -122,7 +120,9 @@ class Source:
         """Changes when the files, the options or the batches do."""
         files = [reader.file for shard in self.files for reader in shard.readers]
         with ThreadPoolExecutor(_THREADS) as pool:
-            facts = list(pool.map(lambda file: (shown(file.path), file.changed, file.sample), files))
+            facts = list(
+                pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
+            )
         options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
         return _digest([facts, self._contents, options, self.schema, BATCH_BYTES, _READING])
 
@@ -157,11 +157,10 @@ class Source:
         if self.id_column is not None:
             columns[self.id_column] = "string"
         row_bytes = self.schema.dim * np.dtype(self.schema.vector_type).itemsize + 64
-        number = start = 0
+        start = 0
         for table in shard.tables(columns, BATCH_BYTES // row_bytes, self.id_column):
             for piece in _within_size(table):
-                yield self._check(file_index, number, start, piece)
-                number += 1
+                yield self._check(file_index, start, piece)
                 start += piece.num_rows
 
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
@@ -172,7 +171,7 @@ class Source:
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})
         return rows, [row for b in batches for row in b.skipped]
 
-    def _check(self, file_index: int, number: int, start: int, table: pa.Table) -> Batch:
+    def _check(self, file_index: int, start: int, table: pa.Table) -> Batch:
         name = self.files[file_index].name
         faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
         columns = {column: table[column] for column in table.column_names if column in self.schema.attributes}
@@ -189,12 +188,12 @@ class Source:
                 error = refusal(skipped[0], table.num_rows - rows.num_rows)
                 advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
                 raise BadRequest(f"{error}{advice}")
-        if not (file_index or number):
+        if not (file_index or start):
             with reading(name):
                 bare_rows = self.expected_rows if self.id_column is None and not columns else None
                 for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows):
                     _log.warning(f"{name}: {doubt}")
-        return Batch(number, with_attributes(rows, self.schema), skipped, table.num_rows)
+        return Batch(with_attributes(rows, self.schema), skipped)
 
     def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
         rows = np.arange(start, start + count)
