@@ -10,7 +10,7 @@ from bench import check
 from bench.corpus import Corpus
 from medoid.errors import BadRequest, Error
 from medoid.jobs import plan
-from medoid.jobs.select import by_hash, by_region, direct, leaves, mergers, route
+from medoid.jobs.select import by_region, direct, intake, leaves, route
 from medoid.jobs.tasks import Inputs
 from medoid.kernels._native import KERNELS
 from tests.support.snapshot import Snapshot
@@ -79,11 +79,11 @@ def test_copies_of_one_point_neither_overfill_a_merger_nor_crowd_out_the_rest(mo
     vectors = (centres[cluster] + blur * rng.normal(size=(len(cluster), 32))).astype(np.float32)
     received = []
 
-    def watched(intake, picks, rows):
+    def watched(reported, picks, rows):
         received.append(picks)
-        leaves.check_intake(intake, picks, rows)
+        leaves.check_intake(reported, picks, rows)
 
-    for module in by_hash, by_region, direct, mergers:
+    for module in by_region, direct, intake:
         monkeypatch.setattr(module, "check_intake", watched)
     result = medoid.Points(vectors, partitions=40, threads=2).select(
         k, routing=routing, merge_capacity=capacity

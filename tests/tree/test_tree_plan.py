@@ -65,9 +65,9 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     reports["leaf"] = [msgspec.msgpack.encode(leaf) for leaf in leaves]
     stage = route.next_stage(job, reports)
     # Counted from the pulls, not from what the plan says of itself. `Part` has the layout.
-    held = np.zeros((len(counts), len(Part) + 2 * buckets), int)
+    held = np.zeros((len(counts), Part.ROUTED + 2 * buckets), int)
     if stage.name == "merge":
-        held[:, len(Part) :: 2] = counts[:, :, 0]
+        held[:, Part.ROUTED :: 2] = counts[:, :, 0]
     elif stage.tasks[0].pulls[0].buckets[0] == Part.ROWS:
         assert has_rows.all()
         held[:, Part.ROWS] = eligible
@@ -84,7 +84,7 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     if stage.name == "merge":
         stages["merge"] = stage
         orders = [msgspec.msgpack.decode(task.params, type=MergeOrder) for task in stage.tasks]
-        assert loads == [order.intake[0] for order in orders]
+        assert loads == [order.intake.picks for order in orders]
         worth = [np.sort(rng.random(order.wanted.count, "f4"))[::-1] for order in orders]
         reports["merge"] = [
             msgspec.msgpack.encode(MergeReport(each.tobytes(), np.full(len(each), edges, "u4").tobytes()))

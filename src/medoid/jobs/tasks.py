@@ -44,6 +44,8 @@ class Pull(msgspec.Struct, frozen=True, array_like=True):
     tasks: tuple[int, int]
     buckets: tuple[int, int] | None = None
     """None is the whole output. When many tasks pull one whole output, the cluster relays it."""
+    in_pieces: bool = False
+    """Its tables are fetched only as the task takes slices of their list. It must name buckets."""
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):

@@ -127,6 +127,7 @@ def _facts(offers: Codes, home: Demand, threads: int) -> np.ndarray:
         owner, least = np.where(distance < least, nearest + start, owner), np.minimum(distance, least)
         start, rows = stop, after
     facts["weight"] = weight = np.bincount(owner, home.weight, len(offers))
-    for name, loss in (("opening", home.loss), ("ceiling", home.floor)):
+    # An offer promises a row no more than it gives it, or the root would take it for a cluster of them.
+    for name, loss in (("opening", home.loss), ("ceiling", np.maximum(home.floor, rows.loss))):
         facts[name] = np.bincount(owner, home.weight * loss, len(offers)) / np.maximum(weight, 1e-300)
     return facts

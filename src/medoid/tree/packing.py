@@ -1,6 +1,7 @@
 """Deals the leaves' buckets out to mergers."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -32,11 +33,11 @@ def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
     return loads
 
 
-def parted(loads: list[Load], counts: np.ndarray, demand: np.ndarray, room: int) -> list[Load]:
-    """The loads, with those whose buckets together have more than `room` of demand taken apart."""
+def parted(loads: list[Load], counts: np.ndarray, fits: Callable[[Load], bool]) -> list[Load]:
+    """The loads, with those that do not fit taken apart into their buckets."""
     parts = []
     for load in loads:
-        if demand[slice(*load.buckets)].sum() <= room:
+        if fits(load):
             parts.append(load)
             continue
         for bucket in range(*load.buckets):

@@ -6,14 +6,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from medoid.errors import BadRequest
-from medoid.tree.costs import pick_memory
+from medoid.tree.costs import judge_rows, pick_memory
 from medoid.tree.frame import cell_count
 from medoid.tree.leaf import LeafBudget
 from medoid.tree.tuning import TUNING
 
 _MAX_MEMORY = 8 << 30  # for one task's picks, whatever the request allows
 _REGION_ROWS = 800_000  # regions are fixed before the leaves run, and must do even if these send every row
-_MAX_MERGERS = 8192
+MAX_MERGERS = 8192
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 _HASH_BUCKETS = 16  # for each merger
 
@@ -40,7 +40,7 @@ class Sizes:
         """As many as the root can hear. By hash each sends k picks; by region only a part of them."""
         if self.capacity < self.k:
             return 1
-        return max(1, min(_MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
+        return max(1, min(MAX_MERGERS, self.capacity // (4 if self.by_region else self.k)))
 
     @property
     def room(self) -> int:
@@ -76,7 +76,7 @@ class Sizes:
         k, (few, many) = self.k, TUNING.candidates_per_pick
         most = k + bisect.bisect(range(k + 1, int(self.shares.max()) + 1), self.room, key=self.sent)
         wanted = max(min(leaves, many) * k, few * k, TUNING.least_candidates)
-        picks, rows, judges = (-(-count // leaves) for count in (wanted, self.rows, TUNING.judge_rows))
+        picks, rows, judges = (-(-count // leaves) for count in (wanted, self.rows, judge_rows(self.dim)))
         depth = TUNING.ceiling_depth[min(self.rows, self.total) > TUNING.small_rows]
         return LeafBudget(leaves, min(picks, most), rows, judges, depth)
 
@@ -96,11 +96,6 @@ class Sizes:
         """What a merger should take, of `picks` in all. Each part of a bucket takes all its demand."""
         wanted = min(self._mergers(picks), TUNING.regions[1], self.most_mergers // 2, buckets)
         return min(self.capacity, -(-picks // max(wanted, 2)))
-
-    def most_merger_picks(self, buckets: int) -> int:
-        """What one task may have to take if the leaves send every row."""
-        rows = 2 * self.merger_picks(self.total, buckets) if self.by_region else self.total
-        return min(self.total, self.capacity, rows)
 
     def _mergers(self, picks: int) -> int:
         """Listing the edges is much work, and all cores should share it. But few leaves mean few cores."""

@@ -1,6 +1,8 @@
 """The default tree: a merger for each region, and a root that takes their best offers with their edges."""
 
 import bisect
+import math
+from statistics import median_low
 
 import msgspec
 import numpy as np
@@ -8,18 +10,20 @@ import pyarrow as pa
 
 from medoid.jobs.select import mergers
 from medoid.jobs.select.common import costs_of, for_scoring, frame_of, problem_of, sizes_of, task_of
+from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves, check_intake
-from medoid.jobs.select.mergers import MergeOrder, MergeReport
+from medoid.jobs.select.mergers import MergeOrder, MergeReport, Region
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import decode_table
 from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
 from medoid.tree.finalists import finalists
-from medoid.tree.packing import best_first, dues
+from medoid.tree.packing import Load, best_first, dues, parted
 from medoid.tree.tuning import TUNING
 
 _LEAST_OFFERS = 256  # for each merger, unless k is less
+_MOST_HUBS = 3  # from one merger, for each of the k: other regions may serve its best offers' rows
 _HUB_SHARE = 0.5  # of a hub's gain, which is what an average pick has
 
 
@@ -36,6 +40,10 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
         offers, facts = Candidates.of(table), wire.unblob(table["facts"], merge.OFFER)[0]
         counts, rows, losses = edge_wire.edges_in(tables, problem.threads)
         check_intake(self.intake, len(offers), len(rows))
+        if (heaviest := -float(losses.min(initial=0))) > 2:  # a row of a sifted sample may stand for many
+            scale = math.ldexp(1.0, -math.frexp(heaviest)[1])
+            losses, facts = losses * np.float32(scale), facts.copy()
+            facts["weight"] *= scale
         packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
         judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
         sets = {
@@ -54,7 +62,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     edges = sum(int(each.edges[:count].sum()) for each, count in zip(offers, taken, strict=True))
     pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
     order = RootOrder((sum(taken), edges), len(offers), leaves.count("candidates"))
-    cost = costs_of(job).root_of_graph(sum(taken), edges, leaves.count("sampled"))
+    cost = costs_of(job).root_of_graph(sum(taken), edges, leaves.count("sampled"), leaves.is_unrounded)
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
         f"sample of {leaves.count('sampled'):,} rows"
@@ -65,20 +73,35 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
 
 def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     sizes, counts = sizes_of(job), np.stack([leaf.counts for leaf in leaves.reports])
-    loads, demand = mergers.loads_of(job, leaves, counts), counts[:, :, 1].sum(axis=0, dtype=np.int64)
+    picks, visits, usual = counts[:, :, 0], counts[:, :, 1], mergers.wanted(leaves)
+    demand = visits.sum(axis=0, dtype=np.int64)
+    margins = [leaf.margin for leaf in leaves.reports if leaf.unrouted]
+
+    def intake_of(load: Load) -> Intake:
+        return Intake(load.rows, int(demand[slice(*load.buckets)].sum()) + leaves.unrouted_rows)
+
+    def fits(load: Load) -> bool:
+        return not margins and intake_of(load).fits(job, leaves)
+
+    loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
     offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
-    usual = mergers.wanted(leaves)
-    for load, due in zip(loads, dues(loads, counts[:, :, 0], leaves.needs), strict=True):
-        first, stop = load.buckets
-        pulls = [leaves.routed(2 * first, 2 * stop)]
-        if load.leaves != (0, len(counts)):
-            # The leaves split these picks at random, and every part meets all of the demand.
-            pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
-            pulls += [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
+    for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
+        (first, stop), intake = load.buckets, intake_of(load)
+        # If the leaves split these picks, which is at random, every part meets all of the demand.
+        pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
+        rows = [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
+        if not fits(load):
+            intake, rows = intake.in_pieces(job, leaves, rows, int(visits[:, first].max()))
+        elif load.leaves == (0, len(counts)):
+            pulls, rows = [leaves.routed(2 * first, 2 * stop)], []
         count = min(load.rows, max(int(offered * due) + 1, min(sizes.k, _LEAST_OFFERS)))
-        wanted = msgspec.structs.replace(usual, places=int(sizes.k * due) + 1, count=count, most=load.rows)
-        intake = load.rows, int(demand[first:stop].sum())
-        work.append((pulls, MergeOrder(intake, len(pulls), wanted, load.buckets not in homes)))
+        most = min(max(count, _MOST_HUBS * sizes.k), load.rows)
+        wanted = msgspec.structs.replace(usual, places=int(sizes.k * due) + 1, count=count, most=most)
+        region = Region(first, len(demand), median_low(margins)) if margins else None
+        order = MergeOrder(
+            intake, len(pulls + rows) - intake.pulls, wanted, load.buckets not in homes, region
+        )
+        work.append((pulls + rows, order))
         homes.add(load.buckets)
     return work
 
@@ -93,7 +116,9 @@ def _pool(job: Job, leaves: Leaves, offers: list[MergeReport]) -> np.ndarray:
     edges = np.concatenate([each.edges for each in offers])[best].cumsum(dtype=np.int64)
 
     def memory(last: int) -> int:
-        return costs.root_of_graph(last + 1, int(edges[last]), leaves.count("sampled"))[0]
+        return costs.root_of_graph(last + 1, int(edges[last]), leaves.count("sampled"), leaves.is_unrounded)[
+            0
+        ]
 
     def most(limit: int) -> int:
         return bisect.bisect(range(len(best)), limit, key=memory)

@@ -60,7 +60,7 @@ def flat_sizes(job: Job, k: int, rows: int, largest: int) -> Flat:
 
 
 def costs_of(job: Job) -> Costs:
-    return Costs(job.schema.dim, job.attachments.get("given", 0))
+    return Costs(job.schema.dim, job.attachments.get("given", 0), np.dtype(job.schema.vector_type).itemsize)
 
 
 def task_of(

@@ -39,12 +39,14 @@ def takes_rows(job: Job, leaves: Leaves) -> bool:
 
 
 def cost(job: Job, leaves: Leaves) -> tuple[int, float]:
-    return costs_of(job).picking(*_intake(job, leaves), 1.5, leaves.count("is_unrounded") > 0)
+    return costs_of(job).picking(*_intake(job, leaves), 1.5, leaves.is_unrounded)
 
 
 def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:
     is_whole, (picks, rows) = takes_rows(job, leaves), _intake(job, leaves)
-    pulls = [leaves.pull(Part.ROWS)] if is_whole else [leaves.pull(Part.PICKS, Part.SAMPLE), leaves.finalist]
+    pulls = (
+        [leaves.pull(Part.ROWS)] if is_whole else [leaves.pull(Part.PICKS, Part.ROUTED - 1), leaves.finalist]
+    )
     order = RootOrder((picks, rows), leaves.count("candidates"), is_whole, leaves.evidence.given)
     task = task_of(job, 0, pulls, order, cost(job, leaves), not is_whole)
     return Stage(name="root", round=2, tasks=(task,), picks=picks, demand=rows or picks, reason=reason)

@@ -1,7 +1,7 @@
 """The first stage of every route but a target's. A leaf prepares for each one that may be chosen."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from functools import cache, cached_property
 
@@ -19,13 +19,12 @@ from medoid.kernels.codes import total
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
-from medoid.tree import costs, wire
+from medoid.tree import wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
 from medoid.tree.problem import Problem
-from medoid.tree.ration import Visits, rationed
-from medoid.tree.regions import Router
+from medoid.tree.regions import Router, Visits
 from medoid.tree.tuning import TUNING
 
 NAME, AGAIN = "leaf", "leaf.again"
@@ -33,22 +32,29 @@ NAME, AGAIN = "leaf", "leaf.again"
 HEAVY_ROWS = 65_536
 """Demand that lies in no more rows can go to every leaf."""
 
+PIECES = 8
+"""Of an unrouted sample, so that a merger need not hold all of one leaf's."""
+
 _NONE = np.empty(0, np.int64)
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
 
 
 class Part(IntEnum):
-    """The buckets of a leaf's output. Two for each routed bucket follow: its picks, then its demand."""
+    """The buckets of a leaf's output."""
 
     ROWS = 0
     """Every eligible row, with its weight. That has a minus sign if the row may not be picked."""
-    PICKS = 1
-    SAMPLE = 2
-    FINALIST = 3
-    HEAVY = 4
+    FINALIST = 1
+    HEAVY = 2
     """A small sample of the demand, as stored."""
-    STAND_INS = 5
+    STAND_INS = 3
+    PICKS = 4
+    SAMPLE = 5
+    UNROUTED = 6
+    """The sample again, in pieces, if every merger is to read all of it. SAMPLE is then empty."""
+    ROUTED = UNROUTED + 2 * PIECES
+    """From here on, two for each routed bucket: its picks, then its demand."""
 
 
 class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
@@ -56,8 +62,6 @@ class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     buckets: int
     whole: int
     """The rows of all leaves that a root would take."""
-    merger_picks: int
-    """The most that one merger may have to take."""
 
 
 class LeafReport(Scan, frozen=True):
@@ -80,8 +84,9 @@ class LeafReport(Scan, frozen=True):
     """The size of that part of its output, and whether it has every row with something to gain."""
     heaviest: float = 0.0
     """The largest weight in its sample."""
-    kept: float = 1.0
-    """Of the rows that a hub needs, the share for which the mergers have the memory."""
+    unrouted: int = 0
+    margin: float = 0.0
+    """The rows in that part. By region, the mergers are to route them with this margin."""
     width: int = 1
     packed_counts: bytes = b""
     packed_needs: bytes = b""
@@ -119,9 +124,17 @@ class Leaves:
         sums = (self.total(name) for name in ("weight", "left", "earned"))
         return Evidence.of(objective_of(self.job.request), self.job.request.k, *sums)
 
-    @property
-    def kept(self) -> float:
-        return self.total("kept") / len(self.reports)
+    @cached_property
+    def unrouted_rows(self) -> int:
+        return self.count("unrouted")
+
+    @cached_property
+    def most_unrouted(self) -> int:
+        return max(leaf.unrouted for leaf in self.reports)
+
+    @cached_property
+    def is_unrounded(self) -> bool:
+        return self.count("is_unrounded") > 0
 
     @property
     def needs(self) -> np.ndarray:
@@ -130,14 +143,14 @@ class Leaves:
             [np.frombuffer(leaf.packed_needs) for leaf in self.reports[:_LEAVES_WITH_NEEDS]]
         ).cumsum(0)[-1]
 
-    def pull(self, first: Part, last: Part | None = None) -> Pull:
+    def pull(self, first: int, last: int | None = None) -> Pull:
         return Pull(
             self.stage, (0, len(self.reports)), (int(first), int(first if last is None else last) + 1)
         )
 
     def routed(self, first: int, stop: int, leaves: tuple[int, int] | None = None) -> Pull:
         """Buckets 2 b and 2 b + 1 are the picks and the demand of the routed bucket b."""
-        return Pull(self.stage, leaves or (0, len(self.reports)), (len(Part) + first, len(Part) + stop))
+        return Pull(self.stage, leaves or (0, len(self.reports)), (Part.ROUTED + first, Part.ROUTED + stop))
 
     @property
     def finalist(self) -> Pull:
@@ -150,7 +163,7 @@ def stage(job: Job, name: str = NAME) -> Stage:
     sizes, costs = sizes_of(job), costs_of(job)
     budget = sizes.budget(len(job.rows) if name == NAME else 1)
     buckets = sizes.buckets(budget)
-    order = LeafOrder(budget, buckets, sizes.whole, sizes.most_merger_picks(buckets))
+    order = LeafOrder(budget, buckets, sizes.whole)
     cost = cache(lambda rows: costs.leaf(rows, sizes.k) if buckets else costs.sending(rows))
     reason = f"one task can take all {sizes.total:,} rows"
     if buckets:
@@ -180,31 +193,43 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
 
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
     core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, screen)
-    core, bucket, (region, row, role), kept = _routed(
-        job, problem, frame, order, rows[HASH].to_numpy(), share, core
-    )
-    counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, region)], axis=1)
-    need = (core.sample.rows["weight"] * core.sample.rows["ceiling"])[row] * (role == Role.HOME)
-
-    packer = wire.Packer(share, core.twins, core.sample, core.bits)
-    size = packer.size(len(core.picks), len(row) + len(core.sample))
-    inputs.require(costs_of(job).packing(len(share), len(row), size))
+    sampled, roles = len(core.sample), core.sample.rows["role"]
+    heaviest = float(core.sample.rows["weight"].max(initial=0))
     has_coreset = by_hash or bool(job.request.min_gain) or order.buckets < 2
-    has_coreset |= (len(core.picks) + len(core.sample)) * leaves <= _SLACK * TUNING.flat_rows
+    has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     stake, few = core.opening.at_stake, 2 * min(HEAVY_ROWS // leaves, len(share) // 128) + 4
     is_uneven = weights is not None or problem.given is not None
-    heavy, times = (
-        core.opening.urn.draw(2 * HEAVY_ROWS // leaves + 16, problem.salt(7)) if is_uneven else (_NONE, _NONE)
-    )
+    drawn = min(2 * HEAVY_ROWS, TUNING.whole_numbers // job.schema.dim) // leaves + 16
+    heavy, times = core.opening.urn.draw(drawn, problem.salt(7)) if is_uneven else (_NONE, _NONE)
+    finalist = core.finalist if task.partition == 0 else _NONE
+
+    packer, costs = wire.Packer(share, core.twins, core.sample, core.bits), costs_of(job)
+    vectors = len(share) * has_rows + len(finalist) + len(heavy) + len(core.picks) * (1 + has_coreset)
+    if by_hash:
+        # Another key than the placement's, or a leaf's picks would stay together.
+        bucket = partition_of(mix(rows[HASH].to_numpy()[core.picks], ~problem.seed), order.buckets)
+        visits, margin, needs = None, 0.0, np.zeros(order.buckets)
+    else:
+        room = costs.most_visits(len(share), packer.size(vectors, sampled * has_coreset), packer.size(0, 1))
+        bucket, visits, margin, needs = _routed(problem, frame, order.buckets, share, core, room)
+    region, row, role = visits or (_NONE, _NONE, _NONE)
+    counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, region)], axis=1)
+    size = packer.size(vectors, len(row) + sampled * (has_coreset or not visits))
+    inputs.require(costs.packing(len(share), len(row), size))
+
+    core = replace(core, sample=core.sample[_NONE])  # the packer has it
+    unrouted = np.arange(0 if visits else sampled)
+    pieces = np.array([(0, len(each)) for each in np.array_split(unrouted, PIECES)])
     parts = {
         Part.ROWS: packer.bucket(None, signed) if has_rows else packer.bucket(_NONE),
-        Part.PICKS: packer.bucket(core.picks if has_coreset else _NONE),
-        Part.SAMPLE: packer.bucket(_NONE, has_sample=has_coreset),
-        Part.FINALIST: packer.bucket(core.finalist if task.partition == 0 else _NONE),
+        Part.FINALIST: packer.bucket(finalist),
         Part.HEAVY: packer.bucket(heavy, weight[heavy] * times),
         Part.STAND_INS: packer.bucket(
             screen.passing(np.arange(min(stand_in_count(job), len(share)) * is_uneven))
         ),
+        Part.PICKS: packer.bucket(core.picks if has_coreset else _NONE),
+        Part.SAMPLE: packer.bucket(_NONE, has_sample=has_coreset and visits is not None),
+        Part.UNROUTED: packer.routed(_NONE, unrouted, roles[unrouted], pieces),
     }
     routed = packer.routed(core.picks[sort_by_cell(bucket, order.buckets)], row, role, counts)
     table, counts = (
@@ -216,20 +241,20 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         report,
         has_coreset=has_coreset,
         picks=len(core.picks),
-        sampled=len(core.sample),
-        is_unrounded=core.sample.space.centre is None and len(core.sample) > 0,
+        sampled=sampled,
+        is_unrounded=core.sample.space.centre is None and sampled > 0,
         weight=total(weight),
         left=left,
         earned=core.evidence.earned * left,
         heavy=total(np.sort(stake)[-few:]) * core.opening.unit if is_uneven else 0.0,
         heavy_rows=len(heavy),
         has_all_heavy=len(heavy) == core.opening.urn.count and bool((times == 1).all()),
-        heaviest=float(core.sample.rows["weight"].max(initial=0)),
-        kept=kept,
+        heaviest=heaviest,
+        unrouted=len(unrouted),
+        margin=margin,
         width=counts.itemsize,
         packed_counts=counts.tobytes(),
-        packed_needs=np.bincount(region, need, order.buckets).astype(float).tobytes()
-        * (task.partition < _LEAVES_WITH_NEEDS),
+        packed_needs=needs.tobytes() * (task.partition < _LEAVES_WITH_NEEDS),
     )
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
@@ -248,30 +273,14 @@ def check_intake(reported: tuple[int, int], picks: int, rows: int) -> None:
 
 
 def _routed(
-    job: Job,
-    problem: Problem,
-    frame: Frame,
-    order: LeafOrder,
-    hashes: np.ndarray,
-    share: Candidates,
-    core: Coreset,
-) -> tuple[Coreset, np.ndarray, Visits, float]:
-    """The core-set that the mergers have room for, each pick's bucket, the visits, and `LeafReport.kept`."""
-    sample, roles = core.sample, core.sample.rows["role"]
-    usual, most = (
-        costs_of(job).most_rows(order.merger_picks, sample.space.centre is None, memory)
-        for memory in (costs.USUAL_MEMORY, costs.TASK_MEMORY)
-    )
-    if job.request.routing == "hash":
-        # Another key than the placement's, or a leaf's picks would stay together.
-        bucket = partition_of(mix(hashes[core.picks], ~problem.seed), order.buckets)
-        everywhere = np.zeros(len(sample), np.int64), np.arange(len(sample)), roles
-        core, _, kept = rationed(problem, core, [(everywhere, 1.0)], (usual, most), len(job.rows))
-        return core, bucket, (_NONE, _NONE, _NONE), kept
-    router = Router(frame, order.buckets, problem.threads)
-    codes = sample.moved_to(frame.space, problem.threads).codes
+    problem: Problem, frame: Frame, regions: int, share: Candidates, core: Coreset, room: int
+) -> tuple[np.ndarray, Visits | None, float, np.ndarray]:
+    """Each pick's region; the visits, if there is `room` for them; their margin; and each region's need."""
+    router, rows = Router(frame, regions, problem.threads), core.sample.rows
+    codes = core.sample.moved_to(frame.space, problem.threads).codes
     picked = frame.space.encode(share.vectors[core.picks], problem.threads)
-    margins = router.margins(codes, picked, core.evidence)
-    choices = ((router.visits(codes, roles, margin), recall) for margin, recall in margins)
-    core, visits, kept = rationed(problem, core, choices, (usual, most), len(job.rows))
-    return core, router.home(picked), visits, kept
+    margin = router.margin(codes, picked, core.evidence, room)
+    visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
+    region, row, role = visits or (router.home(codes), slice(None), rows["role"])
+    need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
+    return router.home(picked), visits, margin, np.bincount(region, need, regions).astype(float)

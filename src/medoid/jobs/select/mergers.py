@@ -1,19 +1,26 @@
 """What the two routes with a middle level share: how picks are dealt to mergers, and a merger's task."""
 
 import math
+from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
+from medoid.errors import TooLarge
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select.common import costs_of, frame_of, joined, problem_of, sizes_of, task_of
-from medoid.jobs.select.leaves import Leaves, check_intake
+from medoid.jobs.select.intake import Intake
+from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Stage
 from medoid.rows.ipc import encode_table
 from medoid.tree import edge_wire, merge, wire
-from medoid.tree.coreset import Role
-from medoid.tree.costs import USUAL_MEMORY
-from medoid.tree.packing import Load, deal, parted
+from medoid.tree.coreset import Role, Sample
+from medoid.tree.frame import Frame
+from medoid.tree.packing import Load, deal
+from medoid.tree.regions import Router
+from medoid.tree.sizes import MAX_MERGERS, Sizes
 
 
 class MergeReport(msgspec.Struct, frozen=True, array_like=True):
@@ -31,23 +38,42 @@ class MergeReport(msgspec.Struct, frozen=True, array_like=True):
         return np.frombuffer(self.packed_edges, "<u4")
 
 
+class Region(msgspec.Struct, frozen=True, array_like=True):
+    """For a merger that finds its own visitors, because some leaf had no room to route its sample."""
+
+    number: int
+    regions: int
+    margin: float
+
+    def visitors(self, frame: Frame, threads: int, rows: Sample) -> Sample:
+        return Router(frame, self.regions, threads).visitors(rows, self.margin, self.number)
+
+
 class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
-    intake: tuple[int, int]
-    """The picks and the sampled rows that it must receive."""
+    intake: Intake
     pulls: int
+    """Those before any that come in pieces."""
     wanted: merge.Wanted
     is_home: bool
     """False if another merger answers for the same region's rows."""
+    region: Region | None = None
 
     def run(self, job: Job, inputs: Inputs) -> Output:
-        problem, received = problem_of(job, inputs), joined(inputs.pulled[: self.pulls])
-        candidates = wire.candidates_in(received, job.schema)
-        sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim, in_order=True)
-        check_intake(self.intake, len(candidates), len(sample))
-        # A row comes once for each of the merger's regions that it visits, and first for its own.
-        is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
-        is_judge = sample.rows["role"] == Role.JUDGE
-        demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge & self.is_home)
+        problem, frame = problem_of(job, inputs), frame_of(job, inputs)
+        at_once, in_pieces = inputs.pulled[: self.pulls], inputs.pulled[self.pulls :][: self.intake.pulls]
+        candidates = wire.candidates_in(received := joined(at_once), job.schema)
+        if in_pieces:
+            placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
+            demand, judges = self.intake.sifted(
+                problem, frame, candidates, in_pieces, self.wanted.radius, placed
+            )
+        else:
+            sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
+            self.intake.check(len(candidates), len(sample))
+            # A row comes once for each of the merger's regions that it visits, and first for its own.
+            is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
+            is_judge = sample.rows["role"] == Role.JUDGE
+            demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge)
         offers = merge.offers(problem, candidates, wire.twins_in(received), demand, self.wanted)
 
         table = candidates[offers.index].to_table()
@@ -58,7 +84,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             # The root always takes the first offer.
             packed = bytes(
                 encode_table(
-                    wire.Packer(candidates, None, judges, 8).bucket(offers.index[:0], has_sample=True)
+                    wire.Packer(candidates, None, judges, 8).bucket(offers.index[:0], has_sample=self.is_home)
                 )
             )
             table = table.append_column(
@@ -70,42 +96,66 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
 
-def loads_of(job: Job, leaves: Leaves, counts: np.ndarray) -> list[Load]:
-    """`counts` has each leaf's picks and rows for each bucket."""
-    sizes, picks = sizes_of(job), counts[:, :, 0]
-    if not sizes.fits(owed := sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports)):
-        raise sizes.refusal(owed)
-    capacity = sizes.capacity
-    loads = deal(picks, min(sizes.merger_picks(leaves.count("picks"), picks.shape[1]), sizes.whole), capacity)
-    if len(loads) > sizes.most_mergers:
+def sizes_for(job: Job, leaves: Leaves) -> Sizes:
+    """With a capacity that leaves a task room for the demand, unless k needs more."""
+    sizes, most = sizes_of(job), costs_of(job).most_picks(leaves.is_unrounded)
+    if not sizes.by_region:
+        # The root takes k picks from each merger. Hubs are spread at random, so then fewer will do.
+        most = max(
+            most,
+            2 * sizes.k,
+            0 if leaves.evidence.radius else math.isqrt(leaves.count("picks") * sizes.k * 5 // 4),
+        )
+    return replace(sizes, asked_capacity=min(sizes.capacity, most))
+
+
+def loads_of(job: Job, leaves: Leaves, picks: np.ndarray) -> list[Load]:
+    """`picks` has each leaf's count for each bucket."""
+    asked, sizes = sizes_of(job), sizes_for(job, leaves)
+    if not asked.fits(owed := sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports)):
+        raise asked.refusal(owed)
+    capacity, most = sizes.capacity, max(sizes.capacity, costs_of(job).most_picks(leaves.is_unrounded))
+    loads = deal(picks, min(sizes.merger_picks(leaves.count("picks"), picks.shape[1]), asked.whole), capacity)
+    if len(loads) > min(sizes.capacity // (4 if sizes.by_region else sizes.k), MAX_MERGERS):
         loads = deal(picks, capacity, capacity)
-    while len(loads) > sizes.pool:
+    while len(loads) > min(asked.capacity, MAX_MERGERS) and capacity < most:
         # What leaves could not judge is never dropped to fit. The mergers take more instead.
-        capacity *= 2
+        capacity = min(2 * capacity, most)
         loads = deal(picks, capacity, capacity)
-    most_picks, is_unrounded = sizes.most_merger_picks(picks.shape[1]), leaves.count("is_unrounded") > 0
-    room = costs_of(job).most_rows(most_picks, is_unrounded, USUAL_MEMORY)
-    return parted(loads, picks, counts[:, :, 1].sum(axis=0, dtype=np.int64), room)
+    if len(loads) > MAX_MERGERS:
+        raise _too_many(job, leaves, MAX_MERGERS * most // 2)
+    return loads
 
 
 def wanted(leaves: Leaves) -> merge.Wanted:
     """What is the same for all mergers."""
     unit = math.ldexp(1.0, math.frexp(max(leaf.heaviest for leaf in leaves.reports))[1])
     evidence = leaves.evidence
-    # A hub gains more than any row does from itself.
-    hub = leaves.total("left") / unit * max(evidence.hub, 3 / max(leaves.count("sampled"), 1))
+    # A hub must not be priced so low that every row passes for one, by what it gains from itself.
+    rows = min(leaves.count("sampled"), leaves.count("candidates"))
+    hub = leaves.total("left") / unit * max(evidence.hub, 1.05 / GREEDY.price / max(rows, 1))
     return merge.Wanted(unit, hub if evidence.radius else math.inf, evidence.radius)
 
 
 def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], reason: str) -> Stage:
-    sizes, costs, picks = sizes_of(job), costs_of(job), leaves.count("picks")
+    sizes, picks = sizes_of(job), leaves.count("picks")
     if min(sizes.capacity, sum(order.wanted.count for _, order in work)) < min(sizes.k, picks):
         raise sizes.refusal(max(sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports), sizes.k))
-    is_unrounded = leaves.count("is_unrounded") > 0
     tasks = tuple(
-        task_of(job, index, pulls, order, costs.picking(*order.intake, 0.5, is_unrounded))
+        task_of(job, index, pulls, order, order.intake.cost(job, leaves, 0.5))
         for index, (pulls, order) in enumerate(work)
     )
     reason += f"; {len(tasks):,} mergers take the picks of {leaves.count('candidates'):,} rows"
-    demand = sum(order.intake[1] for _, order in work)
+    if in_pieces := sum(order.intake.pulls > 0 for _, order in work):
+        reason += f", and {in_pieces:,} of them read the sample in pieces"
+    demand = sum(order.intake.rows for _, order in work)
     return Stage(name="merge", round=2, tasks=tasks, picks=picks, demand=demand, reason=reason)
+
+
+def _too_many(job: Job, leaves: Leaves, rows: int) -> TooLarge:
+    wider = {"coverage": "a lower threshold (or auto), or ", "rbf": "a lower gamma (or auto), or "}
+    return TooLarge(
+        f"the leaves could not narrow {leaves.count('candidates'):,} rows down to what {MAX_MERGERS:,} "
+        f"mergers can take, as ordinary picks earn {leaves.evidence.earned:.2g} of what there is to gain; "
+        f"try {wider.get(str(job.request.objective), '')}a filter that keeps at most {rows:,} rows"
+    )

@@ -10,17 +10,13 @@ from enum import Enum
 
 import msgspec
 
-from medoid.errors import TooLarge
-from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.request import has_target
 from medoid.jobs.select import by_hash, by_region, direct, for_target, leaves, mergers
 from medoid.jobs.select.common import costs_of, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
-
-_ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
-_LEAST_KEPT = 0.4  # of the rows that a hub needs. Stars of three then still give 0.7 of greedy
 
 
 class Route(Enum):
@@ -44,17 +40,12 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     enough = 0.5 if 64 * sizes.k <= leaves.HEAVY_ROWS else 0.9
     if picks < candidates and totals.total("heavy") > enough * totals.total("left"):
         return Route.FOR_TARGET, "most of the demand lies in a few rows, too few for each leaf to judge by"
-    if totals.kept < _LEAST_KEPT:
-        raise _blind(job, totals)
     reason = str(totals.evidence)
-    # Some leaves ask for too much, since each has only its own trial to go by.
-    if totals.kept < 0.995 and totals.count("sampled") < totals.evidence.rows(GREEDY.rows_per_hub):
-        reason += f", for want of memory with only {totals.kept:.0%} of their rows"
-    if totals.all("has_coreset"):
+    if totals.all("has_coreset") and direct.cost(job, totals)[0] <= USUAL_MEMORY:
         is_small = picks + totals.count("sampled") <= TUNING.flat_rows
         is_enough = picks <= sizes.capacity and (is_small or not sizes.by_region or sizes.most_mergers < 2)
         # A least gain needs the mergers' round to score again.
-        if is_enough or (job.request.min_gain and direct.cost(job, totals)[0] <= _ROOT_MEMORY):
+        if is_enough or job.request.min_gain:
             return Route.DIRECT, f"{reason}; one task can take the picks of all {candidates:,} rows"
     return Route.BY_REGION if sizes.by_region else Route.BY_HASH, reason
 
@@ -104,16 +95,3 @@ def least_root(job: Job, candidates: int) -> Stage:
     if sizes.total > sizes.whole:
         memory = min(memory, costs.root_of_graph(picks, 0, 0)[0])
     return Stage(name="root", round=2, tasks=(Task(index=0, memory=memory),))
-
-
-def _blind(job: Job, totals: Leaves) -> TooLarge:
-    """Refuses a job that could fall below half of greedy."""
-    advice = {"coverage": ["a lower threshold (or auto)"], "rbf": ["a lower gamma (or auto)"]}.get(
-        str(job.request.objective), []
-    )
-    advice += ["routing by region"] * (job.request.routing == "hash") + ["a filter that keeps fewer rows"]
-    return TooLarge(
-        f"ordinary picks earn only {totals.evidence.earned:.2g} of what there is to gain, and the search for "
-        f"better ones among {totals.count('candidates'):,} rows would not fit in memory; "
-        f"try {', or '.join(advice)}"
-    )

@@ -9,6 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import psutil
@@ -17,7 +18,7 @@ from aiohttp import web
 
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
-from medoid.jobs.tasks import Inputs, Job, Outgrown
+from medoid.jobs.tasks import Inputs, Job, Outgrown, Task
 from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
@@ -31,6 +32,7 @@ from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.gathered import Gathered
 from medoid.node.tasks.inbox import Inbox
 from medoid.node.tasks.meter import Account, Meter
+from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import site_of
@@ -66,6 +68,7 @@ class Runner:
         self._cache = Cache(board, config.data_dir)
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
+        self._new_inbox = partial(Inbox, config.url, self._site, peers, self._exchange)
         self._flights = SingleFlight[Done | Lost]()
         self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
@@ -126,10 +129,13 @@ class Runner:
         if order.stage == "root":  # all other machines wait for it
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
-        slices, sites, shared = [], dict[Slice, int](), {}
+        slices, sites, shared, later = [], dict[Slice, int](), {}, {}
         for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
             keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
             slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
+            if pull.in_pieces:
+                later[pull] = Pieces(order.job, slices[-1], source.sites, self._new_inbox)
+                continue
             if not source.shared:
                 sites.update(zip(slices[-1], source.sites, strict=True))
                 continue
@@ -153,21 +159,17 @@ class Runner:
                 pulling -= time.monotonic()
                 inbox = self._take_inbox(key)
                 filling = inbox.fill(order.job, sites, start.helpers, lambda urls: tell(Waiting(urls)))
-                if lacking := set(await self._fill(key, inbox, filling)):
-                    return Lost(
-                        [
-                            (pull.stage, index, each.holder)
-                            for pull, of_pull in zip(task.pulls, slices, strict=True)
-                            for index, each in enumerate(of_pull, pull.tasks[0])
-                            if each in lacking
-                        ]
-                    )
+                if lacking := await self._fill(key, inbox, filling):
+                    return _lost(task, slices, lacking)
                 shared |= {each: inbox[each] for each in sites}
                 pulling += time.monotonic()
                 await turn.take_cores(cores)
             started = time.monotonic()
             self._meter.computes(account, threads)
-            pulled = [[shared[each] for each in of_pull] for of_pull in slices]
+            pulled = [
+                later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
+                for pull, of_pull in zip(task.pulls, slices, strict=True)
+            ]
             inputs = Inputs(
                 None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads, task.memory
             )
@@ -175,13 +177,16 @@ class Runner:
             work = asyncio.create_task(self._compute(key, order, start, inputs, stack.pop_all()))
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
-        peak = await _unless_abandoned(work, turn)
+        try:
+            peak = await _unless_abandoned(work, turn)
+        except Unpulled as lacking_piece:
+            return _lost(task, slices, lacking_piece.slices)
         if not (output := self._cache.get(key, order.job, _UNCLAIMED_SECONDS)):
             raise Unavailable("the task's job has ended")
         return _done(
             output,
             peak_memory=peak,
-            bytes_moved=sum(table.nbytes for table in shared.values()),
+            bytes_moved=sum(table.nbytes for table in (*shared.values(), *later.values())),
             pull=pulling,
             wait=started - began - pulling,
             run=time.monotonic() - started,
@@ -197,7 +202,7 @@ class Runner:
 
     def _take_inbox(self, key: str) -> Inbox:
         if key not in self._inboxes:
-            return Inbox(self._config.url, self._site, self._peers, self._exchange)
+            return self._new_inbox()
         inbox, expiry = self._inboxes.pop(key)
         expiry.cancel()
         return inbox
@@ -234,6 +239,18 @@ class Runner:
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
         return peak
+
+
+def _lost(task: Task, slices: list[list[Slice]], lacking: list[Slice]) -> Lost:
+    missing = set(lacking)
+    return Lost(
+        [
+            (pull.stage, index, each.holder)
+            for pull, of_pull in zip(task.pulls, slices, strict=True)
+            for index, each in enumerate(of_pull, pull.tasks[0])
+            if each in missing
+        ]
+    )
 
 
 def _done(output: Kept, **figures: float) -> Done:

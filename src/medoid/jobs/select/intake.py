@@ -1,0 +1,81 @@
+"""How a merger or a root receives the sample: all at once or, if it has no room for that, in pieces."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Self
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from medoid.jobs.select.common import costs_of, joined
+from medoid.jobs.select.leaves import PIECES, Leaves, Part, check_intake
+from medoid.jobs.tasks import Job, Pull
+from medoid.tree import sieve, wire
+from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.frame import Frame
+from medoid.tree.problem import Problem
+
+
+class Intake(msgspec.Struct, frozen=True, array_like=True):
+    picks: int
+    rows: int
+    """What the task must receive."""
+    pulls: int = 0
+    """Those that come in pieces."""
+    step: int = 0
+    """The leaves in one piece."""
+    room: int = 0
+    """The rows that it keeps of them."""
+
+    def fits(self, job: Job, leaves: Leaves) -> bool:
+        return self.rows <= costs_of(job).room(self.picks, leaves.is_unrounded)
+
+    def in_pieces(
+        self, job: Job, leaves: Leaves, routed: list[Pull], largest: int
+    ) -> tuple[Self, list[Pull]]:
+        """Of the unrouted rows, and of pulls that take at most the `largest` number from any one leaf."""
+        pulls = routed + [
+            leaves.pull(part, part + 1)
+            for part in range(Part.UNROUTED, Part.ROUTED, 2)
+            if leaves.unrouted_rows
+        ]
+        largest = max(largest, leaves.most_unrouted // PIECES + 1)
+        room = costs_of(job).room(self.picks, leaves.is_unrounded)
+        intake = replace(self, pulls=len(pulls), step=room // (2 * sieve.BATCHES * largest) + 1, room=room)
+        return intake, [replace(pull, in_pieces=True) for pull in pulls]
+
+    def cost(self, job: Job, leaves: Leaves, effort: float) -> tuple[int, float]:
+        costs, held = costs_of(job), min(self.room or self.rows, self.rows)
+        memory, _ = costs.picking(self.picks, held, effort, leaves.is_unrounded)
+        return memory, costs.picking(self.picks, self.rows, effort)[1]
+
+    def check(self, picks: int, rows: int) -> None:
+        check_intake((self.picks, self.rows), picks, rows)
+
+    def sifted(
+        self,
+        problem: Problem,
+        frame: Frame,
+        candidates: Candidates,
+        pulls: Sequence[Sequence[pa.Table]],
+        radius: float,
+        placed: Callable[[Sample], Sample] | None = None,
+    ) -> tuple[Sample, Sample]:
+        """The demand and the judges, of those rows that are `placed` here."""
+        vectors, judges, counts = candidates.vectors, list[Sample](), list[int]()
+
+        def pieces() -> Iterator[Sample]:
+            for pull in pulls:
+                for start in range(0, len(pull), self.step):
+                    rows = wire.sample_in(joined([pull[start : start + self.step]]), frame.space, dim)
+                    counts.append(len(rows))
+                    rows = placed(rows) if placed else rows
+                    is_judge = rows.rows["role"] == Role.JUDGE
+                    judges.append(rows[np.flatnonzero(is_judge)])
+                    yield rows.where(~is_judge)
+
+        dim, space = vectors.shape[1], problem.fitted_opening(vectors, None, frame.space)[1]
+        demand = sieve.sifted(problem, vectors, space, pieces(), self.room, radius)
+        self.check(len(candidates), sum(counts))
+        return demand, Sample.join(judges)
