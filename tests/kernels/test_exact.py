@@ -116,10 +116,11 @@ def some_off_the_main_axes(rng, rows):
     [
         (near_a_subspace(12, 0, 130), COSINE),
         (near_a_subspace(24, 1.5, 131), COSINE),
+        (near_a_subspace(70, 0, 136), COSINE),
         (near_a_subspace(12, 0.3, 100), Request(objective="rbf", gamma=0.01)),
         (some_off_the_main_axes, Request(objective="rbf", gamma=0.5)),
     ],
-    ids=["flat", "noisy", "rbf", "off the axes"],
+    ids=["flat", "noisy", "sums are kept", "rbf", "off the axes"],
 )
 def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
     rng = np.random.default_rng(8)

@@ -113,7 +113,7 @@ def _main_axes(points: np.ndarray, picks: np.ndarray, unit: bool) -> np.ndarray:
         _normalise(rows)
     rows -= rows.mean(axis=0)
     _normalise(rows)  # so that no outlier takes over
-    return np.ascontiguousarray(np.linalg.eigh(rows.T @ rows)[1][:, ::-1][:, : dim * 3 // 4])
+    return np.ascontiguousarray(np.linalg.eigh(rows.T @ rows)[1][:, ::-1][:, : max(dim * 3 // 4, 64)])
 
 
 def _pays_for_axes(points: int, picks: int, dim: int) -> bool:

@@ -137,12 +137,10 @@ struct Source {
   }
 
   // The rows at `places` as codes of each of the rising `widths`, with a step that is `coarser` than the grid's.
-  std::vector<Codes> ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser,
-                            int threads) const {
+  Codes ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser, int box, int threads) const {
     constexpr int64_t kRows = 64;
     const int64_t count = places.size(), widest = widths.back();
-    std::vector<Codes> rungs(widths.size(), Codes(gridded.count(), widest, widest, gridded.step * coarser));
-    for (size_t rung = 0; rung < widths.size(); rung++) rungs[rung].width = widths[rung];
+    Codes rungs(gridded.count(), widths, widest, gridded.step * coarser, box);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
       Padded<int16_t> spare(kRows, axes.dim);
       Matrix projected(kRows, axes.width);
@@ -156,22 +154,15 @@ struct Source {
   }
 
  private:
-  MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser,
-                           std::vector<Codes>& rungs) const {
-    int8_t* code = rungs[0].code(place);
-    round_row(row, code, rungs.back().width);
-    int32_t squares[8] = {};
-    float errors[8] = {};
+  MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser, Codes& rungs) const {
+    round_row(row, rungs.code(place), rungs.width, rungs.box);
+    const float projecting = gridded.lengths[place] / coarser * axes.error() + 1e-3f;
+    float squares[4] = {}, *error = &rungs.errors[place * rungs.widths.size()];
     int64_t i = 0;
-    for (Codes& rung : rungs) {
-      for (; i < rung.width; i += 8)
-        MEDOID_PRAGMA(GCC unroll 1) for (int j = 0; j < 8; j++) {
-          squares[j] += int32_t(code[i + j]) * code[i + j];
-          errors[j] += row[i + j] * row[i + j];
-        }
-      const float error = std::sqrt(std::accumulate(errors, errors + 8, 0.f));
-      rung.sizes[place] = {std::accumulate(squares, squares + 8, 0),
-                           error * 1.001f + gridded.lengths[place] / coarser * axes.error() + 1e-3f};
+    for (int32_t width : rungs.widths) {
+      for (; i < width; i += 4)
+        MEDOID_PRAGMA(GCC unroll 1) for (int j = 0; j < 4; j++) squares[j] += row[i + j] * row[i + j];
+      *error++ = std::sqrt((squares[0] + squares[1]) + (squares[2] + squares[3])) * 1.001f + projecting;
     }
   }
 };

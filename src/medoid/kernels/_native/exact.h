@@ -52,6 +52,13 @@ MEDOID_INLINE Vector fused(Vector sum, Vector a, Vector b) {
 #endif
 }
 
+// The sum of the lanes, folded in halves.
+template <int Stride, class Vector, int... Lane>
+MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) {
+  if constexpr (Stride == 0) return sums[0];
+  else return fold<Stride / 2>(sums + Vector{sums[Lane ^ Stride]...}, lanes);
+}
+
 // The dot product, or else the squared distance: sixteen running sums, folded in halves.
 template <bool Dot, class Stored>
 MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
@@ -80,11 +87,7 @@ MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
   }
   MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
     MEDOID_UNROLL for (int part = 0; part < half; part++) sums[part] += sums[part + half];
-  double lanes[kDoubleLanes];
-  MEDOID_UNROLL for (int lane = 0; lane < kDoubleLanes; lane++) lanes[lane] = sums[0][lane];
-  MEDOID_UNROLL for (int half = kDoubleLanes / 2; half; half /= 2)
-    MEDOID_UNROLL for (int lane = 0; lane < half; lane++) lanes[lane] += lanes[lane + half];
-  return lanes[0];
+  return fold<kDoubleLanes / 2>(sums[0], std::make_integer_sequence<int, kDoubleLanes>{});
 }
 
 // Stored vectors. If `unit`, each stands for itself scaled to length 1.

@@ -16,12 +16,8 @@
 
 MEDOID_BEGIN
 
-// AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. It takes two words at a time.
-#if defined(MEDOID_AVX2)
-constexpr int kBox = 63, kPointShift = 64, kStepsAtOnce = 2;
-#else
-constexpr int kBox = 127, kPointShift = sizeof(Part) == 1 ? 128 : 0, kStepsAtOnce = 1;
-#endif
+// AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. Bytes are taken two words at a time.
+constexpr int kSmallBox = 63, kBox = kLanes == 8 ? kSmallBox : 127, kStepsAtOnce = sizeof(Part) == 1 ? 2 : 1;
 
 using Rows = std::vector<int32_t>;
 
@@ -48,21 +44,21 @@ inline std::shared_ptr<int8_t> allocate(int64_t bytes) {
   return {static_cast<int8_t*>(start), std::free};
 }
 
-// Rows on a grid. They may be the first coordinates of longer codes.
+// Rows on a grid. Each of their prefixes of the rising `widths` is a code too: a rung.
 struct Codes {
-  struct Size {
-    int32_t square;  // of the code's length
-    float error;     // in steps
-  };
+  Rows widths;
   int64_t width, stride;
   double step;
+  int box;  // the largest number
   std::shared_ptr<int8_t> values;
-  std::vector<Size> sizes;
+  std::vector<float> errors;
 
-  Codes(int64_t count, int64_t width, int64_t stride, double step)
-      : width(width), stride(stride), step(step), values(allocate(count * stride)), sizes(count) {}
-  int64_t count() const { return sizes.size(); }
+  Codes(int64_t count, const Rows& widths, int64_t stride, double step, int box)
+      : widths(widths), width(widths.back()), stride(stride), step(step), box(box), values(allocate(count * stride)),
+        errors(count * widths.size()) {}
+  int64_t count() const { return errors.size() / widths.size(); }
   int8_t* code(int64_t place) const { return values.get() + place * stride; }
+  const float* error(int64_t place) const { return errors.data() + place * widths.size(); }  // in steps, on each rung
 };
 
 // Some of a matrix's rows, whole, and padded with zeros to whole registers.
@@ -71,36 +67,31 @@ struct Gridded : Codes {
   std::vector<float> lengths;  // from the centre, in steps
 
   Gridded(const Rows& rows, int64_t width, double step)
-      : Codes(rows.size(), width, divide_up(width, sizeof(Ints)) * sizeof(Ints), step), index(rows),
+      : Codes(rows.size(), {int32_t(width)}, divide_up(width, sizeof(Ints)) * sizeof(Ints), step, kBox), index(rows),
         lengths(rows.size()) {}
 };
 
 MEDOID_INLINE float length(const float* row, int64_t size) {
-  Floats sums{};
+  Floats sums[4] = {};
   int64_t i = 0;
-  for (; i + kLanes <= size; i += kLanes) sums += load(row + i) * load(row + i);
-  float lanes[kLanes];
-  store(lanes, sums);
-  MEDOID_UNROLL for (int half = kLanes / 2; half; half /= 2)
-    MEDOID_UNROLL for (int lane = 0; lane < half; lane++) lanes[lane] += lanes[lane + half];
-  for (; i < size; i++) lanes[0] += row[i] * row[i];
-  return std::sqrt(lanes[0]);
+  for (; i + 4 * kLanes <= size; i += 4 * kLanes)
+    MEDOID_UNROLL for (int j = 0; j < 4; j++) sums[j] = fused(sums[j], load(row + i + j * kLanes), load(row + i + j * kLanes));
+  for (; i + kLanes <= size; i += kLanes) sums[0] += load(row + i) * load(row + i);
+  float square = fold<kLanes / 2>((sums[0] + sums[1]) + (sums[2] + sums[3]), std::make_integer_sequence<int, kLanes>{});
+  for (; i < size; i++) square += row[i] * row[i];
+  return std::sqrt(square);
 }
 
 MEDOID_INLINE float nearest_whole(float value) { return (value + 0x1.8p23f) - 0x1.8p23f; }
 
-// Clips and rounds a row that is measured in steps, leaves in it what rounding moved, and returns the code's square.
-MEDOID_INLINE int32_t round_row(float* __restrict row, int8_t* __restrict code, int64_t width) {
-  int32_t square = 0;
+// Clips and rounds a row that is measured in steps, and leaves in it what rounding moved.
+MEDOID_INLINE void round_row(float* __restrict row, int8_t* __restrict code, int64_t width, float box) {
   for (int64_t i = 0; i < width; i++) {
-    const float clipped = row[i] > kBox ? kBox : row[i] < -kBox ? -kBox : row[i];
+    const float clipped = row[i] > box ? box : row[i] < -box ? -box : row[i];
     const float rounded = nearest_whole(clipped);
-    const int32_t whole = int32_t(rounded);
-    code[i] = whole;
-    square += whole * whole;
+    code[i] = int32_t(rounded);
     row[i] = clipped - rounded;
   }
-  return square;
 }
 
 // Rotates rows so that no axis holds much of them.
@@ -125,8 +116,10 @@ class Mixer {
   std::vector<float> signs_;
 };
 
-// The step at which the box holds nearly every coordinate of mixed rows of this length.
-inline double step_for(double length, int64_t width) { return 3 * length / std::sqrt(double(width)) / kBox; }
+// The step at which the box holds so many standard deviations of the coordinates of mixed rows of this length.
+inline double step_for(double length, int64_t width, int box, double deviations) {
+  return deviations * length / std::sqrt(double(width)) / box;
+}
 
 class Grid {
  public:
@@ -147,7 +140,7 @@ class Grid {
     double to_pick = kInfinity;
     for (int32_t pick : nearby) to_pick = std::min(to_pick, from_centre(picks, pick));
     radius_ = std::max({quantile(values, 0.9), to_pick, 1e-100});
-    step_ = step_for(radius_, width_);
+    step_ = step_for(radius_, width_, kBox, 3);
   }
 
   // About nine in ten of the points lie within this distance of the centre.
@@ -167,9 +160,9 @@ class Grid {
           std::fill(row + dim_, row + width_, 0);
           const float size = out.lengths[place] = length(row, width_);
           mixer_.mix(row);
-          const int32_t square = round_row(row, out.code(place), width_);
+          round_row(row, out.code(place), width_, kBox);
           std::fill(out.code(place) + width_, out.code(place) + out.stride, 0);
-          out.sizes[place] = {square, length(row, width_) * 1.001f + size * Mixer::kError + 1e-3f};
+          out.errors[place] = length(row, width_) * 1.001f + size * Mixer::kError + 1e-3f;
         }
     });
     return out;

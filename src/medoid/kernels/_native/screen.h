@@ -1,100 +1,119 @@
 // The screen: in rank order, every pick that may lie within a point's reach. It works in integers alone.
 //
-// With both sides on one grid, |x - s| <= reach implies  x.s - |s|^2 / 2 >= (|x|^2 - (reach + errors)^2) / 2.
-// The sums start from the two squares' terms and subtract the dot product, so all that follows is to read a sign.
+// With both sides on one grid, |x - s| <= reach implies  |x|^2 / 2 + |s|^2 / 2 - x.s - (reach + errors)^2 / 2 <= 0,
+// and so for every prefix of the codes. A sum holds that left side, and goes from one prefix to a longer one: a level.
+// All pairs are taken to a first level. From there a pick goes on only with the registers of points in which some sum
+// is still negative.
 #pragma once
 #include "grid.h"
 
 MEDOID_BEGIN
 
 // A tile is kTilePicks picks against kTileVectors registers of points: what the registers hold.
-constexpr int kTilePicks = kLanes == 16 ? 8 : 4;
-constexpr int kTileVectors = kLanes == 16 ? 3 : 2;
+constexpr int kTilePicks = 4, kTileVectors = kLanes == 16 ? 4 : 2;
 constexpr int kTilePoints = kTileVectors * kLanes;
+constexpr int kListedPicks = 8;  // against one register
 constexpr int64_t kHitsAtOnce = 1024;
 constexpr int64_t kAhead = 6;  // pairs or points between a prefetch and its use
 constexpr int kWordParts = 4 / sizeof(Part);
 
-MEDOID_INLINE int32_t word_at(const int8_t* code, int64_t step, int shift) {
-  int32_t word;
-  if constexpr (kWordParts == 4) {
-    std::memcpy(&word, code + 4 * step, 4);
-    return shift == 128 ? word ^ 0x80808080 : shift == 64 ? (word ^ 0x40404040) & 0x7f7f7f7f : word;
-  }
-  Part parts[kWordParts];
-  for (int i = 0; i < kWordParts; i++) parts[i] = code[step * kWordParts + i] + shift;
-  std::memcpy(&word, parts, 4);
-  return word;
-}
+// AVX2 sums up to kSpan words in the 16-bit halves of each lane, since widening the products would cost as much as
+// making them. Its terms are in halves too, and make each such sum half a squared distance, rounded up. That is never
+// negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
+#if defined(MEDOID_AVX2)
+constexpr bool kHalves = true;
+constexpr int64_t kSpan = 32;
+MEDOID_INLINE Ints plus(Ints a, Ints b) { return add_halves(a, b); }
+MEDOID_INLINE Ints minus(Ints a, Ints b) { return (Ints)_mm256_sub_epi16((__m256i)a, (__m256i)b); }
+#else
+constexpr bool kHalves = false;
+constexpr int64_t kSpan = 96;  // keeps a tile's points in the first cache
+MEDOID_INLINE Ints plus(Ints a, Ints b) { return a + b; }
+MEDOID_INLINE Ints minus(Ints a, Ints b) { return a - b; }
+#endif
 
-// The sign bits of four registers. That of `lane` in register i is at 16 * (lane / 4) + 4 * i + lane % 4.
-MEDOID_INLINE uint64_t signs(const Ints* four) {
+// Winograd's inner product: (x0 + s1) * (x1 + s0) is both products, and a term of each side alone. That trades a
+// multiply for two adds, on ports that AMD's cores leave idle and Intel's lack. So many of a tile's registers are
+// taken that way, if the codes have a bit to spare.
+constexpr int kPairedVectors = kLanes == 16 ? 3 : 0;
+inline bool pairing_pays() {
+#if defined(MEDOID_VNNI)
+  return __builtin_cpu_is("amd");
+#else
+  return false;
+#endif
+}
+typedef std::make_unsigned_t<Part> Parts __attribute__((vector_size(sizeof(Ints))));
+MEDOID_INLINE Parts in_parts(std::make_unsigned_t<Part> value) { return value + Parts{}; }
+
+// The sign bits of four registers, a Mark for each.
+using Mark = std::conditional_t<kLanes == 16, uint16_t, uint8_t>;
+MEDOID_INLINE void store_signs(Mark* to, const Ints* four) {
 #if defined(MEDOID_VNNI)
   const __m512i* v = reinterpret_cast<const __m512i*>(four);
-  return _mm512_movepi8_mask(_mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3])));
+  const __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3]));
+  const Ints order{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+  const uint64_t bits = _mm512_movepi8_mask(_mm512_permutexvar_epi32((__m512i)order, bytes));
 #elif defined(MEDOID_AVX2)
   const __m256i* v = reinterpret_cast<const __m256i*>(four);
   const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
-  return uint32_t(_mm256_movemask_epi8(bytes));
+  const uint32_t bits = _mm256_movemask_epi8(_mm256_permutevar8x32_epi32(bytes, (__m256i)Ints{0, 4, 1, 5, 2, 6, 3, 7}));
 #else
-  Ints bits{};
-  MEDOID_UNROLL for (int i = 0; i < 4; i++) bits |= (four[i] < 0) & (Ints{1, 2, 4, 8} << 4 * i);
-  return bits[0] | bits[1] | bits[2] | bits[3];
+  Mark bits[4];
+  MEDOID_UNROLL for (int i = 0; i < 4; i++) bits[i] = below(__builtin_convertvector(four[i], Floats), Floats{});
 #endif
+  std::memcpy(to, &bits, sizeof(bits));
 }
 
-#if defined(MEDOID_AVX2)
-// Widening the products would cost as much as making them, so a block of words is summed in the 16-bit halves of each
-// lane. A term of the point's and one of the pick's make each such sum half a squared distance, rounded up by at most
-// 1. That is never negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
-constexpr int64_t kBlock = 32, kPointTerms = 1;
+// The picks from `first` up to `last`, and the levels of their codes. Level 0 is empty. The last ones are the codes'
+// rungs, and only those can be checked.
+//
+// A point's code x is held as point_shift - x, which has no sign. For pairing, a pick's even words are lowered by
+// pick_shift and its odd ones raised, so that of the two sums one has no sign either.
+struct Picks {
+  const int64_t first, last, steps, rows = last - first + 2 * kListedPicks;
+  const bool paired;
+  const int point_shift, pick_shift = paired ? point_shift : 0;
+  Rows ends{0};  // of each level, in words
+  int levels, lowest;
+  std::vector<int32_t> words;                // [pick][step]
+  std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone
+  std::vector<float> errors;                 // the largest, at each level
 
-// For each half of some words: half its square, `shift` times its sum, and `offset`.
-MEDOID_INLINE int32_t block_term(const int8_t* code, int64_t words, int32_t shift, int32_t offset) {
-  int32_t low = 1, high = 1;
-  for (int64_t step = 0; step < words; step++) {
-    const uint32_t word = word_at(code, step, 0);
-    const auto part = [&](int i) {
-      const int32_t value = int32_t(word << (24 - 8 * i)) >> 24;
-      return value * (value + 2 * shift);
-    };
-    low += part(0) + part(1), high += part(2) + part(3);
+  Picks(const Codes& codes, int64_t first, int64_t last, int threads)
+      : first(first), last(last), steps(codes.width / kWordParts), paired(kPairedVectors && codes.box == kSmallBox),
+        point_shift(kWordParts == 4 ? codes.box + 1 : 0), words(rows * steps) {
+    while (ends.back() + kSpan < codes.widths[0] / kWordParts) ends.push_back(ends.back() + kSpan);
+    lowest = ends.size();
+    for (int32_t width : codes.widths) ends.push_back(width / kWordParts);
+    levels = ends.size();
+    terms.resize(levels * rows), paired_terms.resize(paired * levels * rows), errors.resize(levels);
+    const int64_t count = last - first, each = divide_up(1 << 16, steps);
+    parallel(divide_up(count, each), threads, [&](Tasks& tasks) {
+      for (int64_t task; tasks.next(task);)
+        for (int64_t pick = task * each; pick < std::min(count, (task + 1) * each); pick++) add(pick, codes.code(first + pick));
+    });
+    for (int64_t place = first; place < last; place++)
+      for (int level = lowest; level < levels; level++) errors[level] = std::max(errors[level], codes.error(place)[level - lowest]);
   }
-  return uint16_t((low >> 1) + offset) | uint32_t((high >> 1) + offset) << 16;
-}
-#else
-constexpr int64_t kBlock = 4096, kPointTerms = 0;
-#endif
 
-// The picks from `first` up to `last`, in strips of one tile. For each block, a strip has a term for each pick, and
-// then their negated codes, word by word.
-struct Strips {
-  const int64_t first, last, steps, blocks = divide_up(steps, kBlock);
-  std::vector<int32_t> words;
-  double error = 0;
-
-  Strips(const Codes& picks, int64_t first, int64_t last)
-      : first(first), last(last), steps(picks.width / kWordParts),
-        words(divide_up(last - first, kTilePicks) * (steps + blocks) * kTilePicks) {
-    std::vector<int8_t> negated(picks.width);
-    for (int64_t place = first; place < last; place++) {
-      int32_t* to = words.data() + offset(place) + (place - first) % kTilePicks;
-      const int8_t* code = picks.code(place);
-      int32_t sum = 0;
-      for (int64_t i = 0, width = picks.width; i < width; i++) sum += code[i], negated[i] = -code[i];
-#if defined(MEDOID_AVX2)
-      for (int64_t step = 0; step < steps; step += kBlock)  // the offset gives the sums a sign
-        to[(step + step / kBlock) * kTilePicks] =
-            block_term(code + 4 * step, std::min(kBlock, steps - step), kPointShift, -0x8000);
-#else
-      *to = picks.sizes[place].square / 2 + kPointShift * sum;
-#endif
-      for (int64_t step = 0; step < steps; step++)
-        to[(step + step / kBlock + 1) * kTilePicks] = word_at(negated.data(), step, 0);
-      error = std::max<double>(error, picks.sizes[place].error);
+ private:
+  MEDOID_INLINE void add(int64_t pick, const int8_t* __restrict code) {
+    Part* __restrict parts = reinterpret_cast<Part*>(&words[pick * steps]);
+    for (int i = 0, end = steps * kWordParts, shift = pick_shift; i < end; i++) parts[i] = code[i] + (i & 4 ? shift : -shift);
+    uint32_t low = 0, high = 0, both = 0;
+    for (int level = 1, i = 0, shift = point_shift; level < levels; level++) {
+      int32_t twice[8] = {}, products[8] = {};
+      for (const int end = ends[level] * kWordParts; i < end; i += kStepsAtOnce * kWordParts) {
+        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * shift);
+        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += parts[i + j] * parts[i + j + 4];
+      }
+      low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
+      both += products[0] + products[1] + products[2] + products[3];
+      terms[level * rows + pick] = kHalves ? uint16_t(low) | high << 16 : low + high;
+      if (paired) paired_terms[level * rows + pick] = low + high - both;
     }
   }
-  int64_t offset(int64_t place) const { return (place - first) / kTilePicks * (steps + blocks) * kTilePicks; }
 };
 
 struct Hit {
@@ -114,88 +133,30 @@ MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
     __builtin_prefetch(static_cast<const char*>(start) + byte);
 }
 
-#define MEDOID_EACH_SUM \
-  MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
-
-// Adds the products of a word of each point and pick, `words` times.
-MEDOID_INLINE void add_products(Ints (&sums)[kTileVectors][kTilePicks], const int32_t* points, const int32_t* strip,
-                                int64_t words) {
-  const int32_t* end = points + words * kTilePoints;
-  do {
-    MEDOID_UNROLL for (int step = 0; step < kStepsAtOnce; step++, points += kTilePoints, strip += kTilePicks) {
-      Ints lanes[kTileVectors];
-      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) lanes[v] = load(points + v * kLanes);
-      MEDOID_EACH_SUM sums[v][i] = multiply_add(sums[v][i], lanes[v], splat(strip[i]));
-    }
-  } while (points < end);
-}
-
-// The pairs that passed in a run of strips. Each strip has a word of `signs` for each register and four picks.
-struct Marks {
-  static constexpr int kStrips = 128, kFours = kTilePicks / 4, kWords = kTileVectors * kFours;
-  alignas(64) uint64_t words[kWords * kStrips] = {};
-
-  // A bit for each of 64 words that is not 0.
-  MEDOID_INLINE uint64_t used(int first) const {
-    uint64_t bits = 0;
-#if defined(MEDOID_VNNI)
-    MEDOID_UNROLL for (int i = 0; i < 64; i += 8) {
-      const __m512i eight = _mm512_load_si512(words + first + i);
-      bits |= uint64_t(_mm512_test_epi64_mask(eight, eight)) << i;
-    }
-#elif defined(MEDOID_AVX2)
-    MEDOID_UNROLL for (int i = 0; i < 64; i += 4)
-      bits |= uint64_t(_mm256_movemask_pd((__m256d)(*(const __m256i*)(words + first + i) > 0))) << i;
-#else
-    for (int i = 0; i < 64; i++) bits |= uint64_t(words[first + i] != 0) << i;
-#endif
-    return bits;
-  }
-};
-
-// Marks the pairs of one tile's points and `count` strips that reach their bars. No branch and no address depends on
-// a pair: a narrow screen would mispredict in every other tile, and loads wait for the addresses of earlier stores.
-__attribute__((noinline)) void screen_tile(const int32_t* points, const int32_t* bars, const int32_t* strip,
-                                           int64_t steps, int64_t count, Marks& marks) {
+// Adds half the square of a word of each lane's code.
+MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
 #if defined(MEDOID_AVX2)
-  Ints starts[kTileVectors * kTilePicks], carried[kTileVectors * kTilePicks];
-  MEDOID_EACH_SUM starts[v * kTilePicks + i] = load(bars + v * kLanes);
-#endif
-  for (int64_t number = 0; number < count; number++) {
-    Ints sums[kTileVectors][kTilePicks];
-    const int32_t* from = points;
-#if defined(MEDOID_AVX2)
-    const Ints* before = starts;
-    for (int64_t left = steps;; left -= kBlock, before = carried) {
-      const int64_t words = std::min(left, kBlock);
-      MEDOID_EACH_SUM sums[v][i] = add_halves(splat(strip[i]), load(from + v * kLanes));
-      add_products(sums, from + kTilePoints, strip + kTilePicks, words);
-      from += (words + 1) * kTilePoints, strip += (words + 1) * kTilePicks;
-      MEDOID_EACH_SUM sums[v][i] = join_halves(sums[v][i]) + before[v * kTilePicks + i];
-      if (left <= kBlock) break;
-      MEDOID_EACH_SUM carried[v * kTilePicks + i] = sums[v][i];
-    }
+  const __m256i size = _mm256_abs_epi8((__m256i)word);
+  return plus(term, (Ints)_mm256_avg_epu16(_mm256_maddubs_epi16(size, size), __m256i{}));
+#elif defined(MEDOID_VNNI)
+  const Ints size = (Ints)_mm512_abs_epi8((__m512i)word);
+  return term + (multiply_add(Ints{}, size, size) >> 1);
 #else
-    MEDOID_EACH_SUM sums[v][i] = splat(strip[i]) + load(bars + v * kLanes);
-    add_products(sums, from, strip + kTilePicks, steps);
-    strip += (steps + 1) * kTilePicks;
+  return term + (multiply_add(Ints{}, word, word) >> 1);
 #endif
-    MEDOID_UNROLL for (int word = 0; word < kTileVectors * Marks::kFours; word++)
-      marks.words[Marks::kWords * number + word] = signs(sums[word / Marks::kFours] + word % Marks::kFours * 4);
-  }
 }
 
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
  public:
-  Screen(const Codes& points, const Strips& picks, int64_t batch)
-      : points_(points), picks_(picks),
-        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.steps), 1, Marks::kStrips) * kTilePicks),
-        storage_(batch * (picks.steps + kPointTerms * picks.blocks) + 16), bars_(batch),
+  Screen(const Codes& points, const Picks& picks, int64_t batch)
+      : points_(points), picks_(picks), tile_size_((picks.steps + 3 * picks.levels) * kTilePoints),
+        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kListedPicks * picks.steps), 1, kMostRun / kListedPicks) * kListedPicks),
+        tiles_(allocate(batch / kTilePoints * tile_size_ * 4)), reaches_(batch), firsts_(batch / kTilePoints, (picks.lowest + picks.levels) / 2),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {}
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
-  static int64_t batch_size(int64_t points, const Strips& picks, int threads) {
+  static int64_t batch_size(int64_t points, const Picks& picks, int threads) {
     const int64_t most = std::clamp<int64_t>(kBatchBytes / (4 * kTilePoints * picks.steps), 2, kMostTiles);
     return std::clamp<int64_t>(divide_up(points, int64_t{kTilePoints} * threads), 1, most) * kTilePoints;
   }
@@ -209,35 +170,20 @@ class Screen {
   //   visit(place, pick, measured)   called in rank order for each point; true if its reach has changed
   template <class AnyVisitor>
   void run(const int32_t* places, int64_t count, AnyVisitor& visitor) {
-    const int64_t steps = picks_.steps, size = steps + kPointTerms * picks_.blocks;
     const int64_t lanes = divide_up(count, kTilePoints) * kTilePoints;
-    int32_t* words = storage_.data() + (-reinterpret_cast<uintptr_t>(storage_.data()) % 64) / 4;
-    for (int64_t lane = 0; lane < count; lane++) {
-      if (lane + kAhead < count) prefetch(points_.code(places[lane + kAhead]), points_.width);
-      int32_t* to = words + lane / kTilePoints * size * kTilePoints + lane % kTilePoints;
-      const int8_t* code = points_.code(places[lane]);
-      for (int64_t step = 0; step < steps;) {
-        const int64_t end = std::min(step + kBlock, steps);
-#if defined(MEDOID_AVX2)
-        *to = block_term(code + 4 * step, end - step, 0, 0), to += kTilePoints;
-#endif
-        for (; step < end; step++, to += kTilePoints) *to = word_at(code, step, kPointShift);
-      }
-    }
-    for (int64_t lane = 0; lane < count; lane++) bars_[lane] = bar(places[lane], visitor.reach(places[lane]));
-    std::fill(bars_.begin() + count, bars_.end(), kHighest);
+    if (picks_.lowest + 1 < picks_.levels) places = by_reach(places, count, visitor);
+    for (int64_t lane = 0; lane < lanes; lane += kLanes) pack(places, lane, count);
+    for (int64_t lane = 0; lane < lanes; lane++) reaches_[lane] = lane < count ? in_steps(visitor.reach(places[lane])) : -1;
 
-    // Bars rise only between runs. A run adds a quarter to the picks seen, so stale bars let few more through.
+    // Reaches shrink only between runs. A run adds a quarter to the picks seen, so stale ones let few more through.
     // The first runs are short, so that a visitor can give up early.
     for (int64_t first = picks_.first, stop; first < picks_.last; first = stop) {
-      const int64_t run = first < kTilePicks ? std::max<int64_t>(first, 1) : (first / 4 / kTilePicks + 1) * kTilePicks;
+      const int64_t run = first < kListedPicks ? std::max<int64_t>(first, 1) : (first / 4 / kListedPicks + 1) * kListedPicks;
       stop = std::min(picks_.last, first + std::min({run, longest_run_, kFirstRun + 2 * (first - picks_.first)}));
-      const int64_t start = first - (first - picks_.first) % kTilePicks, strips = divide_up(stop - start, kTilePicks);
       Hit* end = hits_.get();
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
-        screen_tile(words + lane * size, &bars_[lane], &picks_.words[picks_.offset(first)], steps, strips, marks_);
         const Hit* hit = end;
-        end = list_marks(lane, start, first, stop, end);
+        end = screen_tile(lane, first - picks_.first, stop - first, end);
         for (; hit < end; hit++) visitor.foresee(places[hit->lane], hit->pick);
         if (end - hits_.get() < kHitsAtOnce / 2 && lane + kTilePoints < lanes) continue;
         for (Hit* some = hits_.get(); some < end; some += kHitsAtOnce)
@@ -248,28 +194,193 @@ class Screen {
   }
 
  private:
-  static constexpr int64_t kBatchBytes = 256 << 10, kRunBytes = 64 << 10, kMostTiles = 1152 / kTilePoints;
-  static constexpr int64_t kFirstRun = 64;
+  static constexpr int64_t kBatchBytes = 384 << 10, kRunBytes = 192 << 10, kMostTiles = 1152 / kTilePoints;
+  static constexpr int64_t kFirstRun = 64, kMostRun = 512;
   static constexpr int32_t kHighest = 1 << 30;  // beyond any sum, and still in range with one added
+  static constexpr int32_t kFewWords = 12;      // that cost about as much as taking up a listed pick's sums again
+  static constexpr double kGoingOn = 0.125;     // the best share of picks to be listed; half of it if they start anew
 
-  // Appends the marked pairs with the picks from `first` up to `last`. The strips begin at `start`.
-  MEDOID_INLINE Hit* list_marks(int32_t lane, int32_t start, int32_t first, int32_t last, Hit* hits) const {
-    const int32_t words = divide_up(last - start, kTilePicks) * Marks::kWords;
-    for (int32_t from = 0; from < words; from += 64) {
-      for (uint64_t used = marks_.used(from) & ~0ull >> std::max(from + 64 - words, 0); used; used &= used - 1) {
-        const unsigned word = from + __builtin_ctzll(used);
-        const int32_t lanes = lane + word % Marks::kWords / Marks::kFours * kLanes;
-        const int32_t picks = start + word / Marks::kWords * kTilePicks + word % Marks::kFours * 4;
-        uint64_t bits = marks_.words[word];
-        if (picks < first || picks + 4 > last)
-          for (int i = 0; i < 4; i++)
-            if (picks + i < first || picks + i >= last) bits &= ~(0x000f000f000f000full << 4 * i);
-        for (; bits; bits &= bits - 1) {
-          const int bit = __builtin_ctzll(bits);
-          *hits++ = {lanes + (bit >> 4 << 2 | (bit & 3)), picks + (bit >> 2 & 3)};
+  // A tile has a row of its points for each word, and then for each level's terms, errors and paired terms.
+  MEDOID_INLINE int32_t* words_of(int64_t lane) const {
+    return reinterpret_cast<int32_t*>(tiles_.get()) + lane / kTilePoints * tile_size_ + lane % kTilePoints;
+  }
+
+  // One register of points. Past the end, the last repeats.
+  void pack(const int32_t* places, int64_t first, int64_t count) {
+    int32_t *words = words_of(first), *terms = words + picks_.steps * kTilePoints;
+    const int32_t *codes[kLanes], *errors[kLanes];
+    for (int lane = 0; lane < kLanes; lane++) {
+      const int32_t place = places[std::min(first + lane, count - 1)], later = places[std::min(first + kLanes + lane, count - 1)];
+      prefetch(points_.code(later), points_.width), __builtin_prefetch(points_.error(later));
+      codes[lane] = reinterpret_cast<const int32_t*>(points_.code(place));
+      errors[lane] = reinterpret_cast<const int32_t*>(points_.error(place));
+      for (int64_t i = 0; kWordParts < 4 && i < points_.width; i++)
+        reinterpret_cast<Part*>(words + i / kWordParts * kTilePoints + lane)[i % kWordParts] = points_.code(place)[i];
+    }
+    if (kWordParts == 4) to_lanes(codes, picks_.steps, words, kTilePoints);
+    to_lanes(errors, picks_.levels - picks_.lowest, terms + (picks_.levels + picks_.lowest) * kTilePoints, kTilePoints);
+    Ints term{}, shifts{}, both{};
+    for (int level = 0, step = 0; level < picks_.levels; level++) {
+      for (; step < picks_.ends[level]; step++) {
+        int32_t* at = words + step * kTilePoints;
+        term = add_half_square(term, load(at));
+        store(at, (Ints)(in_parts(picks_.point_shift) - (Parts)load(at)));
+        if (!kPairedVectors || !picks_.paired) continue;
+        shifts = multiply_add(shifts, load(at), (Ints)in_parts(step & 1 ? picks_.pick_shift : -picks_.pick_shift));
+        if (step & 1) both = multiply_add(both, load(at), load(at - kTilePoints));
+      }
+      store(terms + level * kTilePoints, term - shifts);
+      store(terms + (2 * picks_.levels + level) * kTilePoints, term - shifts - both);
+    }
+  }
+
+  // The places by rising reach, roughly: a counting sort. A register's farthest point decides how far it goes.
+  template <class AnyVisitor>
+  const int32_t* by_reach(const int32_t* places, int64_t count, const AnyVisitor& visitor) {
+    constexpr int kBands = 128;
+    float most = 1;
+    for (int64_t i = 0; i < count; i++) most = std::max(most, reaches_[i] = in_steps(visitor.reach(places[i])));
+    const auto band = [&](int64_t i) { return int(reaches_[i] * reaches_[i] * ((kBands - 1) / (most * most))); };
+    int32_t next[kBands] = {};
+    for (int64_t i = 0; i < count; i++) next[band(i)]++;
+    std::exclusive_scan(next, next + kBands, next, 0);
+    sorted_.resize(count);
+    for (int64_t i = 0; i < count; i++) sorted_[next[band(i)]++] = places[i];
+    return sorted_.data();
+  }
+
+  MEDOID_INLINE float in_steps(double reach) const { return reach < 0 ? -1 : std::min(reach * per_step_, 1e6); }
+
+  // The last term of a register's sums at a level: below the true one, however that and the other terms round.
+  MEDOID_INLINE Ints bar(int lane, int level) const {
+    if (level < picks_.lowest) return Ints{};
+    const float* errors = reinterpret_cast<float*>(words_of(lane)) + (picks_.steps + picks_.levels + level) * kTilePoints;
+    const Floats reach = load(&reaches_[lane]), steps = reach + load(errors) + picks_.errors[level];
+    const Ints half = __builtin_convertvector(lesser(steps * steps * 0.500001f, splat(float(kHighest))), Ints);
+    return reach < 0 ? splat(kHighest) : -half - (2 + 2 * level + kHalves * picks_.ends[level]);
+  }
+
+#define MEDOID_EACH_SUM MEDOID_UNROLL for (int i = 0; i < Height; i++) MEDOID_UNROLL for (int v = 0; v < Width; v++)
+
+  // Takes the sums of Width registers from one level to another, for `count` picks of the run that begins at `first`:
+  // for one register the listed ones, else the first. Marks the negative sums, by the picks' places in the list. No
+  // branch depends on a pair.
+  template <int Width, int Height, bool Fresh, int Paired>
+  __attribute__((noinline)) void advance(int lane, int from, int to, int64_t first, const int32_t* list, int64_t count, bool keeps) {
+    const int64_t steps = picks_.steps, start = picks_.ends[from], stop = picks_.ends[to];
+    const int32_t *points = words_of(lane), *words = &picks_.words[first * steps];
+    const int32_t* const terms[2] = {&picks_.terms[first], Paired ? &picks_.paired_terms[first] : nullptr};
+    const int64_t old_terms = from * picks_.rows, new_terms = to * picks_.rows;
+    auto* const kept = sums_ + lane % kTilePoints / kLanes;
+    auto* const marks = marks_ + lane % kTilePoints / kLanes;
+    Ints own[Width], bars[Width];
+    MEDOID_UNROLL for (int v = 0; v < Width; v++) {
+      const int32_t* own_terms = points + (steps + (v < Paired) * 2 * picks_.levels) * kTilePoints + v * kLanes;
+      own[v] = minus(load(own_terms + to * kTilePoints), load(own_terms + from * kTilePoints));
+      bars[v] = bar(lane + v * kLanes, to) - bar(lane + v * kLanes, from);
+      if (kHalves) own[v] ^= int32_t(0x80008000), bars[v] += 0x10000;  // gives the halves a sign
+      else own[v] += bars[v];
+    }
+    for (int64_t place = 0; place < count; place += Height) {
+      const auto pick = [&](int i) -> int64_t { return Width == 1 ? list[place + i] : place + i; };
+      const int32_t* rows[Height];
+      Ints sums[Width][Height];
+      MEDOID_UNROLL for (int i = 0; i < Height; i++) rows[i] = words + pick(i) * steps;
+      for (int64_t step = start; steps > 16 && step < stop + 15; step += 16)
+        MEDOID_UNROLL for (int i = 0; i < Height; i++) __builtin_prefetch(words + pick(i + kListedPicks) * steps + step);
+      MEDOID_EACH_SUM {
+        const int32_t* term = terms[v < Paired] + pick(i);
+        sums[v][i] = plus(own[v], Fresh ? splat(term[new_terms]) : minus(splat(term[new_terms]), splat(term[old_terms])));
+        if (!Fresh && !kHalves) sums[v][i] += kept[v][pick(i)];
+      }
+      int64_t step = start;
+      do {
+        Ints lanes[kStepsAtOnce][Width];
+        MEDOID_UNROLL for (int j = 0; j < kStepsAtOnce; j++)
+          MEDOID_UNROLL for (int v = 0; v < Width; v++) lanes[j][v] = load(points + (step + j) * kTilePoints + v * kLanes);
+        MEDOID_EACH_SUM {
+          const auto crossed = [&](int j) { return (Ints)((Parts)lanes[j % kStepsAtOnce][v] + (Parts)splat(rows[i][step + 1 - j])); };
+          if (v < Paired) sums[v][i] = multiply_add(sums[v][i], crossed(0), crossed(1));
+          else MEDOID_UNROLL for (int j = 0; j < kStepsAtOnce; j++) sums[v][i] = multiply_add(sums[v][i], lanes[j][v], splat(rows[i][step + j]));
         }
+        step += kStepsAtOnce;
+      } while (step < stop);
+#if defined(MEDOID_AVX2)
+      MEDOID_EACH_SUM sums[v][i] = join_halves(sums[v][i]) + (Fresh ? bars[v] : bars[v] + kept[v][pick(i)]);
+#endif
+      MEDOID_EACH_SUM if (i % 4 == 0) store_signs(marks[v] + place + i, sums[v] + i);
+      if (keeps) MEDOID_EACH_SUM kept[v][pick(i)] = sums[v][i];
+    }
+  }
+
+  template <int Width, int Height, int Paired>
+  static auto advancing(int from) {
+    return from ? &Screen::advance<Width, Height, false, Paired> : &Screen::advance<Width, Height, true, Paired>;
+  }
+
+  // Calls `each` with the places of the first `count` marks that are not 0.
+  template <class Each>
+  static MEDOID_INLINE void each_marked(const Mark* marks, int count, Each each) {
+    for (int first = 0; first < count; first += 64) {
+      uint64_t bits = 0;
+#if defined(MEDOID_VNNI)
+      for (int i = 0; i < 64; i += 32) bits |= uint64_t(_mm512_cmpneq_epi16_mask(*(const __m512i*)(marks + first + i), __m512i{})) << i;
+#elif defined(MEDOID_AVX2)
+      for (int i = 0; i < 64; i += 32)
+        bits |= uint64_t(~uint32_t(_mm256_movemask_epi8(_mm256_cmpeq_epi8(*(const __m256i*)(marks + first + i), __m256i{})))) << i;
+#else
+      for (int i = 0; i < 64; i++) bits |= uint64_t(marks[first + i] != 0) << i;
+#endif
+      for (bits &= ~0ull >> std::max(first + 64 - count, 0); bits; bits &= bits - 1) each(first + __builtin_ctzll(bits));
+    }
+  }
+
+  // Appends the pairs of a tile and a run that pass every level.
+  __attribute__((noinline)) Hit* screen_tile(int lane, int64_t first, int count, Hit* hits) {
+    const Rows& ends = picks_.ends;
+    const int last = picks_.levels - 1;
+    // The next level, or a later one up to so many words.
+    const auto after = [&](int level, int64_t words) {
+      words = std::min(words, ends[level] + kSpan);
+      while (++level < last && ends[level + 1] <= words) {}
+      return level;
+    };
+    int32_t& level_for_all = firsts_[lane / kTilePoints];
+    // A short way is gone again by the few that go on, for less than it costs to keep every sum.
+    const bool keeps = level_for_all < last && ends[level_for_all] > kFewWords;
+    for (int level = 0, to; level < level_for_all; level = to) {
+      to = after(level, ends[level_for_all]);
+      const auto all = picks_.paired ? advancing<kTileVectors, kTilePicks, kPairedVectors> : advancing<kTileVectors, kTilePicks, 0>;
+      (this->*all(level))(lane, level, to, first, nullptr, count, keeps || to < level_for_all);
+    }
+
+    int went_on = 0;
+    for (int v = 0; v < kTileVectors; v++, lane += kLanes) {
+      int32_t list[kMostRun + 2 * kListedPicks];
+      const Mark* marks = marks_[v];
+      const auto add_hits = [&](int place, int32_t pick) {
+        for (unsigned bits = marks[place]; bits; bits &= bits - 1)
+          *hits++ = {lane + __builtin_ctz(bits), int32_t(picks_.first + first) + pick};
+      };
+      if (level_for_all == last) {
+        each_marked(marks, count, [&](int place) { add_hits(place, place), went_on++; });
+        continue;
+      }
+      int listed = 0;
+      each_marked(marks, count, [&](int place) { list[listed++] = place; });
+      went_on += listed;
+      for (int level = keeps ? level_for_all : 0, to; listed; level = to) {
+        std::fill_n(list + listed, 2 * kListedPicks, list[listed - 1]);
+        const int32_t checked = ends[std::max(level, level_for_all)];
+        to = after(level, checked + std::max(kFewWords, checked / 3));
+        (this->*advancing<1, kListedPicks, 0>(level))(lane, level, to, first, list, listed, to < last);
+        const int before = std::exchange(listed, 0);
+        if (to < last) each_marked(marks, before, [&](int place) { list[listed++] = list[place]; });
+        else each_marked(marks, before, [&](int place) { add_hits(place, list[place]); });
       }
     }
+    const double balance = went_on * (keeps ? 1 : 2) / (kGoingOn * count * kTileVectors);
+    level_for_all = std::clamp(level_for_all + (balance > 1.4) - (balance < 0.6), picks_.lowest, last);
     return hits;
   }
 
@@ -288,24 +399,20 @@ class Screen {
       changed[changes] = hits[i].lane;
       changes += visitor.visit(places[hits[i].lane], hits[i].pick, measured[i]);
     }
-    for (int i = 0; i < changes; i++) bars_[changed[i]] = bar(places[changed[i]], visitor.reach(places[changed[i]]));
-  }
-
-  MEDOID_INLINE int32_t bar(int32_t place, double reach) const {
-    if (reach < 0) return kHighest;
-    const Codes::Size& size = points_.sizes[place];
-    const double steps = reach * per_step_ + size.error + picks_.error;
-    const double square = kPointTerms ? 4 * (0x8000 - 1) * picks_.blocks : size.square;  // undoes offsets and rounding
-    return int32_t(std::max<double>((square - steps * steps) / 2, -kHighest)) - 2;  // below, however it rounds
+    for (int i = 0; i < changes; i++) reaches_[changed[i]] = in_steps(visitor.reach(places[changed[i]]));
   }
 
   const Codes& points_;
-  const Strips& picks_;
+  const Picks& picks_;
   const double per_step_ = 1 / points_.step;
-  const int64_t longest_run_;
-  std::vector<int32_t> storage_, bars_;
+  const int64_t tile_size_, longest_run_;
+  const std::shared_ptr<int8_t> tiles_;
+  std::vector<float> reaches_;  // in steps
+  Rows firsts_;                 // for each tile, the level that all its pairs are taken to
+  Rows sorted_;
   std::unique_ptr<Hit[]> hits_;
-  Marks marks_;
+  alignas(64) Ints sums_[kTileVectors][kMostRun + kListedPicks];
+  alignas(64) Mark marks_[kTileVectors][kMostRun + 64] = {};
 };
 
 // Screens the points at `places`, in batches over threads. Each thread has its own `make_visitor()`.
@@ -313,13 +420,13 @@ template <class MakeVisitor>
 void screen(const Codes& points, const Rows& places, const Codes& picks, int64_t first, int64_t last, int threads,
             MakeVisitor make_visitor) {
   if (places.empty()) return;
-  const Strips strips(picks, first, last);
-  const int64_t count = places.size(), batch = Screen::batch_size(count, strips, threads);
+  const Picks packed(picks, first, last, threads);
+  const int64_t count = places.size(), batch = Screen::batch_size(count, packed, threads);
   parallel(divide_up(count, batch), threads, [&](Tasks& tasks) {
-    Screen screen(points, strips, batch);
+    const auto screen = std::make_unique<Screen>(points, packed, batch);
     auto visitor = make_visitor();
     for (int64_t task; tasks.next(task);)
-      screen.run(&places[task * batch], std::min(batch, count - task * batch), visitor);
+      screen->run(&places[task * batch], std::min(batch, count - task * batch), visitor);
   });
 }
 

@@ -1,8 +1,8 @@
 // Narrower screens in front of the full one.
 //
 // Projecting on a few axes can only shorten a distance, and embeddings keep most of theirs on their main axes. The
-// nearer a point is to its pick, the fewer axes rule out the others. So there is a ladder of widths, and each point
-// climbs or descends by how many picks it lets through in vain. Where no rung would pay, nothing is projected.
+// nearer a point is to its pick, the fewer axes rule out the others, so points of like reach are screened together.
+// Where no width would pay, nothing is projected.
 #pragma once
 #include "axes.h"
 #include "screen.h"
@@ -61,34 +61,38 @@ class Trial {
   double longest_reach;  // that the widest serves, in steps
   double length;         // that most points stay within on the narrowest, in steps
 
-  // Widths are multiples of `unit`, and less than `full`. The pass has so many `points` and `picks` ahead.
+  // Widths are multiples of `unit`, up to `full`. The pass has so many `points` and `picks` ahead.
   Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
         double points, double picks, int threads) {
-    std::vector<std::vector<double>> costs(kPoints), limits(rungs);
-    std::vector<double> best, lengths;
-    for (int64_t i = 0; i < kPoints; i++) {
-      std::vector<double> squares(kPicks);
-      for (int64_t rung = 0, width = unit; rung < rungs; rung++, width += unit) {
-        int64_t hits = 0;
-        for (int64_t j = 0; j < kPicks; j++) {
-          squares[j] += accumulate<false>(x.row(i) + rung * unit, s.row(j) + rung * unit, unit);
-          hits += squares[j] < reaches[i] * reaches[i];
+    std::vector<std::vector<double>> costs(rungs, std::vector<double>(kPoints)), limits = costs;  // if the ladder ends there
+    std::vector<double> firsts(kPoints), lengths;
+    parallel(kPoints, threads, [&](Tasks& tasks) {
+      for (int64_t i; tasks.next(i);) {
+        std::vector<double> squares(kPicks);
+        double spent = 0, going_on = 1;
+        for (int64_t rung = 0; rung < rungs; rung++) {
+          double passed = 0;
+          for (int64_t j = 0; j < kPicks; j++) {
+            squares[j] += accumulate<false>(x.row(i) + rung * unit, s.row(j) + rung * unit, unit);
+            passed += squares[j] < reaches[i] * reaches[i] ? 1.0 / kPicks : 0;
+          }
+          // More will pass than that, early in the pass.
+          spent += going_on * unit;
+          going_on = std::min(2 * kLanes * passed, 1.0);
+          firsts[i] += going_on == 1;
+          costs[rung][i] = std::min<double>(spent + 3 * passed * hit_cost(full), full);
+          limits[rung][i] = std::sqrt(quantile(squares, (full - spent) / hit_cost(full)));
         }
-        costs[i].push_back(width + hit_cost(full) * hits / kPicks);
-        limits[rung].push_back(std::sqrt(quantile(squares, (full - width) / hit_cost(full))));
       }
-      best.push_back(std::min_element(costs[i].begin(), costs[i].end()) - costs[i].begin());
-    }
+    });
 
-    const int64_t lowest = quantile(best, 0.25);
+    const int64_t lowest = std::min<int64_t>(quantile(firsts, 0.5), rungs - 1);
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
-      double cost = overhead((top + 1) * unit, full, points, picks, threads);
-      for (const auto& own : costs)
-        cost += std::min<double>(*std::min_element(&own[lowest], &own[top] + 1), full) / kPoints;
-      // One more, for the longer reaches early in the pass.
-      if (cost < least) least = cost, highest = std::min(top + 1, rungs - 1);
+      const double cost = overhead((top + 1) * unit, full, points, picks, threads) +
+                          std::accumulate(costs[top].begin(), costs[top].end(), 0.0) / kPoints;
+      if (cost < least) least = cost, highest = top;
     }
     if (highest < 0) return;
     for (int64_t rung = lowest; rung <= highest; rung++) widths.push_back((rung + 1) * unit);
@@ -97,7 +101,7 @@ class Trial {
     longest_reach = quantile(limits[highest], 0.75);
   }
 
-  // For each pair: projecting, and moving rows between rungs, during which other threads wait.
+  // For each pair: projecting, and setting up each stage, during which other threads wait.
   static double overhead(int64_t width, int64_t full, double points, double picks, int threads) {
     return kSlowerWork * (kRowCost * threads + kProjectionCost * width * full) * (1 / points + 1 / picks);
   }
@@ -114,7 +118,7 @@ class Sketch {
                                                const Source<Stored>& picks, int64_t first, int threads,
                                                MakeJudge make_judge) {
     const int64_t last = picks.gridded.count(), ahead = last - first, full = points.gridded.width;
-    const int64_t unit = std::max<int64_t>(full / 128, 1) * 8, rungs = columns.shape(1) / unit;
+    const int64_t unit = std::max<int64_t>(full / 192, 1) * 8, rungs = columns.shape(1) / unit;
     if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
     if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
@@ -123,7 +127,7 @@ class Sketch {
     std::vector<double> reaches;  // halfway, with the point's error, a pick's, and one more for a coarser step
     screen(points.gridded, tried, picks.gridded, first, first + ahead / 2, threads, make_judge);
     for (int32_t place : tried)
-      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3 * points.gridded.sizes[place].error);
+      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3 * points.gridded.errors[place]);
     screen(points.gridded, tried, picks.gridded, first + ahead / 2, last, threads, make_judge);
     Rows others;
     std::set_difference(open.begin(), open.end(), tried.begin(), tried.end(), std::back_inserter(others));
@@ -134,65 +138,50 @@ class Sketch {
                       unit, rungs, full, open.size(), ahead, threads);
     if (trial.widths.empty()) return nullptr;
     const Axes axes(columns, trial.widths.back(), trial.widths[0]);
-    const float coarser = std::max(step_for(trial.length, trial.widths[0]), 0.1);
-    return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, threads),
-                                    picks.gridded, picks.ladder(axes, later, trial.widths, coarser, threads), unit,
+    const int box = pairing_pays() ? kSmallBox : kBox;
+    const float coarser = std::max(step_for(trial.length, trial.widths[0], box, 2.4), 0.1);
+    return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, box, threads),
+                                    picks.gridded, picks.ladder(axes, later, trial.widths, coarser, box, threads),
                                     trial.longest_reach);
   }
 
-  Sketch(const Codes& points, std::vector<Codes> point_rungs, const Codes& picks, std::vector<Codes> pick_rungs,
-         int64_t unit, double longest_reach)
-      : points_(points), picks_(picks), point_rungs_(std::move(point_rungs)), pick_rungs_(std::move(pick_rungs)),
-        unit_(unit), longest_reach_(longest_reach),
-        states_(points.count(), {INT32_MAX, 0, int32_t(point_rungs_.size())}) {
-    for (const Codes::Size& size : picks.sizes) pick_error_ = std::max(pick_error_, size.error);
-  }
+  Sketch(const Codes& points, Codes narrow_points, const Codes& picks, Codes narrow_picks, double longest_reach)
+      : points_(points), picks_(picks), narrow_points_(std::move(narrow_points)), narrow_picks_(std::move(narrow_picks)),
+        pick_error_(*std::max_element(picks.errors.begin(), picks.errors.end())),
+        states_(points.count(), {0, 0, int32_t(std::min(longest_reach * longest_reach, 0x1p30))}) {}
 
   // Screens the `open` points against the picks from `first` up to `last`. A judge may see a pair twice.
   template <class MakeJudge>
   void screen_all(const Rows& open, int64_t first, int64_t last, int threads, MakeJudge make_judge) {
     using Judge = decltype(make_judge());
-    const int32_t rungs = point_rungs_.size();
     const auto judge = make_judge();
     for (int64_t stop; first < last; first = stop) {
-      stop = 7 * first > 4 * last ? last : first * 3 / 2;
-      const double hits_a_dimension = (stop - first) / hit_cost(points_.width);
-      std::vector<Rows> on_rung(rungs + 1);
+      stop = 9 * first > 4 * last ? last : 2 * first;
+      Rows narrow, full;
       for (int32_t place : open) {
         State& state = states_[place];
-        const int32_t limit = limit_for(place, judge.reach(place));
-        if (limit < 0) continue;
-        // A point that has come nearer tries the widest rung, perhaps again.
-        if (state.rung == rungs && limit < state.limit && limit < longest_reach_ * longest_reach_) state.rung--;
-        state.limit = limit;
+        state.limit = limit_for(place, judge.reach(place));
         state.misses = 0;
-        on_rung[state.rung].push_back(place);
+        if (state.limit >= 0) (state.limit < state.too_far ? narrow : full).push_back(place);
       }
-      for (int32_t rung = 0; rung < rungs; rung++) {
-        const int32_t most = kSlack + hits_a_dimension * points_.width;
-        screen(point_rungs_[rung], on_rung[rung], pick_rungs_[rung], first, stop, threads,
-               [&] { return Filter<Judge>{*this, most, make_judge()}; });
-        const int64_t climb = rung + 1 < rungs ? unit_ : points_.width - point_rungs_[rung].width;
-        const double up = kUp * climb * hits_a_dimension, down = kDown * unit_ * hits_a_dimension;
-        for (int32_t place : on_rung[rung]) {
-          State& state = states_[place];
-          if (state.misses > most) on_rung[rungs].push_back(place);
-          state.rung = state.misses > most ? rungs : std::max(rung + (state.misses > up) - (state.misses < down), 0);
-        }
-      }
-      screen(points_, on_rung[rungs], picks_, first, stop, threads, make_judge);
+      const int32_t most = kSlack + (stop - first) * points_.width / hit_cost(points_.width);
+      screen(narrow_points_, narrow, narrow_picks_, first, stop, threads,
+             [&] { return Filter<Judge>{*this, most, make_judge()}; });
+      // A point with too many misses starts its stage again, and comes back only once it is nearer to a pick.
+      for (int32_t place : narrow)
+        if (State& state = states_[place]; state.misses > most) state.too_far = state.limit, full.push_back(place);
+      screen(points_, full, picks_, first, stop, threads, make_judge);
     }
   }
 
  private:
-  static constexpr double kTrialPairs = 1e6;       // for each axis: the least work that is worth a trial
-  static constexpr double kUp = 1.5, kDown = 0.3;  // of a rung's cost: what misses must cost for a point to move
-  static constexpr int64_t kSlack = 8;             // misses that are put down to chance
+  static constexpr double kTrialPairs = 1e6;  // for each axis: the least work that is worth a trial
+  static constexpr int64_t kSlack = 8;        // misses that are put down to chance
 
   struct State {
-    int32_t limit;   // the largest squared distance between full codes that may be within reach
-    int32_t misses;  // picks that passed the narrow screen and not the full one
-    int32_t rung;    // one past the last for the full screen
+    int32_t limit;    // the largest squared distance between full codes that may be within reach
+    int32_t misses;   // picks that passed the narrow screen and not the full one
+    int32_t too_far;  // the limit from which only the full screen serves
   };
 
   static Rows spread(const Rows& rows, int64_t count) {
@@ -202,7 +191,7 @@ class Sketch {
   }
 
   MEDOID_INLINE int32_t limit_for(int32_t place, double reach) const {
-    const double steps = reach * per_step_ + points_.sizes[place].error + pick_error_;
+    const double steps = reach * per_step_ + points_.errors[place] + pick_error_;
     return reach < 0 ? -1 : int32_t(std::min(steps * steps, 0x1p30)) + 1;
   }
 
@@ -259,10 +248,8 @@ class Sketch {
   };
 
   const Codes &points_, &picks_;
-  const std::vector<Codes> point_rungs_, pick_rungs_;
-  const int64_t unit_;
-  const double longest_reach_, per_step_ = 1 / points_.step;
-  float pick_error_ = 0;
+  const Codes narrow_points_, narrow_picks_;
+  const double pick_error_, per_step_ = 1 / points_.step;
   std::vector<State> states_;
 };
 
