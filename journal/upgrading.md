@@ -61,6 +61,13 @@ seed has no bound, and that job is still refused. Two old jobs with one number m
 
 Both orders of the rolling check then passed with no job refused, of 302 and 466. Each now also kills the last old coordinator under one job of each kind.
 
+## A stop and a start
+
+The easier upgrade then failed for both earlier releases: the jobs that were running at the kill waited 120 s on a healthy cluster, and were refused.
+A coordinator adopted them before any node had joined as the new release. A stage chose among the nodes that it saw when it began, and so among none.
+Restarts within one release cannot show this, since their nodes stay on record. A stage now takes in nodes that come later. Building its placement
+anew would have been shorter, but forgets the load of the tasks that are queued.
+
 ## A newcomer's route
 
 A fifth route, which answers with the first leaf's picks, took 14 lines and ran at the second try. It must be named in four places of `route.py`, and
