@@ -38,7 +38,7 @@ def connect(address):
         reader.persistent_load = lambda handle: Remote(ask, handle)
         value, error = reader.load()
         if error:
-            raise getattr(medoid, error, RuntimeError)(value)
+            raise (AttributeError if error == "attribute" else getattr(medoid, error, RuntimeError))(value)
         return value
 
     return Remote(ask, 0)
@@ -64,8 +64,9 @@ def _answer(line):
                 outcome = (target(*args, **options) if action == "__call__" else getattr(target, *args)), None
             except medoid.Error as error:
                 outcome = str(error), next(c.__name__ for c in type(error).mro() if c.__name__ in dir(medoid))
-            except Exception:
-                outcome = traceback.format_exc(), "fault"
+            except Exception as error:
+                is_absent = isinstance(error, AttributeError) and action != "__call__"
+                outcome = traceback.format_exc(), "attribute" if is_absent else "fault"
             _Writer(reply := io.BytesIO()).dump(outcome)
             line.send_bytes(reply.getvalue())
 

@@ -1,5 +1,6 @@
 """The fault tests' workload, from clients of both releases on the same collections."""
 
+import contextlib
 import dataclasses
 import itertools
 import threading
@@ -53,6 +54,14 @@ class _User(User):
             super().job(request, snapshot, recompute)
         return super().job(request, snapshot, recompute)
 
+    @contextlib.contextmanager
+    def _job_operation(self, request, *arguments, **options):
+        with super()._job_operation(request, *arguments, **options) as reply:
+            yield reply
+            # The result has this figure, and the old client no field for it.
+            if self._is_old and "represent" in request and reply.get("algorithm") == ALGORITHM_VERSION:
+                reply["near_copies"] = self._load.admin.job(reply["job"]).wait().near_copies
+
     def export_files(self, snapshot):
         """The first release's client cannot."""
         return User.export_files(self._load.user(self.shape, release=medoid), snapshot)
@@ -80,7 +89,7 @@ class Load(Workload):
         self.earlier = earlier
         # Many partitions would only make this slow, and the first release cannot split.
         self.shapes = [each for each in self.shapes if each.partitions < 100 and each == self._possible(each)]
-        self._old, self._admin = old, medoid.Client(urls, token, ca_file)
+        self._old, self.admin = old, medoid.Client(urls, token, ca_file)
         self._own = threading.local()
         self.upgraded = False
 
@@ -124,12 +133,12 @@ class Load(Workload):
         names = {shape.name for shape in self.shapes}
         results = [op for op in self._results() if op["collection"] in names]
         for op in results:
-            found = self._admin.job(op["job"]).wait()
+            found = self.admin.job(op["job"]).wait()
             for name in ("ids", "gains", "represents", "value", "snapshot_digest", "algorithm"):
                 assert getattr(found, name) == op[name], (op["job"], name)
             assert {name: np.asarray(each).tolist() for name, each in found.columns.items()} == op["columns"]
         for op in [op for op in results if op["algorithm"] == self.earlier.algorithm][:12]:
-            assert sum(map(len, self._admin.job(op["job"]).assignments())) == op["points"], op["job"]
+            assert sum(map(len, self.admin.job(op["job"]).assignments())) == op["points"], op["job"]
 
     def check_history(self, single_faults):
         """Each result must be, bit for bit, what the release that it names gives in process."""
