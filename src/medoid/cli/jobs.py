@@ -62,7 +62,8 @@ def _options(info: JobInfo) -> str:
     words = []
     for name, value in msgspec.to_builtins(info.request).items():
         if name != "k" and value is not None and value != _USUAL.get(name):
-            text = shlex.quote(",".join(value) if name == "columns" else str(value))
+            text = ",".join(value) if name == "columns" else str(value)
+            text = text if shlex.quote(text) == text else f'"{text}"'  # a filter has single quotes of its own
             if len(text) > _LONGEST_OPTION:
                 text = f"{text[:_LONGEST_OPTION]}...#{zlib.crc32(text.encode()):08x}"
             words.append(f"{name}={text}")
