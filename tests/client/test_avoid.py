@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import medoid
+from bench.planted import plant
 from medoid.jobs import avoid
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -32,6 +33,14 @@ ROUTES = {  # the request, and stages that show its route
     "groups and a target": (FOR_EVAL | {"balance": "label"}, "census leaf root"),
 }
 OBJECTIVES = [{}, {"objective": "rbf", "gamma": 0.1}, {"objective": "coverage", "threshold": 0.8}]
+
+
+@pytest.fixture(params=["few", "many"])
+def to_avoid(request, monkeypatch):
+    """With many rows to avoid, a job checks as few others as it can."""
+    if request.param == "many":
+        monkeypatch.setattr(avoid, "_SECONDS", 0)
+    return request.param
 
 
 @functools.cache
@@ -88,7 +97,7 @@ def test_the_picks_are_as_good_as_exact_greedys(route, objective):
 
 @pytest.mark.parametrize("qualifying", [5, 12, 20])
 @pytest.mark.parametrize("route", ROUTES)
-def test_there_are_k_picks_if_k_rows_qualify(route, qualifying):
+def test_there_are_k_picks_if_k_rows_qualify(route, qualifying, to_avoid):
     near = nearness(ROW < 100)
     threshold = float(np.sort(near)[qualifying - 1 : qualifying + 1].mean())
     result = points().select(12, **ROUTES[route][0], avoid="id < 100", avoid_threshold=threshold)
@@ -98,7 +107,7 @@ def test_there_are_k_picks_if_k_rows_qualify(route, qualifying):
 
 
 @pytest.mark.parametrize("route", ROUTES)
-def test_a_job_in_which_no_row_qualifies_is_refused(route):
+def test_a_job_in_which_no_row_qualifies_is_refused(route, to_avoid):
     with pytest.raises(medoid.BadRequest, match="raise --avoid-threshold"):
         points().select(12, **ROUTES[route][0], avoid="id < 100", avoid_threshold=-1)
 
@@ -116,7 +125,18 @@ def test_a_leaf_that_sends_few_of_its_rows_serves_a_topic_whose_middle_is_barred
     assert near[result.ids].max() < threshold and result.value > 0.99 * whole.value
 
 
-def test_a_group_that_is_barred_hands_its_part_on():
+@pytest.mark.parametrize("objective", OBJECTIVES)
+@pytest.mark.parametrize("route", [name for name in ROUTES if "groups" in name])
+def test_groups_that_check_only_around_their_picks_lose_little(route, objective, monkeypatch):
+    options = ROUTES[route][0] | objective | {"avoid": "id < 100", "avoid_threshold": 0.93, "given": [7]}
+    whole = points().select(24, **options)
+    monkeypatch.setattr(avoid, "_SECONDS", 0)
+    result = points().select(24, **options)
+    assert nearness(ROW < 100)[result.ids].max() < 0.93 and result.groups == whole.groups
+    assert result.value > 0.99 * whole.value
+
+
+def test_a_group_that_is_barred_hands_its_part_on(to_avoid):
     result = points().select(22, balance="topic", avoid="topic = 3", avoid_threshold=0.99)
     assert Counter(ROW[result.ids] % 12) == {topic: 2 for topic in range(12) if topic != 3}
 
@@ -196,3 +216,16 @@ def test_the_command_line_and_the_report_tell_of_near_copies(tmp_path):
     assert json.loads(run.out)["near_copies"] == 100
     assert "100 of the 100 picks are near copies" in run.err and "--avoid" in run.err
     assert "100 of the picks are near copies" in page.read_text()
+
+
+@pytest.mark.parametrize("options", [{"merge_capacity": 200}, {"balance": "one"}])
+def test_hubs_are_found_when_others_are_barred(options, monkeypatch):
+    """There are twice as many stars as picks, and the job's first choice of them is to be avoided."""
+    monkeypatch.setattr(avoid, "_SECONDS", 0)
+    data = plant("hub-13", 10)
+    select = functools.partial(medoid.select, data[:], 5, partitions=8, **data.objective, **options)
+    best = select(threads=2, attributes={"one": 1})
+    away = {"avoid": f"id in {tuple(best.ids)}", "avoid_threshold": 0.99, "attributes": {"one": 1}}
+    result = select(threads=1, **away)
+    assert result.ids == select(threads=3, **away).ids and not set(result.ids) & set(best.ids)
+    assert result.value >= 0.9 * data.optimum / 2

@@ -1,8 +1,10 @@
 """`avoid`: no pick is near a row that passes that filter.
 
 A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
-only rows that it has checked exactly. So the mergers and the root know nothing of it.
+only rows that it has checked exactly. So the mergers know nothing of it, nor does a root without quotas.
 """
+
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.parts import Parts
+from medoid.jobs.request import quota_column
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
@@ -39,13 +42,13 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
-    """A stage of the picking, with the rows to avoid for each task that reads a partition."""
+    """A stage of the picking, with the rows to avoid for each task that checks some."""
     count, dim = _count(reports), job.schema.dim
 
     def with_rows(task: Task) -> Task:
-        if task.partition is None:
+        if task.partition is None and not (stage.name == "root" and quota_column(job.request)):
             return task
-        rows = job.rows[task.partition]
+        rows = 2 * stage.picks // len(stage.tasks) if task.partition is None else job.rows[task.partition]
         return replace(
             task,
             pulls=(*task.pulls, OUTPUT),
@@ -58,19 +61,23 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
 
 def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
     """For the marked rows of the share."""
-    share, threshold, kept = inputs.share, job.request.avoid_threshold, np.flatnonzero(keep)
-    if inputs.avoided is None:
+    share, kept = inputs.share, np.flatnonzero(keep)
+    if not job.request.avoid:
         return Screen.of(np.ones(len(kept), bool))
-    assert share is not None and job.request.avoid and isinstance(threshold, float)
-    avoided, is_open = (
-        to_matrix(inputs.avoided[VECTOR]),
-        ~filter_mask(job.request.avoid, share, job.schema)[kept],
+    assert share is not None
+    is_open = ~filter_mask(job.request.avoid, share, job.schema)[kept]
+    return screen_of(job, inputs, lambda rows: to_matrix(share[VECTOR].take(kept[rows])), is_open)
+
+
+def screen_of(
+    job: Job, inputs: Inputs, vectors: Callable[[np.ndarray], np.ndarray], is_open: np.ndarray
+) -> Screen:
+    cosine = job.request.avoid_threshold
+    assert inputs.avoided is not None and isinstance(cosine, float)
+    avoided = to_matrix(inputs.avoided[VECTOR])
+    return Screen(
+        is_open, is_open.copy(), lambda rows: has_neighbour(vectors(rows), avoided, cosine, inputs.threads)
     )
-
-    def fails(rows: np.ndarray) -> np.ndarray:
-        return has_neighbour(to_matrix(share[VECTOR].take(kept[rows])), avoided, threshold, inputs.threads)
-
-    return Screen(is_open, is_open.copy(), fails)
 
 
 def is_dear(job: Job, inputs: Inputs, rows: int) -> bool:

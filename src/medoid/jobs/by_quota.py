@@ -13,7 +13,8 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error
-from medoid.jobs import census, eligible, least_gain, lookup, parameter, strata
+from medoid.jobs import avoid, census, eligible, least_gain, lookup, parameter, strata
+from medoid.jobs.avoid_in_groups import passing_picks
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.request import has_target
@@ -33,14 +34,13 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.schema import ID, VECTOR, from_matrix
+from medoid.rows.schema import ID, VECTOR, to_matrix
 from medoid.tree import few, root, target, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import Costs
 from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 
 _WHOLE = "whole"
 """The part of a bucket with the rows of small groups. A large group's part is named by its number."""
@@ -75,8 +75,6 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
         tasks = on_partitions(job, needs, (census.OUTPUT,), len(found.seconds), frame)
-        if job.request.avoid:
-            tasks = tuple(map(_with_own_census, tasks))
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{found.sampled:,} of them, and its rows of the others"
@@ -101,11 +99,6 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
 
 
-def _with_own_census(task: Task) -> Task:
-    own = Pull(census.SWEEP.name, (task.index, task.index + 1))
-    return msgspec.structs.replace(task, pulls=(task.pulls[0], own, *task.pulls[1:]))
-
-
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
 
@@ -119,8 +112,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     weight[counted] = 1 if weights is None else weights
     allowed = eligible.allowed(job, inputs) & is_open
     number = np.where(counted | allowed, strata.numbers(share, groups[GROUP]), len(groups))
-    if job.request.avoid:
-        allowed = census.candidates_in(inputs.pulled[1][0])
+    allowed[allowed.copy()] = avoid.screen(job, inputs, allowed).is_open
     rows = pa.table(
         {ID: share[ID], VECTOR: share[VECTOR], "number": number, "weight": weight, "allowed": allowed}
     )
@@ -135,7 +127,12 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         budget = flat_sizes(job, group.picks, group.rows, group.largest).budget()
         assert budget is not None
         candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
-        leaf = frame_of(job, inputs), task.partition, len(job.rows), Screen.of(allowed[own])
+        leaf = (
+            frame_of(job, inputs),
+            task.partition,
+            len(job.rows),
+            avoid.screen(job, inputs, number == place),
+        )
         core = coreset(problem, candidates.vectors, own_weight, budget, *leaf)
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
@@ -152,12 +149,57 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     buckets = [unpack(decode_table(table["parts"][0].as_buffer())) for table in inputs.pulled[0]]
     (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
-    rows, weight, allowed = Candidates.of(whole), whole["weight"].to_numpy(), whole["allowed"].to_numpy()
     number, quota = whole["number"].to_numpy(), groups["picks"].to_numpy()
     sizes, due = np.bincount(number, minlength=len(groups)), groups["rows"].to_numpy()
     if len(wrong := own[(sizes != due * groups["is_whole"].to_numpy())[own]]):
         raise Error(f"a group came with {sizes[wrong[0]]:,} rows where the census counted {due[wrong[0]]:,}")
 
+    table, of_picks = (_avoiding if job.request.avoid else _picks)(job, inputs, whole, buckets, own)
+
+    # The groups take turns, so that the head of the list keeps the proportions.
+    order = np.argsort(of_picks, kind="stable")
+    table, of_picks = table.take(order), of_picks[order]
+    held = groups["given"].to_numpy()[of_picks]
+    turn = held + strata.ranks(of_picks) + 0.5
+    table = table.append_column(GROUP, groups[GROUP].take(of_picks))
+    table = table.append_column(RANK[0], [turn if job.request.balance else turn / (held + quota[of_picks])])
+    parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
+    if job.request.min_gain:
+        points = pa.table({VECTOR: whole[VECTOR], GROUP: groups[GROUP].take(number)})
+        parts = least_gain.thinned(
+            job, inputs, parts, points, whole["weight"].to_numpy(), sizes[of_picks] > 0
+        )
+    return Output(pack(parts))
+
+
+def _avoiding(
+    job: Job, inputs: Inputs, whole: pa.Table, buckets: list[Parts], own: np.ndarray
+) -> tuple[pa.Table, np.ndarray]:
+    """As `_picks`. The leaves have checked only their core-sets."""
+    vectors, number = to_matrix(whole[VECTOR]), whole["number"].to_numpy()
+    screen = avoid.screen_of(job, inputs, vectors.__getitem__, whole["allowed"].to_numpy().copy())
+
+    def allowing(marks: np.ndarray) -> pa.Table:
+        return whole.drop_columns("allowed").append_column("allowed", [marks])
+
+    def pick(rows: np.ndarray, marks: np.ndarray) -> np.ndarray:
+        picks, _ = _picks(job, inputs, some := allowing(marks).take(rows), buckets, np.unique(number[rows]))
+        return rows[lookup.positions(picks[ID], some).to_numpy()]
+
+    if not avoid.is_dear(job, inputs, int(inputs.pulled[1][0]["rows"].to_numpy().sum())):
+        return _picks(job, inputs, allowing(screen.passes(np.arange(len(whole)))), buckets, own)
+    rows = passing_picks(problem_of(job, inputs), screen, whole, pick)
+    sampled, of_sampled = _picks(job, inputs, whole[:0], buckets, np.setdiff1d(own, number))
+    picks = pa.concat_tables([Candidates.of(whole.take(rows)).to_table(), sampled])
+    return picks, np.append(number[rows], of_sampled)
+
+
+def _picks(
+    job: Job, inputs: Inputs, whole: pa.Table, buckets: list[Parts], own: np.ndarray
+) -> tuple[pa.Table, np.ndarray]:
+    """Of those groups, and the group of each pick."""
+    (groups,), rows = inputs.pulled[1], Candidates.of(whole)
+    number, weight, allowed = (whole[name].to_numpy() for name in ("number", "weight", "allowed"))
     found = _in_one_call(job, inputs, rows.vectors, whole, groups)
     tables, numbers = [rows[found].to_table()], [number[found]]
     rest = np.setdiff1d(own, numbers[0])
@@ -177,19 +219,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
             raise Error(f"a group got {len(picks):,} picks where its quota is {group.picks:,}")
         tables.append(picks.to_table())
         numbers.append(np.full(len(picks), place))
-
-    # The groups take turns, so that the head of the list keeps the proportions.
-    order = np.argsort(of_picks := np.concatenate(numbers), kind="stable")
-    table, of_picks = pa.concat_tables(tables).take(order), of_picks[order]
-    held = groups["given"].to_numpy()[of_picks]
-    turn = held + strata.ranks(of_picks) + 0.5
-    table = table.append_column(GROUP, groups[GROUP].take(of_picks))
-    table = table.append_column(RANK[0], [turn if job.request.balance else turn / (held + quota[of_picks])])
-    parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
-    if job.request.min_gain:
-        points = pa.table({VECTOR: from_matrix(rows.vectors), GROUP: groups[GROUP].take(number)})
-        parts = least_gain.thinned(job, inputs, parts, points, weight, sizes[of_picks] > 0)
-    return Output(pack(parts))
+    return pa.concat_tables(tables), np.concatenate(numbers)
 
 
 def _in_one_call(
@@ -205,6 +235,8 @@ def _in_one_call(
     order = problem.shuffled(len(number))
     order = order[sort_by_cell((2 * number + ~allowed)[order], 2 * len(groups))]
     sizes, candidates = (np.bincount(each, minlength=len(groups)) for each in (number, number[allowed]))
+    if ((sizes > 0) & (candidates < groups["picks"].to_numpy())).any():
+        raise Error("a group has fewer candidates than the census took it to have")
     counts = (each[sizes > 0] for each in (sizes, candidates, groups["picks"].to_numpy()))
     found = few.picks(problem, few.Groups(vectors, weight, loss, order, *counts), has_target(job.request))
     return found[found >= 0]

@@ -8,8 +8,9 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs import avoid, eligible
-from medoid.jobs.parts import Parts, unpack
+from medoid.jobs import avoid, eligible, strata
+from medoid.jobs.avoid_in_groups import check_for_quotas
+from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of, quota_column
 from medoid.jobs.select.common import flat_sizes
 from medoid.jobs.strata import GROUP
@@ -88,20 +89,27 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         eligible.given(inputs),
     )
     weighty = eligible.weighty(job, inputs) if job.request.weight else counted
-    # The quotas depend on how many rows of each group may be picked, so all are checked.
     candidates = allowed & ~given
-    candidates[candidates.copy()] = avoid.screen(job, inputs, candidates).passes(np.arange(candidates.sum()))
+    if job.request.avoid:
+        candidates[candidates.copy()] = _not_avoided(job, inputs, candidates)
     marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given)
     table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
     counts = _by_group(table.filter(counted | allowed | given), dict.fromkeys(_SUMS, "sum"))
     _check_count(job, counts)
-    parts = {"counts": counts.append_column("largest", counts["rows"])}
-    return parts | ({"candidates": pa.table({"is": candidates})} if job.request.avoid else {})
+    return {"counts": counts.append_column("largest", counts["rows"])}
 
 
-def candidates_in(reply: pa.Table) -> np.ndarray:
-    """Of a job with `avoid`: marks the rows of one share that may be picked."""
-    return unpack(reply)["candidates"]["is"].to_numpy()
+def _not_avoided(job: Job, inputs: Inputs, candidates: np.ndarray) -> np.ndarray:
+    """As far as that matters to the quotas."""
+    assert inputs.share is not None
+    screen, request, shares = avoid.screen(job, inputs, candidates), job.request, len(job.rows)
+    if not avoid.is_dear(job, inputs, len(screen.is_open) * shares):
+        return screen.passes(np.arange(len(screen.is_open)))
+    groups = inputs.share.select([GROUP]).filter(candidates)
+    number = strata.numbers(groups, pa.chunked_array([groups[GROUP].unique()]))
+    claims = None if has_target(request) or request.weight else np.bincount(number) ** bool(request.stratify)
+    check_for_quotas(screen, number, claims, -(-(request.k + job.attachments.get("given", 0)) // shares))
+    return screen.is_open
 
 
 def _combine(replies: Sequence[Parts]) -> Parts:

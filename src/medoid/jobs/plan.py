@@ -107,8 +107,7 @@ def _select(job: Job, reports: Reports) -> Stage | None:
         return stage
     if common.OUTPUT.stage not in reports:
         stage = picker_of(job).next_stage(job, reports)
-        is_checked = census.OUTPUT.stage in reports
-        return avoid.supplied(job, reports, stage) if job.request.avoid and not is_checked else stage
+        return avoid.supplied(job, reports, stage) if job.request.avoid else stage
     if quota_column(job.request):
         round, finalists = by_quota.finalists(job, reports)
     else:

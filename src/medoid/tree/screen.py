@@ -29,6 +29,10 @@ class Screen:
     def of(may_be_picked: np.ndarray) -> "Screen":
         return Screen(may_be_picked, np.zeros(len(may_be_picked), bool))
 
+    @property
+    def has_passed(self) -> np.ndarray:
+        return self.is_open & ~self.is_unchecked
+
     def passes(self, rows: np.ndarray) -> np.ndarray:
         if len(due := np.unique(rows[self.is_unchecked[rows]])):
             self.is_open[due], self.is_unchecked[due] = ~self.fails(due), False
