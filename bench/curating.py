@@ -86,10 +86,9 @@ def avoid(vectors: np.ndarray, k: int, avoided: int, cosines: list[float], threa
         for name, options in jobs.items():
             away = options | {"avoid": f"id < {avoided}", "avoid_threshold": cosine}
             result = timed(f"{name}, avoiding", lambda away=away: points.select(k, **away))
-            if name != "balance":  # whose leaves check every row too
-                scripted = points.select(k, **options, candidates_ids=passing).value
-                floor = points.score(chance, **options).value
-                print(f"  {(result.value - floor) / (scripted - floor):.4f} of the script's gain", flush=True)
+            scripted = points.select(k, **options, candidates_ids=passing).value
+            floor = points.score(chance, **options).value
+            print(f"  {(result.value - floor) / (scripted - floor):.4f} of the script's gain", flush=True)
 
 
 def main() -> None:

@@ -176,8 +176,12 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     select("`--avoid` 100,000 rows, or half", flags, **away)
     select("`--avoid` them, k = 50,000", flags, picks=50_000, **away)
     select("`--avoid` them, with the 365 groups", [*flags, "--balance", "day"], balance="day", **away)
-    flags += ["--represent", avoided, "--candidates", "@rest"]
-    select("`--avoid` them, and `--represent` them", flags, represent=avoided, candidates="@rest", **away)
+    roles, target = (
+        ["--represent", avoided, "--candidates", "@rest"],
+        {"represent": avoided, "candidates": "@rest"},
+    )
+    select("`--represent` those rows", roles, **target)
+    select("`--represent` and `--avoid` them", flags + roles, **target, **away)
     flags = ["--balance", "source", "--given", "few.txt"]
     select(f"`--balance` with {k:,} given", flags, balance="source", given=lists["few"])
     select("`--gamma auto`", ["--objective", "rbf", "--gamma", "auto"], objective="rbf", gamma="auto")
