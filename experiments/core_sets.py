@@ -4,7 +4,7 @@
 
 The real tasks run in a pool of processes, on shares of `bench.corpus` that are generated as they are needed.
 Settings after a slash are tried on the same leaves. The value is estimated on a million points or, with
-`exact=1`, summed over all. `data=FILE.npy`, `dim=` and the request's options may be given too.
+`exact=1`, summed over all. `data=FILE.npy` or `data=tail`, `dim=` and the request's options may be given too.
 """
 
 import ast
@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from bench.corpus import Corpus
+from bench.generators.topics import LongTail
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import framing
 from medoid.jobs.parts import unpack
@@ -34,10 +35,9 @@ ROWS, K, PARTITIONS = (int(float(word)) for word in sys.argv[1:4])
 TRIALS = [dict(word.split("=") for word in trial.split()) for trial in " ".join(sys.argv[4:]).split(" / ")]
 FILE, DIM = TRIALS[0].pop("data", None), int(TRIALS[0].pop("dim", 64))
 IS_EXACT = TRIALS[0].pop("exact", None)
-DATA = (
-    np.load(FILE, mmap_mode="r") if FILE else Corpus(ROWS, DIM, dtype="float32" if DIM == 64 else "float16")
-)
-DEALT = np.random.default_rng(0).permutation(ROWS) if FILE else None
+STREAM = {None: Corpus, "tail": LongTail}.get(FILE)
+DATA = STREAM(ROWS, DIM, 0, "float32" if DIM == 64 else "float16") if STREAM else np.load(FILE, mmap_mode="r")
+DEALT = None if STREAM else np.random.default_rng(0).permutation(ROWS)
 outputs: dict[str, list[Output]] = {}
 
 
@@ -72,7 +72,8 @@ def run(planner: object) -> Output:
                 done = pool.map(run_task, range(len(stage.tasks)), 1)
         outputs[stage.name], cpu, wall, pulled = zip(*done, strict=True)
         print(
-            f"  {stage.name:6}{len(done):5} tasks {sum(cpu):7.1f} CPU s, slowest {max(wall):5.2f} s, pulled "
+            f"  {stage.name:6}{len(done):5} tasks {sum(cpu):7.1f} CPU s, median {np.median(cpu):.2f}, "
+            f"most {max(cpu):.2f}, slowest {max(wall):5.2f} s, pulled "
             f"{sum(pulled) / 1e6:6,.0f} MB, {stage.picks:,} picks, {stage.demand:,} demand",
             flush=True,
         )

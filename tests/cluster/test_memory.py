@@ -21,10 +21,11 @@ def load(cluster, rows, partitions):
 def test_a_job_that_can_never_fit_is_refused_at_submission_with_the_memory_that_it_needs(start_cluster):
     cluster = start_cluster(nodes=3, memory="256M")
     collection = load(cluster, 100_000, partitions=4)
-    with pytest.raises(TooLarge, match=r"the stage 'root' needs --memory 0.4G.*--merge-capacity"):
+    with pytest.raises(TooLarge, match=r"the stage 'root' needs --memory 0.4G.*raise that to 3\.2G"):
         collection.submit(5_000)  # its leaves would fit
     assert not cluster.client().jobs()
     assert len(collection.select(10, where="day = 3").ids) == 10
+    assert len(load(start_cluster(nodes=3, memory="3.2G"), 100_000, partitions=4).select(5_000).ids) == 5_000
 
 
 def test_the_nodes_of_a_box_stay_within_its_memory(start_cluster):

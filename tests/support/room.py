@@ -6,6 +6,6 @@ from medoid.tree.costs import Costs
 def with_little_room(patch, rows, is_routed=True):
     """`patch` is `setattr`, or one that is undone."""
     patch(Costs, "room", lambda *_: rows)
-    patch(Costs, "most_picks", lambda *_: rows // 4)
+    patch(Costs, "most_picks", rows // 4)
     if not is_routed:
         patch(Costs, "most_visits", lambda *_: 0)

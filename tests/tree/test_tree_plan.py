@@ -22,12 +22,15 @@ from medoid.tree.tuning import TUNING
 
 
 def job_of(rows, dim=64, **request):
-    schema = Schema(dim=dim, attributes={"day": "int64"})
+    schema = Schema(dim=dim, vector_type="float32" if dim == 64 else "float16", attributes={"day": "int64"})
     return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)
 
 
-def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
-    """Every stage, and the picks that each task pulls. `skew` piles picks into few regions."""
+def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
+    """Every stage, and the picks that each task pulls. `skew` piles picks into few regions.
+
+    If the leaves are blind, they send every row as a pick and, unrounded and unrouted, as demand.
+    """
     rng, reports, stages = np.random.default_rng(0), {}, {}
     route.check_capacity(job)
     stage = stages["leaf"] = route.next_stage(job, reports)
@@ -35,13 +38,14 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
     budget, by_region, buckets = order.budget, job.request.routing != "hash", max(order.buckets, 1)
     chance = 1 / rng.permutation(np.arange(1.0, buckets + 1)) ** (skew * by_region)
     eligible = (np.array(job.rows) * kept).astype(int)
-    picks = np.minimum(eligible, budget.picks) * (order.buckets > 0)
-    sampled = np.minimum(eligible, sample or budget.rows) * (order.buckets > 0)
+    picks = np.minimum(eligible, eligible if is_blind else budget.picks) * (order.buckets > 0)
+    sampled = np.minimum(eligible, eligible if is_blind else sample or budget.rows) * (order.buckets > 0)
     has_rows = (not order.buckets) | (eligible * len(eligible) <= 1.1 * order.whole + 100 * len(eligible))
     has_coreset = (picks + sampled) * len(eligible) <= 4 * TUNING.flat_rows
     has_coreset |= not by_region or order.buckets < 2
+    unrouted = sampled * (is_blind or not by_region)
     counts = np.stack(
-        [rng.multinomial(n, chance / chance.sum()) for n in (picks, 6 * sampled * by_region)], 2
+        [rng.multinomial(n, chance / chance.sum()) for n in (picks, 6 * (sampled - unrouted))], 2
     )
     leaves = (
         LeafReport(
@@ -50,11 +54,13 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288):
             candidates=int(eligible[p]),
             picks=int(picks[p]),
             sampled=int(sampled[p]),
+            unrouted=int(unrouted[p]),
+            bits=32 if is_blind else 8,
             has_rows=bool(has_rows[p]),
             has_coreset=bool(has_coreset[p]),
             weight=float(eligible[p]),
             left=float(eligible[p]),
-            earned=0.7 * int(eligible[p]),
+            earned=(1e-6 if is_blind else 0.7) * int(eligible[p]),
             heaviest=1.0,
             width=4,
             packed_counts=row[: order.buckets].astype("<u4").tobytes(),
@@ -151,6 +157,28 @@ def test_a_root_that_would_not_fit_takes_a_smaller_pool(k, edges, limit):
         job_of((200_000,) * 1000, k=k), sample=200_000 if limit > USUAL_MEMORY else None, edges=edges
     )[0]["root"]
     assert 0.99 * limit < root.tasks[0].memory <= limit
+
+
+@pytest.mark.parametrize(
+    ("partitions", "dim", "k", "routing", "is_blind"),
+    [
+        (1000, 64, 50_000, "region", False),
+        (1000, 64, 1000, "region", True),
+        (1000, 64, 1000, "hash", True),
+        (6, 768, 20_000, "hash", False),
+        (20, 768, 1000, "region", True),
+        (20, 768, 1000, "hash", True),
+        (500, 768, 50_000, "region", False),
+        (10, 4096, 10, "region", False),
+        (10, 4096, 5000, "region", True),
+    ],
+)
+def test_no_merger_or_root_needs_more_than_is_usual(partitions, dim, k, routing, is_blind):
+    job = job_of((200_000,) * partitions, dim, k=k, routing=routing)
+    stages, _ = simulate(job, skew=0.5, is_blind=is_blind)
+    assert (
+        max(task.memory for name in stages.keys() - {"leaf"} for task in stages[name].tasks) <= USUAL_MEMORY
+    )
 
 
 def test_a_narrow_filter_gets_a_flat_plan():

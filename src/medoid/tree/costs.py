@@ -34,6 +34,8 @@ class Costs:
     given_rows: int
     stored: int = 2
     """The bytes of a stored number."""
+    bits: int = 0
+    """The most in which a leaf sent a sampled row's numbers. Zero if the task gets stored vectors."""
 
     def sending(self, rows: int) -> tuple[int, float]:
         return (16 << 20) + rows * (10 * self.dim + 128), rows * 2e-7 * self._width
@@ -52,33 +54,43 @@ class Costs:
         """That such a leaf has room to add to its output."""
         return max(USUAL_MEMORY - self.packing(rows, 0, output), 0) // (2 * row_bytes + _VISIT_BYTES)
 
-    def picking(self, picks: int, rows: int, effort: float, is_unrounded: bool = False) -> tuple[int, float]:
+    def picking(self, picks: int, rows: int, effort: float) -> tuple[int, float]:
         """`rows` are the demand besides the picks themselves."""
-        memory = _PICKING_MEMORY + picks * pick_memory(self.dim) + rows * self._row_memory(is_unrounded)
+        memory = _PICKING_MEMORY + picks * self._pick_memory + rows * self._row_memory + self._given_memory
         greedy = (max(picks, rows) * 2e-6 + min(picks, 20_000) * 1e-5) * (0.5 + 1.5 * effort)
-        return memory + self._given_memory, greedy * self._width
+        return memory, greedy * self._width
 
-    def most_picks(self, is_unrounded: bool) -> int:
+    @property
+    def most_picks(self) -> int:
         """For a task that takes the leaves' sample too."""
-        return self._spare(0) // (pick_memory(self.dim) + _ROWS_PER_PICK * self._row_memory(is_unrounded))
+        return self._spare(0) // (self._pick_memory + _ROWS_PER_PICK * self._row_memory)
 
-    def room(self, picks: int, is_unrounded: bool) -> int:
+    def room(self, picks: int) -> int:
         """The rows of demand that a task with so many picks can hold."""
-        return max(self._spare(picks) // self._row_memory(is_unrounded), 2 * picks)
+        return max(self._spare(picks) // self._row_memory, 2 * picks)
+
+    def root_of_graph(self, picks: int, edges: int, numbers: int) -> tuple[int, float]:
+        offers = picks * ((3 * self.stored + 3) * self.dim + _ROW_BYTES)
+        judges = min(numbers, judge_rows(self.dim)) * self._row_memory
+        graph = edges * _EDGE_BYTES + min(numbers, 2 * edges) * 56
+        return (
+            2 * _BASE_MEMORY + offers + judges + graph + self._given_memory,
+            edges * 6e-8 + 0.5 * self._width,
+        )
 
     def _spare(self, picks: int) -> int:
         return max(USUAL_MEMORY - self.picking(picks, 0, 0)[0], USUAL_MEMORY // 3)
 
-    def root_of_graph(
-        self, picks: int, edges: int, numbers: int, is_unrounded: bool = False
-    ) -> tuple[int, float]:
-        memory = 2 * _BASE_MEMORY + picks * 10 * self.dim + edges * _EDGE_BYTES + min(numbers, 2 * edges) * 56
-        return memory + min(numbers, judge_rows(self.dim)) * self._row_memory(
-            is_unrounded
-        ), edges * 6e-8 + 0.5 * self._width
+    @property
+    def _pick_memory(self) -> int:
+        """Beside a rounded sample the picks are sure to be int8."""
+        if 0 < self.bits <= 8:
+            return (2 * self.stored + 3) * self.dim + _GRAPH_BYTES
+        return pick_memory(self.dim)
 
-    def _row_memory(self, is_unrounded: bool) -> int:
-        return (14 if is_unrounded else 4) * self.dim + _ROW_BYTES
+    @property
+    def _row_memory(self) -> int:
+        return {2: 3, 4: 3, 32: 14}.get(self.bits, 4) * self.dim + _ROW_BYTES
 
     @property
     def _given_memory(self) -> int:

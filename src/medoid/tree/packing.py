@@ -3,8 +3,12 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from statistics import median_low
 
 import numpy as np
+
+_UNEVEN = 1.7  # times the median work, past which a load is taken apart
+_MOST_PARTS = 3  # each pulls all of its region's rows
 
 
 @dataclass(frozen=True)
@@ -26,11 +30,24 @@ def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
     for first, stop, rows in _runs(totals, target, limit):
         if rows <= limit:
             loads.append(Load((0, len(counts)), (first, stop), rows))
-            continue
-        by_leaf = counts[:, first:stop].sum(axis=1, dtype=np.int64)
-        pieces = -(-rows // target)
-        loads += [Load((a, b), (first, stop), n) for a, b, n in _runs(by_leaf, -(-rows // pieces), limit)]
+        else:
+            loads += _split(Load((0, len(counts)), (first, stop), rows), counts, -(-rows // target), limit)
     return loads
+
+
+def evened(loads: list[Load], counts: np.ndarray, demand: np.ndarray) -> list[Load]:
+    """With the dearest taken apart. A merger's time follows its picks, and those times its rows."""
+    usual = median_low(int(demand[slice(*load.buckets)].sum()) for load in loads) + 1
+
+    def work(load: Load) -> int:
+        return load.rows * (int(demand[slice(*load.buckets)].sum()) + usual)
+
+    most = int(_UNEVEN * median_low(map(work, loads)))
+    return [
+        part
+        for load in parted(loads, counts, lambda load: work(load) <= most)
+        for part in _split(load, counts, min(-(-work(load) // most), _MOST_PARTS), load.rows)
+    ]
 
 
 def parted(loads: list[Load], counts: np.ndarray, fits: Callable[[Load], bool]) -> list[Load]:
@@ -58,6 +75,18 @@ def dues(loads: list[Load], counts: np.ndarray, needs: np.ndarray) -> list[float
         by_need = math.fsum(needs[buckets]) / need * load.rows / int(totals[buckets].sum()) if need else None
         parts.append(load.rows / rows if by_need is None else (load.rows / rows + by_need) / 2)
     return parts
+
+
+def _split(load: Load, counts: np.ndarray, parts: int, limit: int) -> list[Load]:
+    """Into about so many, by leaves."""
+    if parts == 1:
+        return [load]
+    start, by_leaf = (
+        load.leaves[0],
+        counts[slice(*load.leaves), slice(*load.buckets)].sum(axis=1, dtype=np.int64),
+    )
+    runs = _runs(by_leaf, -(-load.rows // parts), limit)
+    return [Load((start + first, start + stop), load.buckets, rows) for first, stop, rows in runs]
 
 
 def _runs(sizes: np.ndarray, target: int, limit: int) -> list[tuple[int, int, int]]:

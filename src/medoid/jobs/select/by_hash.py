@@ -43,10 +43,10 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         picks = sum(
             len(msgspec.msgpack.decode(report, type=MergeReport).worth) for report in reports["merge"]
         )
-        intake, rows = _sample(job, leaves, picks)
+        intake, rows = _sample(leaves, picks)
         pulls = Pull("merge", (0, len(reports["merge"]))), leaves.finalist, *rows
         order = RootOrder(intake, leaves.count("candidates"), leaves.evidence.given, usual.radius)
-        task = task_of(job, 0, pulls, order, intake.cost(job, leaves, 1.5))
+        task = task_of(job, 0, pulls, order, intake.cost(leaves, 1.5))
         reason = "all the mergers' offers, judged on the leaves' sample"
         return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=intake.rows, reason=reason)
 
@@ -56,14 +56,14 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         count = -(-max(sizes.k, sizes.capacity - len(loads)) * load.rows // leaves.count("picks"))
         most = min(count, load.rows)
         wanted = msgspec.structs.replace(usual, places=sizes.k, count=min(most, 4 * sizes.k), most=most)
-        (first, stop), (intake, rows) = load.buckets, _sample(job, leaves, load.rows)
+        (first, stop), (intake, rows) = load.buckets, _sample(leaves, load.rows)
         order_of_load = MergeOrder(intake, 1 + len(rows) - intake.pulls, wanted, True)
         work.append(([leaves.routed(2 * first, 2 * stop, load.leaves), *rows], order_of_load))
     return mergers.stage(job, leaves, work, reason)
 
 
-def _sample(job: Job, leaves: Leaves, picks: int) -> tuple[Intake, list[Pull]]:
+def _sample(leaves: Leaves, picks: int) -> tuple[Intake, list[Pull]]:
     """All of it, for a task with so many picks."""
-    if (intake := Intake(picks, leaves.count("sampled"))).fits(job, leaves):
+    if (intake := Intake(picks, leaves.count("sampled"))).fits(leaves):
         return intake, [leaves.pull(Part.UNROUTED, Part.ROUTED - 1)]
-    return intake.in_pieces(job, leaves, [], 0)
+    return intake.in_pieces(leaves, [], 0)

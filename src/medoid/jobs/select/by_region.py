@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs.select import mergers
-from medoid.jobs.select.common import costs_of, for_scoring, frame_of, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import for_scoring, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves, check_intake
 from medoid.jobs.select.mergers import MergeOrder, MergeReport, Region
@@ -19,7 +19,7 @@ from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
 from medoid.tree.finalists import finalists
-from medoid.tree.packing import Load, best_first, dues, parted
+from medoid.tree.packing import Load, best_first, dues, evened, parted
 from medoid.tree.tuning import TUNING
 
 _LEAST_OFFERS = 256  # for each merger, unless k is less
@@ -62,7 +62,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     edges = sum(int(each.edges[:count].sum()) for each, count in zip(offers, taken, strict=True))
     pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
     order = RootOrder((sum(taken), edges), len(offers), leaves.count("candidates"))
-    cost = costs_of(job).root_of_graph(sum(taken), edges, leaves.count("sampled"), leaves.is_unrounded)
+    cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
         f"sample of {leaves.count('sampled'):,} rows"
@@ -81,9 +81,11 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
         return Intake(load.rows, int(demand[slice(*load.buckets)].sum()) + leaves.unrouted_rows)
 
     def fits(load: Load) -> bool:
-        return not margins and intake_of(load).fits(job, leaves)
+        return not margins and intake_of(load).fits(leaves)
 
     loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
+    if 0 < 2 * len(loads) <= sizes.most_mergers:
+        loads = evened(loads, picks, demand)
     offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)
@@ -91,7 +93,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
         pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
         rows = [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
         if not fits(load):
-            intake, rows = intake.in_pieces(job, leaves, rows, int(visits[:, first].max()))
+            intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop)], []
         count = min(load.rows, max(int(offered * due) + 1, min(sizes.k, _LEAST_OFFERS)))
@@ -108,7 +110,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
 
 def _pool(job: Job, leaves: Leaves, offers: list[MergeReport]) -> np.ndarray:
     """How many offers the root takes from each merger: the best, and every one that may be a hub."""
-    sizes, costs, offered = sizes_of(job), costs_of(job), np.array([len(each.worth) for each in offers])
+    sizes, costs, offered = sizes_of(job), leaves.costs, np.array([len(each.worth) for each in offers])
     # Every merger's first offer is taken, because it may bring judges.
     worth = np.concatenate([each.worth for each in offers])
     worth[offered.cumsum() - offered] = np.inf
@@ -116,9 +118,7 @@ def _pool(job: Job, leaves: Leaves, offers: list[MergeReport]) -> np.ndarray:
     edges = np.concatenate([each.edges for each in offers])[best].cumsum(dtype=np.int64)
 
     def memory(last: int) -> int:
-        return costs.root_of_graph(last + 1, int(edges[last]), leaves.count("sampled"), leaves.is_unrounded)[
-            0
-        ]
+        return costs.root_of_graph(last + 1, int(edges[last]), leaves.count("sampled"))[0]
 
     def most(limit: int) -> int:
         return bisect.bisect(range(len(best)), limit, key=memory)

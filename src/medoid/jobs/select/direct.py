@@ -39,7 +39,8 @@ def takes_rows(job: Job, leaves: Leaves) -> bool:
 
 
 def cost(job: Job, leaves: Leaves) -> tuple[int, float]:
-    return costs_of(job).picking(*_intake(job, leaves), 1.5, leaves.is_unrounded)
+    costs = costs_of(job) if takes_rows(job, leaves) else leaves.costs
+    return costs.picking(*_intake(job, leaves), 1.5)
 
 
 def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:

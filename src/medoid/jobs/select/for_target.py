@@ -121,8 +121,11 @@ class _Plan:
             reason += "; one task thins the sample for the leaves"
             return self._alone(_SHARED.stage, 1, self.stand_ins, shared, job.request.k, reason)
         if name not in reports:
-            needs = [costs.picking(count, shared, effort=0.5) for count in self.candidates]
-            needs = [(m + share_bytes(job, shared + n), s) for (m, s), n in zip(needs, job.rows, strict=True)]
+            demand = costs.picking(0, shared, 0)[0]
+            needs = [
+                (costs.leaf(rows, 0)[0] + demand, costs.picking(count, shared, effort=0.5)[1])
+                for rows, count in zip(job.rows, self.candidates, strict=True)
+            ]
             order = _LeafOrder(sizes.target_picks, self.evidence.earned, self.evidence.given)
             reason = (
                 f"every leaf receives the same {shared:,} rows of the demand from {_SHARED.stage}, and sends "
@@ -143,7 +146,8 @@ class _Plan:
 
     def _alone(self, name: str, round: int, pull: Pull, order: object, picks: int, reason: str) -> Stage:
         memory, seconds = costs_of(self.job).picking(picks, self.sampled, effort=2)
-        cost = memory + 2 * share_bytes(self.job, self.sampled), seconds
+        # As pulled and joined, and as drawn for the leaves.
+        cost = memory + (2 if name == "root" else 3) * share_bytes(self.job, self.sampled), seconds
         task = task_of(self.job, 0, [self.sample, pull], order, cost, is_framed=False)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
 

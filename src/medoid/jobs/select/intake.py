@@ -8,9 +8,9 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from medoid.jobs.select.common import costs_of, joined
+from medoid.jobs.select.common import joined
 from medoid.jobs.select.leaves import PIECES, Leaves, Part, check_intake
-from medoid.jobs.tasks import Job, Pull
+from medoid.jobs.tasks import Pull
 from medoid.tree import sieve, wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
@@ -28,12 +28,10 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
     room: int = 0
     """The rows that it keeps of them."""
 
-    def fits(self, job: Job, leaves: Leaves) -> bool:
-        return self.rows <= costs_of(job).room(self.picks, leaves.is_unrounded)
+    def fits(self, leaves: Leaves) -> bool:
+        return self.rows <= leaves.costs.room(self.picks)
 
-    def in_pieces(
-        self, job: Job, leaves: Leaves, routed: list[Pull], largest: int
-    ) -> tuple[Self, list[Pull]]:
+    def in_pieces(self, leaves: Leaves, routed: list[Pull], largest: int) -> tuple[Self, list[Pull]]:
         """Of the unrouted rows, and of pulls that take at most the `largest` number from any one leaf."""
         pulls = routed + [
             leaves.pull(part, part + 1)
@@ -41,13 +39,13 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
             if leaves.unrouted_rows
         ]
         largest = max(largest, leaves.most_unrouted // PIECES + 1)
-        room = costs_of(job).room(self.picks, leaves.is_unrounded)
+        room = leaves.costs.room(self.picks)
         intake = replace(self, pulls=len(pulls), step=room // (2 * sieve.BATCHES * largest) + 1, room=room)
         return intake, [replace(pull, in_pieces=True) for pull in pulls]
 
-    def cost(self, job: Job, leaves: Leaves, effort: float) -> tuple[int, float]:
-        costs, held = costs_of(job), min(self.room or self.rows, self.rows)
-        memory, _ = costs.picking(self.picks, held, effort, leaves.is_unrounded)
+    def cost(self, leaves: Leaves, effort: float) -> tuple[int, float]:
+        costs, held = leaves.costs, min(self.room or self.rows, self.rows)
+        memory, _ = costs.picking(self.picks, held, effort)
         return memory, costs.picking(self.picks, self.rows, effort)[1]
 
     def check(self, picks: int, rows: int) -> None:

@@ -21,6 +21,7 @@ from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
 from medoid.tree import wire
 from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.costs import Costs
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
 from medoid.tree.problem import Problem
@@ -71,7 +72,7 @@ class LeafReport(Scan, frozen=True):
     """Whether those parts are filled."""
     picks: int = 0
     sampled: int = 0
-    is_unrounded: bool = False
+    bits: int = 0
     weight: float = 0.0
     left: float = 0.0
     """The weight that the given points leave to gain."""
@@ -133,8 +134,8 @@ class Leaves:
         return max(leaf.unrouted for leaf in self.reports)
 
     @cached_property
-    def is_unrounded(self) -> bool:
-        return self.count("is_unrounded") > 0
+    def costs(self) -> Costs:
+        return replace(costs_of(self.job), bits=max(leaf.bits for leaf in self.reports))
 
     @property
     def needs(self) -> np.ndarray:
@@ -242,7 +243,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         has_coreset=has_coreset,
         picks=len(core.picks),
         sampled=sampled,
-        is_unrounded=core.sample.space.centre is None and sampled > 0,
+        bits=(wire.FLOAT_BITS if core.sample.space.centre is None else core.bits) * (sampled > 0),
         weight=total(weight),
         left=left,
         earned=core.evidence.earned * left,

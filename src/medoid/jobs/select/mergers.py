@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs.select.common import costs_of, frame_of, joined, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import frame_of, joined, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Stage
@@ -98,7 +98,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
 
 def sizes_for(job: Job, leaves: Leaves) -> Sizes:
     """With a capacity that leaves a task room for the demand, unless k needs more."""
-    sizes, most = sizes_of(job), costs_of(job).most_picks(leaves.is_unrounded)
+    sizes, most = sizes_of(job), leaves.costs.most_picks
     if not sizes.by_region:
         # The root takes k picks from each merger. Hubs are spread at random, so then fewer will do.
         most = max(
@@ -114,7 +114,7 @@ def loads_of(job: Job, leaves: Leaves, picks: np.ndarray) -> list[Load]:
     asked, sizes = sizes_of(job), sizes_for(job, leaves)
     if not asked.fits(owed := sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports)):
         raise asked.refusal(owed)
-    capacity, most = sizes.capacity, max(sizes.capacity, costs_of(job).most_picks(leaves.is_unrounded))
+    capacity, most = sizes.capacity, max(sizes.capacity, leaves.costs.most_picks)
     loads = deal(picks, min(sizes.merger_picks(leaves.count("picks"), picks.shape[1]), asked.whole), capacity)
     if len(loads) > min(sizes.capacity // (4 if sizes.by_region else sizes.k), MAX_MERGERS):
         loads = deal(picks, capacity, capacity)
@@ -142,7 +142,7 @@ def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], r
     if min(sizes.capacity, sum(order.wanted.count for _, order in work)) < min(sizes.k, picks):
         raise sizes.refusal(max(sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports), sizes.k))
     tasks = tuple(
-        task_of(job, index, pulls, order, order.intake.cost(job, leaves, 0.5))
+        task_of(job, index, pulls, order, order.intake.cost(leaves, 0.5))
         for index, (pulls, order) in enumerate(work)
     )
     reason += f"; {len(tasks):,} mergers take the picks of {leaves.count('candidates'):,} rows"
