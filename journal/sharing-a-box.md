@@ -72,3 +72,13 @@ thread. The node now gives each its part of the cores among those that fit: 1.5M
   load in time, so the node decides: it turns down a backup unless it has an idle core.
 - An assignments download asked for each partition in turn, and each call to a paused machine took 2 s to fail. Now one failure
   gives up every result whose holder is down.
+
+## Release 0.2.0
+
+`python -m bench.sharing --cores 6` runs k = 50,000 on 1.6M x 64 beside streams of k = 100, each of which starts a job when its last has ended. With
+`--memory 4G`, its 8 nodes held at most 2.6 GiB (PSS). One run at 7749574, on 6 cores of a busy AMD EPYC; small jobs are medians:
+
+| Streams | A small job, with no large one | Beside the large one | The large job, which takes 16 s alone |
+|---|---|---|---|
+| 1 | 2.5 s | 3.6 s | 21 s |
+| 4 | 6.9 s | 9.8 s (slowest 11.9) | 25 s |
