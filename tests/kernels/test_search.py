@@ -56,7 +56,7 @@ def everything(points, sites, unit, quantised, seed, threads):
 @given(
     rows=st.sampled_from([0, 1, 31, 33, 257, 600]),
     sites=st.sampled_from([0, 1, 7, 9, 70, 300]),
-    dim=st.sampled_from([1, 2, 3, 5, 16, 63, 64, 100, 130]),
+    dim=st.sampled_from([1, 2, 3, 5, 16, 63, 64, 100, 128, 130, 192]),
     dtype=st.sampled_from([np.float16, np.float32]),
     size=st.sampled_from([1e-6, 1, 1000]),
     unit=st.booleans(),
@@ -75,9 +75,10 @@ def test_every_kernel_gives_the_same_bytes(rows, sites, dim, dtype, size, unit, 
 
 
 @pytest.mark.parametrize("name", KERNELS)
-def test_the_largest_codes_neither_saturate_nor_overflow(name):
+@pytest.mark.parametrize(("dim", "peak"), [(4092, 90), (4096, 63)])
+def test_the_largest_codes_neither_saturate_nor_overflow(name, dim, peak):
     """Rows with one to all of each 64 numbers at their peak, in one half of the words or in both."""
-    place = np.arange(4096)
+    place = np.arange(dim)
     rows = [(place % 64 < count) & (place % 4 < half) for count in range(1, 65) for half in (2, 4)]
     rows = np.array(rows, np.float32)
     with with_kernel(name):
@@ -85,7 +86,7 @@ def test_the_largest_codes_neither_saturate_nor_overflow(name):
         values = codes.values.astype(np.int64)
         bare = Codes(codes.values, np.full_like(codes.scale, 0.5**0.5), np.full_like(codes.norm, 2**21))
         dots = 2**22 - search.distances(bare, bare)
-    assert np.abs(values).max() == 90
+    assert np.abs(values).max() == peak
     assert np.abs(dots - values @ values.T).max() <= 1
 
 

@@ -10,7 +10,7 @@ from numpy import ndarray
 
 _LARGEST = np.float32(1e17)
 _BLOCK_PAIRS = 1 << 22
-_PEAK, _SPAN, _HALF_LENGTH = 90, 64, 178
+_PEAK, _PAIRED_PEAK, _SPAN, _HALF_LENGTH = 90, 63, 64, 178
 
 
 def _squared_lengths(rows: ndarray) -> ndarray:
@@ -47,7 +47,8 @@ def embed(vectors: ndarray, unit: bool, out: ndarray, threads: int) -> None:
 def _measured(rows: ndarray) -> tuple[ndarray, ndarray]:
     """The factors that take the rows to the bounds which tile.h explains, and the rows' lengths."""
     peak = np.abs(rows).max(axis=1)
-    factor = np.divide(_PEAK, peak, out=np.zeros_like(peak), where=peak > 1e-30)
+    can_pair = rows.shape[1] > _SPAN and rows.shape[1] % _SPAN == 0
+    factor = np.divide(_PAIRED_PEAK if can_pair else _PEAK, peak, out=np.zeros_like(peak), where=peak > 1e-30)
     padded = np.pad(rows * factor[:, None], ((0, 0), (0, -rows.shape[1] % _SPAN)))
     squares = np.square(padded).reshape(len(rows), padded.shape[1] // _SPAN, _SPAN)
     for half in (32, 16, 8, 4):

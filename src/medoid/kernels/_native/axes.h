@@ -9,7 +9,7 @@ template <class Number>
 struct Padded {
   static constexpr int kPadding = 32;
   int64_t rows, columns;
-  std::vector<Number> values;
+  Aligned<Number> values;
 
   Padded(int64_t rows, int64_t columns)
       : rows(divide_up(rows, kPadding) * kPadding), columns(divide_up(columns, kPadding) * kPadding),
@@ -107,7 +107,7 @@ class Axes {
   }
 
   const int64_t pairs_;
-  std::vector<int16_t> panels_;  // of kPanel axes, two dimensions at a time
+  Aligned<int16_t> panels_;  // of kPanel axes, two dimensions at a time
   float stretch_;
 };
 
@@ -121,7 +121,7 @@ struct Source {
   // The rows at `count` places, on the axes and in steps that are `coarser` than the grid's.
   void project(const Axes& axes, const int32_t* places, int64_t count, float coarser, Padded<int16_t>& spare,
                Matrix& out) const {
-    std::vector<float> row(axes.dim), factors(spare.rows);
+    Aligned<float> row(axes.dim), factors(spare.rows);
     for (int64_t i = 0; i < count; i++) {
       grid.read(vectors, gridded.index[places[i]], row.data());
       factors[i] = axes.shorten(row.data(), gridded.lengths[places[i]], spare.row(i)) / coarser;

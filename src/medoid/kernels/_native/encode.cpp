@@ -29,7 +29,7 @@ MEDOID_INLINE std::pair<float, float> measure(const float* row, int64_t width) {
   float peak, most = kHalfLength * kHalfLength, all = 0;
   std::memcpy(&peak, &peak_bits, 4);
   if (!(peak > 1e-30f)) return {0, 0};
-  const float factor = kPeak / peak;
+  const float factor = (can_pair(width) ? kPairedPeak : kPeak) / peak;
   typedef float Four __attribute__((vector_size(16), aligned(4)));
   for (const float* span = row; span < row + width; span += kSpan) {
     Floats squares[kSpan / kLanes];  // folded in halves: the same order whatever the SIMD width
@@ -55,7 +55,7 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
   require(int64_t(values.shape(0)) == rows && int64_t(scale.size()) == rows && norm.size() == scale.size(), "wrong output shape");
   parallel(divide_up(rows, kChunk), threads, [&](Tasks& tasks) {
     Reader<Stored> reader(vectors, unit);
-    std::vector<float> buffer(divide_up(width, kSpan) * kSpan);
+    Aligned<float> buffer(divide_up(width, kSpan) * kSpan);
     const float* __restrict middle = centre.data();
     const int64_t given = dim, length = width;
     for (int64_t task; tasks.next(task);)

@@ -18,40 +18,6 @@ MEDOID_INLINE Doubles to_doubles(Floats from, int half) {
 #endif
 }
 
-MEDOID_INLINE Floats to_floats(const float* from) { return load(from); }
-MEDOID_INLINE Floats to_floats(const uint16_t* from) {
-#if defined(MEDOID_VNNI)
-  return _mm512_cvtph_ps(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from)));
-#elif defined(MEDOID_AVX2)
-  return _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
-#else
-  return Floats{widen(from[0]), widen(from[1]), widen(from[2]), widen(from[3])};
-#endif
-}
-
-// Stored numbers as float32, in `spare` if they must be widened.
-MEDOID_INLINE const float* floats(const float* from, int64_t, float*) { return from; }
-MEDOID_INLINE const float* floats(const uint16_t* from, int64_t count, float* spare) {
-  int64_t i = 0;
-  for (; i + kLanes <= count; i += kLanes) store(spare + i, to_floats(from + i));
-  for (; i < count; i++) spare[i] = widen(from[i]);
-  return spare;
-}
-
-// sum + a * b, where that product is exact or its last bit does not matter.
-template <class Vector>
-MEDOID_INLINE Vector fused(Vector sum, Vector a, Vector b) {
-#if defined(MEDOID_VNNI) || defined(MEDOID_AVX2)
-  if constexpr (sizeof(a[0]) == 8)
-    __asm__("vfmadd231pd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
-  else
-    __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
-  return sum;
-#else
-  return sum + a * b;
-#endif
-}
-
 // The sum of the lanes, folded in halves.
 template <int Stride, class Vector, int... Lane>
 MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) {

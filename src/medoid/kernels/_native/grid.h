@@ -113,7 +113,7 @@ class Mixer {
 
  private:
   int64_t width_, turned_ = 1;
-  std::vector<float> signs_;
+  Aligned<float> signs_;
 };
 
 // The step at which the box holds so many standard deviations of the coordinates of mixed rows of this length.
@@ -152,7 +152,7 @@ class Grid {
     const int64_t count = rows.size();
     Gridded out(rows, width_, step_);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
-      std::vector<float> buffer(width_);
+      Aligned<float> buffer(width_);
       float* row = buffer.data();
       for (int64_t task; tasks.next(task);)
         for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++) {
@@ -196,7 +196,7 @@ class Grid {
 
   int64_t dim_, width_;
   Mixer mixer_;
-  std::vector<double> centre_;
+  Aligned<double> centre_;
   double radius_, step_;
 };
 

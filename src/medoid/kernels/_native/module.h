@@ -11,6 +11,7 @@
 #include <exception>
 #include <limits>
 #include <mutex>
+#include <new>
 #include <stdexcept>
 #include <system_error>
 #include <thread>
@@ -27,6 +28,21 @@ using In = nb::ndarray<const T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
 template <class T, int Axes = 1>
 using Out = nb::ndarray<T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
 using ReleaseGil = nb::call_guard<nb::gil_scoped_release>;
+
+// A vector that begins on a cache line. A register that straddles two lines is far slower to store and load again.
+template <class T>
+struct OnLines {
+  using value_type = T;
+  OnLines() = default;
+  template <class Other>
+  OnLines(const OnLines<Other>&) {}
+  T* allocate(size_t count) { return static_cast<T*>(::operator new(count * sizeof(T), std::align_val_t{64})); }
+  void deallocate(T* start, size_t) { ::operator delete(start, std::align_val_t{64}); }
+  bool operator==(const OnLines&) const { return true; }
+  bool operator!=(const OnLines&) const { return false; }
+};
+template <class T>
+using Aligned = std::vector<T, OnLines<T>>;
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 

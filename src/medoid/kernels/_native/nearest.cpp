@@ -8,7 +8,7 @@ struct Least {
   const int64_t sites, groups, points;
   const int32_t* group;
   float* matrix;
-  std::vector<float> best;  // [group][lane]
+  Aligned<float> best;  // [group][lane]
 
   Least(int64_t sites, int64_t groups, int64_t points, const int32_t* group, float* matrix)
       : sites(sites), groups(groups), points(points), group(group), matrix(matrix) {}

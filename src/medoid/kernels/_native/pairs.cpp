@@ -5,6 +5,8 @@
 
 MEDOID_BEGIN
 
+constexpr int kAhead = 24;  // visits between a prefetch and its use
+
 // Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
   // Sites of one cell.
@@ -65,19 +67,20 @@ struct Sheet {
   alignas(64) float distance[kStrip * kPanel];  // [tile][strip row][lane of the block]
   uint64_t passed[kWords] = {};                 // a bit for each distance
 
-  MEDOID_INLINE void write(int first, const Floats (&tile)[kStrip][2], const float* limits) {
+  template <int Halves>
+  MEDOID_INLINE void write(int first, const Floats (&tile)[kStrip][Halves], const float* limits) {
     float* to = distance + first * kStrip;
     uint8_t* bits = reinterpret_cast<uint8_t*>(passed) + first * kStrip / 8;
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-      store(to + i * kBlock, tile[i][0]);
-      store(to + i * kBlock + kLanes, tile[i][1]);
-      const unsigned low = below(tile[i][0], splat(limits[i])), high = below(tile[i][1], splat(limits[i]));
+      unsigned near[2] = {};
+      MEDOID_UNROLL for (int half = 0; half < Halves; half++)
+        store(to + i * kBlock + half * kLanes, tile[i][half]), near[half] = below(tile[i][half], splat(limits[i]));
       if constexpr (kLanes == 4) {
-        bits[i] = low | high << 4;
+        bits[i] = near[0] | near[1] << 4;
       } else {
         using Bits = volatile std::conditional_t<kLanes == 16, uint16_t, uint8_t>;  // or they are joined, at more cost
-        reinterpret_cast<Bits*>(bits)[2 * i] = low;
-        reinterpret_cast<Bits*>(bits)[2 * i + 1] = high;
+        reinterpret_cast<Bits*>(bits)[2 * i] = near[0];
+        reinterpret_cast<Bits*>(bits)[2 * i + 1] = near[1];
       }
     }
   }
@@ -109,11 +112,17 @@ struct Sheet {
   }
 };
 
+// What a visit needs of a point but its code, on one cache line.
+struct alignas(16) Facts {
+  float twice_scale, norm, limit;
+};
+
 // Stops early once there are more than `room` pairs.
 template <class Code>
 void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count,
-            const float* limit, int64_t room, Found& found) {
-  const Codes<Code>& points = strip.codes;
+            const Facts* facts, int64_t room, Found& found) {
+  const Code* const values = strip.codes.values;
+  const int64_t width = strip.codes.width;
   panel.fill(From{run.first}, run.count);
   // Lanes that only pad the last block must find nothing.
   for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
@@ -122,28 +131,27 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
     int32_t point[kStrip];
     float limits[kStrip];
-    for (int i = 0; i < kStrip; i++) {
-      point[i] = visitors[std::min(at + i, count - 1)];
-      limits[i] = at + i < count && limit[point[i]] > 0 ? limit[point[i]] : -kInfinity;
-      strip.set(i, point[i]);
+    const char* later[kStrip];
+    MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
+      const int32_t ahead = visitors[std::min(at + i + kAhead, count - 1)];
+      const Facts& own = facts[point[i] = visitors[std::min(at + i, count - 1)]];
+      limits[i] = at + i < count ? own.limit : -kInfinity;
+      strip.set(i, values + point[i] * width, own.twice_scale, own.norm);
+      later[i] = reinterpret_cast<const char*>(values + ahead * width);
+      __builtin_prefetch(facts + ahead), __builtin_prefetch(values + (ahead + 1) * width - 1);
     }
-    // A burst of prefetches would stall, so they are spread over the tiles.
-    const int tiles = divide_up(panel.rows, kBlock), each = divide_up(kStrip, tiles);
-    for (int tile = 0; tile < tiles; tile++) {
-      for (int i = tile * each; i < std::min(kStrip, (tile + 1) * each); i++) {
-        const int32_t later = visitors[std::min(at + i + 2 * kStrip, count - 1)];
-        const char* row = reinterpret_cast<const char*>(points.row(later));
-        for (int64_t byte = 0; byte < points.width * int64_t{sizeof(Code)}; byte += 64) __builtin_prefetch(row + byte);
-        __builtin_prefetch(points.row(later) + points.width - 1);
-        __builtin_prefetch(points.scale + later);
-        __builtin_prefetch(points.norm + later);
-        __builtin_prefetch(limit + later);
-      }
-      Floats distance[kStrip][2];
-      distance_tile(panel, tile * kBlock, strip, distance);
-      sheet.write(tile * kBlock, distance, limits);
-    }
-    sheet.collect(tiles, point, found);
+    int first = 0;
+    const auto tile = [&](auto halves) __attribute__((always_inline)) {
+      Floats distance[kStrip][halves()];
+      distance_tile(panel, first, strip, distance, [&](int64_t byte) __attribute__((always_inline)) {
+        if (!first) MEDOID_UNROLL for (int i = 0; i < kStrip; i++) __builtin_prefetch(later[i] + byte);
+      });
+      sheet.write(first, distance, limits);
+      first += kBlock;
+    };
+    while (first + kLanes < run.count) tile(std::integral_constant<int, 2>{});
+    if (first < run.count) tile(std::integral_constant<int, 1>{});
+    sheet.collect(first / kBlock, point, found);
   }
 }
 
@@ -162,6 +170,9 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
           "wrong output shape");
   const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, panel_rows(sites.rows, threads));
 
+  std::vector<Facts> facts(points.rows);
+  for (int64_t i = 0; i < points.rows; i++) facts[i] = {2 * points.scale[i], points.norm[i], limit(i) > 0 ? limit(i) : -kInfinity};
+
   std::atomic<int64_t> used{0};
   parallel(meetings.runs.size(), threads, [&](Tasks& tasks) {
     Panel<Code> panel(sites);
@@ -170,7 +181,7 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
     for (int64_t task; tasks.next(task);) {
       const Meetings::Run run = meetings.runs[task];
       const int32_t* visitors = meetings.begin(run);
-      search(run, panel, strip, visitors, meetings.end(run) - visitors, limit.data(), room - used, found);
+      search(run, panel, strip, visitors, meetings.end(run) - visitors, facts.data(), room - used, found);
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 
@@ -200,7 +211,10 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
 template <class Search, class Code, class... Outputs>
 void scan_cells(const Codes<Code>& points, const Codes<Code>& sites, const Meetings& meetings, int threads,
                 Outputs... outputs) {
-  const int64_t range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, 1 << 15);
+  // A range stays in the cache, if it still fills a panel for the average cell.
+  const int64_t full = kPanel * meetings.runs.size() * points.rows / (meetings.visitors.size() + 1);
+  const int64_t most = std::max<int64_t>(full, (1 << 19) / (points.width * sizeof(Code)) + 1);
+  const int64_t range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, most);
   parallel(divide_up(points.rows, range), threads, [&](Tasks& tasks) {
     Panel<Code> panel(points);
     Strip<Code> strip(sites);

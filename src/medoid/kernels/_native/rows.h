@@ -17,6 +17,40 @@ MEDOID_INLINE float widen(uint16_t half) {
   return half & 0x8000 ? -value : value;
 }
 
+MEDOID_INLINE Floats to_floats(const float* from) { return load(from); }
+MEDOID_INLINE Floats to_floats(const uint16_t* from) {
+#if defined(MEDOID_VNNI)
+  return _mm512_cvtph_ps(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(from)));
+#elif defined(MEDOID_AVX2)
+  return _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
+#else
+  return Floats{widen(from[0]), widen(from[1]), widen(from[2]), widen(from[3])};
+#endif
+}
+
+// Stored numbers as float32, in `spare` if they must be widened.
+MEDOID_INLINE const float* floats(const float* from, int64_t, float*) { return from; }
+MEDOID_INLINE const float* floats(const uint16_t* from, int64_t count, float* spare) {
+  int64_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) store(spare + i, to_floats(from + i));
+  for (; i < count; i++) spare[i] = widen(from[i]);
+  return spare;
+}
+
+// sum + a * b, where that product is exact or its last bit does not matter.
+template <class Vector>
+MEDOID_INLINE Vector fused(Vector sum, Vector a, Vector b) {
+#if defined(MEDOID_VNNI) || defined(MEDOID_AVX2)
+  if constexpr (sizeof(a[0]) == 8)
+    __asm__("vfmadd231pd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  else
+    __asm__("vfmadd231ps %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  return sum;
+#else
+  return sum + a * b;
+#endif
+}
+
 // Sixteen running sums, folded in halves: the same order whatever the SIMD width. Reads whole sixteens.
 MEDOID_INLINE double squared_length(const float* row, int64_t size) {
   double sums[16] = {};
@@ -33,20 +67,21 @@ struct Reader {
   const Stored* vectors;
   const int64_t dim;
   const bool unit;
-  std::vector<float> buffer;  // zeros pad it to a multiple of 16
+  Aligned<float> buffer;  // zeros pad it to a multiple of 16
 
   Reader(const In<Stored, 2>& vectors, bool unit)
       : vectors(vectors.data()), dim(vectors.shape(1)), unit(unit), buffer(divide_up(dim, 16) * 16) {}
 
   MEDOID_INLINE float* read(int64_t index) {
-    const Stored* __restrict from = vectors + index * dim;
-    float* __restrict row = buffer.data();
+    float* row = buffer.data();
     const int64_t size = dim;
-    for (int64_t i = 0; i < size; i++) row[i] = widen(from[i]);
+    const float* from = floats(vectors + index * size, size, row);
     if (!unit) {
-      for (int64_t i = 0; i < size; i++) row[i] = row[i] > kLargest ? kLargest : row[i] < -kLargest ? -kLargest : row[i];
+      MEDOID_PRAGMA(GCC ivdep) for (int64_t i = 0; i < size; i++)
+        row[i] = from[i] > kLargest ? kLargest : from[i] < -kLargest ? -kLargest : from[i];
       return row;
     }
+    if (from != row) std::copy_n(from, size, row);
     const double square = squared_length(row, size), factor = square > 0 ? 1 / std::sqrt(square) : 0;
     for (int64_t i = 0; i < size; i++) row[i] = float(row[i] * factor);
     return row;
@@ -57,7 +92,10 @@ struct Reader {
 template <int Stride, int... Lane>
 MEDOID_INLINE Floats butterflies(Floats values, std::integer_sequence<int, Lane...> lanes) {
   if constexpr (Stride >= kLanes) return values;
-  else return butterflies<2 * Stride>(Floats{values[Lane ^ Stride]...} + values * Floats{(Lane & Stride ? -1.0f : 1.0f)...}, lanes);
+  else {
+    const Floats signs{(Lane & Stride ? -1.0f : 1.0f)...};
+    return butterflies<2 * Stride>(fused(Floats{values[Lane ^ Stride]...}, values, signs), lanes);
+  }
 }
 
 // Flips signs, then applies the orthonormal Walsh-Hadamard transform of a power-of-two size.

@@ -11,7 +11,7 @@ MEDOID_INLINE void stream(const Panel<Code>& panel, Strip<Code>& strip, int64_t 
     strip.fill(site, end);
     for (int first = 0; first < panel.rows; first += kBlock) {
       Floats distance[kStrip][2];
-      distance_tile(panel, first, strip, distance);
+      distance_tile(panel, first, strip, distance, [](int64_t) {});
       search.see(first, site, distance);
     }
   }
@@ -51,8 +51,8 @@ MEDOID_INLINE Ints first_within(const Floats (&distance)[kStrip][2], int half, F
 struct Nearest {
   int32_t* index_out;
   float* distance_out;
-  int32_t index[kPanel] = {};
-  float best[kPanel];
+  alignas(64) int32_t index[kPanel] = {};
+  alignas(64) float best[kPanel];
 
   Nearest(int64_t, int32_t* index, float* distance) : index_out(index), distance_out(distance) {}
   void start(int64_t, int) {
@@ -87,8 +87,8 @@ struct Top {
   const int64_t wanted;
   int32_t* index_out;
   float* distance_out;
-  std::vector<int32_t> index;  // [vector of lanes][rank][lane]
-  std::vector<float> best;
+  Aligned<int32_t> index;  // [vector of lanes][rank][lane]
+  Aligned<float> best;
 
   Top(int64_t sites, int64_t wanted, int32_t* index, float* distance)
       : sites(sites), wanted(wanted), index_out(index), distance_out(distance) { start(0, 0); }

@@ -1,50 +1,17 @@
 // The screen: in rank order, every pick that may lie within a point's reach. It works in integers alone.
 //
-// With both sides on one grid, |x - s| <= reach implies  |x|^2 / 2 + |s|^2 / 2 - x.s - (reach + errors)^2 / 2 <= 0,
-// and so for every prefix of the codes. A sum holds that left side, and goes from one prefix to a longer one: a level.
 // All pairs are taken to a first level. From there a pick goes on only with the registers of points in which some sum
 // is still negative.
 #pragma once
-#include "grid.h"
+#include "levels.h"
 
 MEDOID_BEGIN
 
 // A tile is kTilePicks picks against kTileVectors registers of points: what the registers hold.
 constexpr int kTilePicks = 4, kTileVectors = kLanes == 16 ? 4 : 2;
 constexpr int kTilePoints = kTileVectors * kLanes;
-constexpr int kListedPicks = 8;  // against one register
 constexpr int64_t kHitsAtOnce = 1024;
 constexpr int64_t kAhead = 6;  // pairs or points between a prefetch and its use
-constexpr int kWordParts = 4 / sizeof(Part);
-
-// AVX2 sums up to kSpan words in the 16-bit halves of each lane, since widening the products would cost as much as
-// making them. Its terms are in halves too, and make each such sum half a squared distance, rounded up. That is never
-// negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
-#if defined(MEDOID_AVX2)
-constexpr bool kHalves = true;
-constexpr int64_t kSpan = 32;
-MEDOID_INLINE Ints plus(Ints a, Ints b) { return add_halves(a, b); }
-MEDOID_INLINE Ints minus(Ints a, Ints b) { return (Ints)_mm256_sub_epi16((__m256i)a, (__m256i)b); }
-#else
-constexpr bool kHalves = false;
-constexpr int64_t kSpan = 96;  // keeps a tile's points in the first cache
-MEDOID_INLINE Ints plus(Ints a, Ints b) { return a + b; }
-MEDOID_INLINE Ints minus(Ints a, Ints b) { return a - b; }
-#endif
-
-// Winograd's inner product: (x0 + s1) * (x1 + s0) is both products, and a term of each side alone. That trades a
-// multiply for two adds, on ports that AMD's cores leave idle and Intel's lack. So many of a tile's registers are
-// taken that way, if the codes have a bit to spare.
-constexpr int kPairedVectors = kLanes == 16 ? 3 : 0;
-inline bool pairing_pays() {
-#if defined(MEDOID_VNNI)
-  return __builtin_cpu_is("amd");
-#else
-  return false;
-#endif
-}
-typedef std::make_unsigned_t<Part> Parts __attribute__((vector_size(sizeof(Ints))));
-MEDOID_INLINE Parts in_parts(std::make_unsigned_t<Part> value) { return value + Parts{}; }
 
 // The sign bits of four registers, a Mark for each.
 using Mark = std::conditional_t<kLanes == 16, uint16_t, uint8_t>;
@@ -65,57 +32,6 @@ MEDOID_INLINE void store_signs(Mark* to, const Ints* four) {
   std::memcpy(to, &bits, sizeof(bits));
 }
 
-// The picks from `first` up to `last`, and the levels of their codes. Level 0 is empty. The last ones are the codes'
-// rungs, and only those can be checked.
-//
-// A point's code x is held as point_shift - x, which has no sign. For pairing, a pick's even words are lowered by
-// pick_shift and its odd ones raised, so that of the two sums one has no sign either.
-struct Picks {
-  const int64_t first, last, steps, rows = last - first + 2 * kListedPicks;
-  const bool paired;
-  const int point_shift, pick_shift = paired ? point_shift : 0;
-  Rows ends{0};  // of each level, in words
-  int levels, lowest;
-  std::vector<int32_t> words;                // [pick][step]
-  std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone
-  std::vector<float> errors;                 // the largest, at each level
-
-  Picks(const Codes& codes, int64_t first, int64_t last, int threads)
-      : first(first), last(last), steps(codes.width / kWordParts), paired(kPairedVectors && codes.box == kSmallBox),
-        point_shift(kWordParts == 4 ? codes.box + 1 : 0), words(rows * steps) {
-    while (ends.back() + kSpan < codes.widths[0] / kWordParts) ends.push_back(ends.back() + kSpan);
-    lowest = ends.size();
-    for (int32_t width : codes.widths) ends.push_back(width / kWordParts);
-    levels = ends.size();
-    terms.resize(levels * rows), paired_terms.resize(paired * levels * rows), errors.resize(levels);
-    const int64_t count = last - first, each = divide_up(1 << 16, steps);
-    parallel(divide_up(count, each), threads, [&](Tasks& tasks) {
-      for (int64_t task; tasks.next(task);)
-        for (int64_t pick = task * each; pick < std::min(count, (task + 1) * each); pick++) add(pick, codes.code(first + pick));
-    });
-    for (int64_t place = first; place < last; place++)
-      for (int level = lowest; level < levels; level++) errors[level] = std::max(errors[level], codes.error(place)[level - lowest]);
-  }
-
- private:
-  MEDOID_INLINE void add(int64_t pick, const int8_t* __restrict code) {
-    Part* __restrict parts = reinterpret_cast<Part*>(&words[pick * steps]);
-    for (int i = 0, end = steps * kWordParts, shift = pick_shift; i < end; i++) parts[i] = code[i] + (i & 4 ? shift : -shift);
-    uint32_t low = 0, high = 0, both = 0;
-    for (int level = 1, i = 0, shift = point_shift; level < levels; level++) {
-      int32_t twice[8] = {}, products[8] = {};
-      for (const int end = ends[level] * kWordParts; i < end; i += kStepsAtOnce * kWordParts) {
-        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * shift);
-        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += parts[i + j] * parts[i + j + 4];
-      }
-      low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
-      both += products[0] + products[1] + products[2] + products[3];
-      terms[level * rows + pick] = kHalves ? uint16_t(low) | high << 16 : low + high;
-      if (paired) paired_terms[level * rows + pick] = low + high - both;
-    }
-  }
-};
-
 struct Hit {
   int32_t lane, pick;
 };
@@ -133,26 +49,13 @@ MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
     __builtin_prefetch(static_cast<const char*>(start) + byte);
 }
 
-// Adds half the square of a word of each lane's code.
-MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
-#if defined(MEDOID_AVX2)
-  const __m256i size = _mm256_abs_epi8((__m256i)word);
-  return plus(term, (Ints)_mm256_avg_epu16(_mm256_maddubs_epi16(size, size), __m256i{}));
-#elif defined(MEDOID_VNNI)
-  const Ints size = (Ints)_mm512_abs_epi8((__m512i)word);
-  return term + (multiply_add(Ints{}, size, size) >> 1);
-#else
-  return term + (multiply_add(Ints{}, word, word) >> 1);
-#endif
-}
-
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
  public:
   Screen(const Codes& points, const Picks& picks, int64_t batch)
       : points_(points), picks_(picks), tile_size_((picks.steps + 3 * picks.levels) * kTilePoints),
         longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kListedPicks * picks.steps), 1, kMostRun / kListedPicks) * kListedPicks),
-        tiles_(allocate(batch / kTilePoints * tile_size_ * 4)), reaches_(batch), firsts_(batch / kTilePoints, (picks.lowest + picks.levels) / 2),
+        tiles_(batch / kTilePoints * tile_size_), reaches_(batch), firsts_(batch / kTilePoints, (picks.lowest + picks.levels) / 2),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {}
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
@@ -201,9 +104,7 @@ class Screen {
   static constexpr double kGoingOn = 0.125;     // the best share of picks to be listed; half of it if they start anew
 
   // A tile has a row of its points for each word, and then for each level's terms, errors and paired terms.
-  MEDOID_INLINE int32_t* words_of(int64_t lane) const {
-    return reinterpret_cast<int32_t*>(tiles_.get()) + lane / kTilePoints * tile_size_ + lane % kTilePoints;
-  }
+  MEDOID_INLINE int32_t* words_of(int64_t lane) { return &tiles_[lane / kTilePoints * tile_size_ + lane % kTilePoints]; }
 
   // One register of points. Past the end, the last repeats.
   void pack(const int32_t* places, int64_t first, int64_t count) {
@@ -252,7 +153,7 @@ class Screen {
   MEDOID_INLINE float in_steps(double reach) const { return reach < 0 ? -1 : std::min(reach * per_step_, 1e6); }
 
   // The last term of a register's sums at a level: below the true one, however that and the other terms round.
-  MEDOID_INLINE Ints bar(int lane, int level) const {
+  MEDOID_INLINE Ints bar(int lane, int level) {
     if (level < picks_.lowest) return Ints{};
     const float* errors = reinterpret_cast<float*>(words_of(lane)) + (picks_.steps + picks_.levels + level) * kTilePoints;
     const Floats reach = load(&reaches_[lane]), steps = reach + load(errors) + picks_.errors[level];
@@ -264,9 +165,10 @@ class Screen {
 
   // Takes the sums of Width registers from one level to another, for `count` picks of the run that begins at `first`:
   // for one register the listed ones, else the first. Marks the negative sums, by the picks' places in the list. No
-  // branch depends on a pair.
+  // branch depends on a pair. The sums are Fresh from level 0; otherwise the last call must have been one that `keeps`.
   template <int Width, int Height, bool Fresh, int Paired>
-  __attribute__((noinline)) void advance(int lane, int from, int to, int64_t first, const int32_t* list, int64_t count, bool keeps) {
+  __attribute__((noinline)) void advance(int lane, int from, int to, int64_t first, const int32_t* list, int64_t count,
+                                         bool keeps) {
     const int64_t steps = picks_.steps, start = picks_.ends[from], stop = picks_.ends[to];
     const int32_t *points = words_of(lane), *words = &picks_.words[first * steps];
     const int32_t* const terms[2] = {&picks_.terms[first], Paired ? &picks_.paired_terms[first] : nullptr};
@@ -286,6 +188,7 @@ class Screen {
       const int32_t* rows[Height];
       Ints sums[Width][Height];
       MEDOID_UNROLL for (int i = 0; i < Height; i++) rows[i] = words + pick(i) * steps;
+      // Long rows are read only in part, which the CPU's own prefetcher does not foresee.
       for (int64_t step = start; steps > 16 && step < stop + 15; step += 16)
         MEDOID_UNROLL for (int i = 0; i < Height; i++) __builtin_prefetch(words + pick(i + kListedPicks) * steps + step);
       MEDOID_EACH_SUM {
@@ -299,9 +202,11 @@ class Screen {
         MEDOID_UNROLL for (int j = 0; j < kStepsAtOnce; j++)
           MEDOID_UNROLL for (int v = 0; v < Width; v++) lanes[j][v] = load(points + (step + j) * kTilePoints + v * kLanes);
         MEDOID_EACH_SUM {
-          const auto crossed = [&](int j) { return (Ints)((Parts)lanes[j % kStepsAtOnce][v] + (Parts)splat(rows[i][step + 1 - j])); };
-          if (v < Paired) sums[v][i] = multiply_add(sums[v][i], crossed(0), crossed(1));
-          else MEDOID_UNROLL for (int j = 0; j < kStepsAtOnce; j++) sums[v][i] = multiply_add(sums[v][i], lanes[j][v], splat(rows[i][step + j]));
+          constexpr int kOdd = kStepsAtOnce - 1;
+          const Ints even = splat(rows[i][step]), odd = splat(rows[i][step + kOdd]);
+          Ints& sum = sums[v][i];
+          sum = v < Paired ? multiply_add_pair(sum, lanes[0][v], lanes[kOdd][v], even, odd) : multiply_add(sum, lanes[0][v], even);
+          if (kOdd && v >= Paired) sum = multiply_add(sum, lanes[kOdd][v], odd);
         }
         step += kStepsAtOnce;
       } while (step < stop);
@@ -324,7 +229,8 @@ class Screen {
     for (int first = 0; first < count; first += 64) {
       uint64_t bits = 0;
 #if defined(MEDOID_VNNI)
-      for (int i = 0; i < 64; i += 32) bits |= uint64_t(_mm512_cmpneq_epi16_mask(*(const __m512i*)(marks + first + i), __m512i{})) << i;
+      for (int i = 0; i < 64; i += 32)
+        bits |= uint64_t(_mm512_cmpneq_epi16_mask(*(const __m512i*)(marks + first + i), __m512i{})) << i;
 #elif defined(MEDOID_AVX2)
       for (int i = 0; i < 64; i += 32)
         bits |= uint64_t(~uint32_t(_mm256_movemask_epi8(_mm256_cmpeq_epi8(*(const __m256i*)(marks + first + i), __m256i{})))) << i;
@@ -379,6 +285,7 @@ class Screen {
         else each_marked(marks, before, [&](int place) { add_hits(place, list[place]); });
       }
     }
+    // The next run takes all pairs a level further, or less far, if the share that went on was far from the best.
     const double balance = went_on * (keeps ? 1 : 2) / (kGoingOn * count * kTileVectors);
     level_for_all = std::clamp(level_for_all + (balance > 1.4) - (balance < 0.6), picks_.lowest, last);
     return hits;
@@ -406,8 +313,8 @@ class Screen {
   const Picks& picks_;
   const double per_step_ = 1 / points_.step;
   const int64_t tile_size_, longest_run_;
-  const std::shared_ptr<int8_t> tiles_;
-  std::vector<float> reaches_;  // in steps
+  Aligned<int32_t> tiles_;
+  Aligned<float> reaches_;  // in steps
   Rows firsts_;                 // for each tile, the level that all its pairs are taken to
   Rows sorted_;
   std::unique_ptr<Hit[]> hits_;

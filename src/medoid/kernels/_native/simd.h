@@ -159,4 +159,20 @@ MEDOID_INLINE unsigned below(Floats a, Floats b) {
 
 #endif
 
+typedef std::make_unsigned_t<Part> Parts __attribute__((vector_size(4 * kLanes), aligned(1)));
+MEDOID_INLINE Parts in_parts(std::make_unsigned_t<Part> value) { return value + Parts{}; }
+
+// Winograd's inner product: (a0 + b1) * (a1 + b0) is both products, and a term of each side alone. The first sum must
+// have no sign. It trades a multiply for two adds, on ports that AMD's cores leave idle and Intel's lack.
+MEDOID_INLINE Ints multiply_add_pair(Ints sum, Ints a0, Ints a1, Ints b0, Ints b1) {
+  return multiply_add(sum, (Ints)((Parts)a0 + (Parts)b1), (Ints)((Parts)a1 + (Parts)b0));
+}
+inline bool pairing_pays() {
+#if defined(MEDOID_VNNI)
+  return __builtin_cpu_is("amd");
+#else
+  return false;
+#endif
+}
+
 MEDOID_END

@@ -12,6 +12,9 @@ namespace medoid {
 // - In each span, the numbers of the words' lower halves have a length under the root of 2^15, as have those of the
 //   upper halves. Then their dot products fit, by Cauchy and Schwarz, however the sums wrap on the way.
 constexpr int kPeak = 90, kSpan = 64;
+// Rows of several whole spans keep under kPairedPeak, so that the sum of two numbers fits a byte.
+constexpr int kPairedPeak = 63;
+constexpr bool can_pair(int64_t width) { return width > kSpan && width % kSpan == 0; }
 constexpr float kHalfLength = 178;  // before rounding, which adds up to 2.83
 
 // Encoded vectors. With int8, a row stands for values * scale, and `norm` is its squared length.
@@ -39,6 +42,7 @@ MEDOID_BEGIN
 constexpr int kStrip = kLanes == 16 ? 8 : 4;  // rows in a strip: what the registers hold
 constexpr int kBlock = 2 * kLanes;            // panel rows in a tile
 constexpr int kPanel = 256;                   // most rows in a panel
+constexpr int kPairedRows = kLanes == 16 ? 6 : 0;                  // of a strip, where pairing pays
 constexpr int kShift = sizeof(Part) == 1 ? kPeak : 0;              // is added to a strip, which must have no sign
 constexpr int64_t kSpanSteps = kLanes == 8 ? kSpan / 4 : 1 << 20;  // words that are summed before widening
 
@@ -62,30 +66,42 @@ template <class Code>
 struct Strip {
   const Codes<Code>& codes;
   const int64_t steps;  // words in a row
-  std::vector<PartOf<Code>> parts;
+  Aligned<PartOf<Code>> parts;
+  const bool paired = kQuantised<Code> && can_pair(codes.width) && pairing_pays();
   float twice_scale[kStrip], norm[kStrip];
+  int32_t bias[kStrip];  // takes a paired row's own term out again
 
   explicit Strip(const Codes<Code>& codes)
       : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), parts(kStrip * codes.width) {}
 
-  MEDOID_INLINE void set(int slot, int64_t row) {
-    const Code* __restrict from = codes.row(row);
+  MEDOID_INLINE void set(int slot, const Code* __restrict from, float its_twice_scale, float its_norm) {
     PartOf<Code>* __restrict to = parts.data() + slot * codes.width;
     const int64_t width = codes.width;
     int64_t i = 0;
-    if constexpr (kQuantised<Code> && kShift) {
-      typedef uint8_t Bytes __attribute__((vector_size(sizeof(Ints)), aligned(1)));
-      for (; i + int64_t{sizeof(Bytes)} <= width; i += sizeof(Bytes))
-        *reinterpret_cast<Bytes*>(to + i) = *reinterpret_cast<const Bytes*>(from + i) + kShift;
+#if defined(MEDOID_VNNI)
+    if (paired && slot < kPairedRows) {
+      Ints own{};
+      for (; i < width; i += kSpan) {
+        const Ints plain = load(reinterpret_cast<const int32_t*>(from + i)), shifted = plain ^ (Ints)_mm512_set1_epi64(0x80808080);
+        store(reinterpret_cast<int32_t*>(to + i), shifted);
+        own = multiply_add(own, shifted, (Ints)_mm512_srli_epi64((__m512i)plain, 32));
+      }
+      bias[slot] = -_mm512_reduce_add_epi32((__m512i)own);
     }
+#endif
+    if constexpr (kQuantised<Code> && kShift)
+      for (; i + 4 * kLanes <= width; i += 4 * kLanes)
+        *reinterpret_cast<Parts*>(to + i) = *reinterpret_cast<const Parts*>(from + i) + kShift;
     for (; i < width; i++) to[i] = kQuantised<Code> ? PartOf<Code>(from[i] + kShift) : from[i];
-    twice_scale[slot] = 2 * codes.scale[row];
-    norm[slot] = codes.norm[row];
+    twice_scale[slot] = its_twice_scale, norm[slot] = its_norm;
   }
 
   // Takes the rows from `first` on. Past the `end`, the last row repeats.
   MEDOID_INLINE void fill(int64_t first, int64_t end) {
-    for (int slot = 0; slot < kStrip; slot++) set(slot, std::min(first + slot, end - 1));
+    for (int slot = 0; slot < kStrip; slot++) {
+      const int64_t row = std::min(first + slot, end - 1);
+      set(slot, codes.row(row), 2 * codes.scale[row], codes.norm[row]);
+    }
   }
   const int32_t* words(int slot) const { return reinterpret_cast<const int32_t*>(parts.data()) + slot * steps; }
 };
@@ -94,18 +110,15 @@ template <class Code>
 struct Panel {
   const Codes<Code>& codes;
   const int64_t steps;
-  std::vector<int32_t> storage;
-  int32_t* words;  // [block][step][kBlock], on a cache line
-  int32_t* bias;   // [span][lane]: takes the strip's shift out again
+  Aligned<int32_t> words;  // [block][step][kBlock]
+  Aligned<int32_t> bias;   // [span][lane]: takes the strip's shift out again
+  alignas(64) int32_t paired_bias[kPanel];
   alignas(64) float scale[kPanel], norm[kPanel];
   int rows = 0;
 
   explicit Panel(const Codes<Code>& codes)
-      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4),
-        storage(kPanel * (steps + divide_up(steps, kSpanSteps)) + 16) {
-    words = storage.data() + (-reinterpret_cast<uintptr_t>(storage.data()) % 64) / 4;
-    bias = words + kPanel * steps;
-  }
+      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), words(kPanel * steps),
+        bias(kPanel * divide_up(steps, kSpanSteps)) {}
 
   // Takes `count` rows. The last of them repeats to the end of its block.
   template <class Rows>
@@ -114,7 +127,7 @@ struct Panel {
     rows = count;
     for (int first = 0; first < divide_up(count, kBlock) * kBlock; first += kLanes) {
       const int32_t* sources[kLanes];
-      int32_t* to = words + first / kBlock * steps * kBlock + first % kBlock;
+      int32_t* to = words.data() + first / kBlock * steps * kBlock + first % kBlock;
       for (int lane = 0; lane < kLanes; lane++) {
         const int64_t row = from[std::min(first + lane, count - 1)];
         sources[lane] = reinterpret_cast<const int32_t*>(codes.row(row));
@@ -128,58 +141,78 @@ struct Panel {
     if constexpr (kQuantised<Code> && kShift)
       for (int lane = 0; lane < divide_up(count, kBlock) * kBlock; lane += kLanes)
         for (int64_t start = 0; start < steps; start += kSpanSteps) {
-          const int32_t* from = words + lane / kBlock * steps * kBlock + lane % kBlock;
+          const int32_t* from = words.data() + lane / kBlock * steps * kBlock + lane % kBlock;
           Ints sum = splat(-1);  // so that flipping the bits gives minus the sum, also in each half
           for (int64_t step = start; step < std::min(steps, start + kSpanSteps); step++)
             sum = multiply_add(sum, splat(kShift * 0x01010101), load(from + step * kBlock));
-          store(bias + start / kSpanSteps * kPanel + lane, ~sum);
+          store(bias.data() + start / kSpanSteps * kPanel + lane, ~sum);
+          if (!kPairedRows || !can_pair(codes.width)) continue;
+          sum = Ints{};
+          for (int64_t step = 0; step < steps; step += 2)
+            sum = multiply_add(sum, load(from + (step + 1) * kBlock) ^ int32_t(0x80808080), load(from + step * kBlock));
+          store(paired_bias + lane, -sum);
         }
   }
 
   // Puts a lane infinitely far from everything.
   void hide(int lane) {
     norm[lane] = kInfinity;
-    if constexpr (!kQuantised<Code>) std::memcpy(words + lane / kBlock * steps * kBlock + lane % kBlock, &kInfinity, 4);
+    if constexpr (!kQuantised<Code>) std::memcpy(words.data() + lane / kBlock * steps * kBlock + lane % kBlock, &kInfinity, 4);
   }
 };
 
-#define MEDOID_EACH_DOT MEDOID_UNROLL for (int i = 0; i < kStrip; i++) MEDOID_UNROLL for (int half = 0; half < 2; half++)
+#define MEDOID_EACH_DOT MEDOID_UNROLL for (int i = 0; i < kStrip; i++) MEDOID_UNROLL for (int half = 0; half < Halves; half++)
 
-// The products of one span, which begins at `step`.
-MEDOID_INLINE void dot_span(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip, int64_t step,
-                            Ints (&dot)[kStrip][2]) {
-  const int64_t steps = panel.steps, stop = std::min(steps, step + kSpanSteps);
-  const int32_t *block = panel.words + first * steps, *rows = strip.words(0);
-  const int32_t* bias = panel.bias + uint64_t(step) / kSpanSteps * kPanel + first;
+// distance[i][half]: of strip row i to the panel rows from `first + half * kLanes` on. They are symmetric to the bit,
+// and rounding can take one below 0. `at_line(byte)` is called for every 64 bytes of a row, to spread out prefetches.
+template <int Halves, class AtLine>
+MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip,
+                                 Floats (&distance)[kStrip][Halves], AtLine at_line) {
+  constexpr int64_t kLineSteps = kSpan * sizeof(Part) / 4;
+  const int64_t steps = panel.steps;
+  const int32_t *block = panel.words.data() + first * steps, *rows = strip.words(0), *bias = panel.bias.data() + first;
+  Ints dot[kStrip][Halves];
+  int64_t step = 0;
+  const auto add_line = [&]() __attribute__((always_inline)) {
+    at_line(step * 4 / sizeof(Part));
+    const int64_t stop = std::min(steps, step + kLineSteps);
+    do {
+      Ints lanes[Halves];
+      MEDOID_UNROLL for (int half = 0; half < Halves; half++) lanes[half] = load(block + step * kBlock + half * kLanes);
+      MEDOID_EACH_DOT dot[i][half] = multiply_add(dot[i][half], splat(rows[i * steps + step]), lanes[half]);
+    } while (++step < stop);
+  };
   MEDOID_EACH_DOT dot[i][half] = load(bias + half * kLanes);
-  do {
-    const Ints lanes[2] = {load(block + step * kBlock), load(block + step * kBlock + kLanes)};
-    MEDOID_EACH_DOT dot[i][half] = multiply_add(dot[i][half], splat(rows[i * steps + step]), lanes[half]);
-  } while (++step < stop);
 #if defined(MEDOID_AVX2)
+  add_line();
   MEDOID_EACH_DOT dot[i][half] = join_halves(dot[i][half]);
-#endif
-}
-
-// dot[i][half]: integer dot products of strip row i with the panel rows from `first + half * kLanes` on.
-MEDOID_INLINE void dot_tile(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip, Ints (&dot)[kStrip][2]) {
-  dot_span(panel, first, strip, 0, dot);
-#if defined(MEDOID_AVX2)
-  for (int64_t step = kSpanSteps; step < panel.steps; step += kSpanSteps) {
-    volatile Ints before[kStrip][2];  // the registers do not hold both
-    MEDOID_EACH_DOT before[i][half] = dot[i][half];
-    dot_span(panel, first, strip, step, dot);
-    MEDOID_EACH_DOT dot[i][half] += before[i][half];
+  while (step < steps) {
+    volatile Ints before[kStrip][Halves];  // the registers do not hold both
+    bias += kPanel;
+    MEDOID_EACH_DOT before[i][half] = dot[i][half], dot[i][half] = load(bias + half * kLanes);
+    add_line();
+    MEDOID_EACH_DOT dot[i][half] = join_halves(dot[i][half]) + before[i][half];
+  }
+#else
+  if (kPairedRows && strip.paired) {
+    MEDOID_EACH_DOT if (i < kPairedRows) dot[i][half] = load(panel.paired_bias + first + half * kLanes) + strip.bias[i];
+    do {
+      if (step % kLineSteps == 0) at_line(step * 4);
+      Ints even[Halves], odd[Halves];
+      MEDOID_UNROLL for (int half = 0; half < Halves; half++)
+        even[half] = load(block + step * kBlock + half * kLanes), odd[half] = load(block + (step + 1) * kBlock + half * kLanes);
+      MEDOID_EACH_DOT {
+        const Ints one = splat(rows[i * steps + step]), other = splat(rows[i * steps + step + 1]);
+        dot[i][half] = i < kPairedRows ? multiply_add_pair(dot[i][half], one, other, even[half], odd[half])
+                                       : multiply_add(multiply_add(dot[i][half], one, even[half]), other, odd[half]);
+      }
+    } while ((step += 2) < steps);
+  } else {
+    do add_line();
+    while (step < steps);
   }
 #endif
-}
-
-// The same layout, as squared distances. They are symmetric to the bit, and rounding can take one below 0.
-MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const Strip<int8_t>& strip,
-                                 Floats (&distance)[kStrip][2]) {
-  Ints dot[kStrip][2];
-  dot_tile(panel, first, strip, dot);
-  MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+  MEDOID_UNROLL for (int half = 0; half < Halves; half++) {
     const Floats scale = load(panel.scale + first + half * kLanes), norm = load(panel.norm + first + half * kLanes);
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
       distance[i][half] = (norm + strip.norm[i]) - __builtin_convertvector(dot[i][half], Floats) * (scale * strip.twice_scale[i]);
@@ -187,18 +220,17 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
 }
 
 // Floats are subtracted before they are squared, so near neighbours far from the origin lose nothing.
+template <int Halves, class AtLine>
 MEDOID_INLINE void distance_tile(const Panel<float>& panel, int first, const Strip<float>& strip,
-                                 Floats (&distance)[kStrip][2]) {
+                                 Floats (&distance)[kStrip][Halves], AtLine at_line) {
   const int64_t steps = panel.steps;
-  const float *block = reinterpret_cast<const float*>(panel.words + first * steps), *rows = strip.parts.data();
-  MEDOID_UNROLL for (int i = 0; i < kStrip; i++) distance[i][0] = distance[i][1] = Floats{};
+  const float *block = reinterpret_cast<const float*>(panel.words.data() + first * steps), *rows = strip.parts.data();
+  MEDOID_EACH_DOT distance[i][half] = Floats{};
   for (int64_t step = 0; step < steps; step++) {
-    MEDOID_UNROLL for (int half = 0; half < 2; half++) {
-      const Floats values = load(block + step * kBlock + half * kLanes);
-      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-        const Floats difference = values - rows[i * steps + step];
-        distance[i][half] += difference * difference;
-      }
+    if (step % 16 == 0) at_line(4 * step);
+    MEDOID_EACH_DOT {
+      const Floats difference = load(block + step * kBlock + half * kLanes) - rows[i * steps + step];
+      distance[i][half] += difference * difference;
     }
   }
 }
