@@ -70,6 +70,7 @@ def _next_stage(
 ) -> Stage | None:
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
+    others = round.picks * (round.finalists - 1)
     sample = (
         estimates.sample_size(round.picks) + len(job.rows) + parameter.SAMPLE * _tries_default(job, round)
     )
@@ -81,7 +82,7 @@ def _next_stage(
     def cost(rows: int) -> tuple[int, float]:
         passes = round.finalists + 2 * _scores_prefixes(job, round)
         seconds = passes * cover_seconds(int(rows * share_counted), centres, dim)
-        return _memory(job, rows, centres * round.finalists), seconds + rows * 3e-8 + 0.001
+        return _memory(job, rows, centres, others), seconds + rows * 3e-8 + 0.001
 
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])
@@ -100,7 +101,7 @@ def _next_stage(
         index=0,
         pulls=pulls,
         params=params,
-        memory=_memory(job, sample, centres * round.finalists) + FAN_IN * 16 * centres * lists_summed,
+        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * lists_summed,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
@@ -138,8 +139,9 @@ def assign(job: Job, inputs: Inputs) -> Output:
     return Output(pa.table(columns))
 
 
-def _memory(job: Job, rows: int, centres: int) -> int:
-    return 2 * share_bytes(job, rows + centres) + cover_bytes(rows, centres, job.schema.dim)
+def _memory(job: Job, rows: int, centres: int, others: int = 0) -> int:
+    """One finalist is scored at a time, and the `others`' picks are only held."""
+    return share_bytes(job, 2 * (rows + centres) + others) + cover_bytes(rows, centres, job.schema.dim)
 
 
 def _subsets(pulled: Sequence[Sequence[pa.Table]]) -> tuple[pa.Table, Parts]:

@@ -57,7 +57,7 @@ def has_neighbour(points: np.ndarray, others: np.ndarray, cosine: float, threads
 
 def cover_bytes(points: int, picks: int, dim: int) -> int:
     axes = dim * (24 * _AXES_SAMPLE + 48 * dim) * _pays_for_axes(points, picks, dim)
-    return points * (2 * dim + 320) + picks * (8 * dim + 320) + axes
+    return points * (2 * dim + 320) + picks * (4 * dim + 480) + axes
 
 
 def cover_seconds(points: int, picks: int, dim: int) -> float:
