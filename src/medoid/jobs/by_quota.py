@@ -21,6 +21,7 @@ from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
 from medoid.jobs.select.common import (
     Scan,
+    costs_of,
     flat_sizes,
     frame_of,
     given_pulls,
@@ -37,7 +38,6 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
 from medoid.tree import few, root, target, wire
 from medoid.tree.coreset import Candidates
-from medoid.tree.costs import Costs
 from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
 from medoid.tree.problem import Problem
@@ -70,7 +70,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
 def next_stage(job: Job, reports: Reports) -> Stage:
     if stage := census.next_stage(job, reports):
         return stage
-    found, costs = census.taken(reports), Costs(job.schema.dim, job.attachments.get("given", 0))
+    found, costs = census.taken(reports), costs_of(job)
     frame = ("frame",) if found.sampled else ()
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
