@@ -81,10 +81,38 @@ the live collection, which would then lose a newer row. So a label only corrects
 
 For the importers, comparing the parts that have landed would tell a mended file by its content. But a rival that has sent nothing yet would pass, and go on to write.
 
-## Left
+## A missing file proves nothing either
 
-- A released backup can be restored from a node that was away during a purge, with the purged rows.
-- A purge that 0.2.0 began is not carried on by a restore: its list has no record, and no backup says whether it came before the delete.
+A third reading, by a model that had written none of the roll, took each file that a restore reads out of reach in turn. Nearly every fallback led towards the purged rows.
+
+| Order | What happened | Now |
+|---|---|---|
+| A purge's list is on the roll, and on no running node | It was taken to have ended, and the rows came back without a word | Refused. A roll without the list is written before the list is removed, so it is out of reach |
+| A node was away during a purge, and a file of the last mend is out of reach | The restore fell back to the backup's old files, on that node | It goes back by one mend, and only for a purge that it carries on |
+| The latest roll is out of reach, and a returning node has one from before the backup | A finished purge was made again, and took the rows written since | A roll that is older than the backup is ignored |
+| A purge waits for files of no known owner, and one of those backups is restored | The purge had deleted its list, so the rows came back | The list stays for as long as the purge waits for any backup |
+| A released backup is restored from a node that was away | The rows came back | Refused, by a mark on the roll |
+| A hold is out of reach | Every file was kept, and purges exited 3 from then on | Refused until the nodes are started. `--skip-lost` does as before |
+| A purge of 0.2.0's is on the roll | The restore passed over it without a word | Refused. `--skip-lost` names the collection |
+
+| For the released backup | |
+|---|---|
+| Refuse every released backup | The least code. But after `catalog release`, a cluster that never purged could lose all its rows to that rule |
+| Keep the list while a node is away | The IDs would stay on the nodes that answer, after exit 0 |
+| Name the unfinished purges on the roll | A restore forgets those that have no list, so a second loss would bring the rows back |
+| One mark for the cluster | Any team's purge would cost the others their released backups |
+| A mark for each collection | It must outlast a drop, so the marks would grow without bound |
+| **A mark for the first three digits of a uid** | Chosen: at most 4,096. A collision costs only a backup for which nothing was promised |
+
+## What a restore does not know
+
+- **Which backups have the delete of a purge by 0.2.0.** Its backups hold no purges. Making the delete again would take rows that were written since, and going on without it could
+  leave live rows with no tombstone. Only the user knows which IDs are still to go.
+- **Anything, if the catalog is lost before the first roll.** To 0.2.0 a hold and a list are blobs like any result. The list does not name its collection, or say whether the purge was
+  accepted. The hold does not name its backup, or say whether it was released. Holds could be found by reading every blob, and their mends named by their content: a second scheme, for
+  one upgrade. Without it a purge must ruin the other backups or wait for them, and it waits.
+- **A roll of which every copy is out of reach,** while an earlier one, no older than the backup, is within reach. That takes more lost machines than any file survives.
+- **A node that has not joined the new catalog.** Restoring the list of members would leave dead ones in every cluster that was restored under other names.
 
 ## The tests that had been changed
 

@@ -7,6 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from medoid.api.operations import RestoreOptions
+from medoid.catalog.data import BLOBS
+from medoid.catalog.purges import mark_of
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
 from medoid.errors import Conflict, NotFound
@@ -212,3 +214,124 @@ def test_a_purge_ends_after_a_restore_of_a_released_backup(cluster, steward, tmp
     assert (state()["state"], len(state()["backups"]), crowd.left_of(crowd.names[:1])) == ("done", 2, set())
     crowd.restore(kept)
     assert crowd.ids() == set(crowd.names[1:])
+
+
+def stop_without(cluster, chosen):
+    """Takes every copy of the chosen files out of reach, and returns what brings them back."""
+    cluster.down()
+    hidden = {path: path.read_bytes() for path in copies(cluster) if chosen(path)}
+    assert hidden
+    for path in hidden:
+        path.unlink()
+
+    def bring_back():
+        cluster.down()
+        for path, content in hidden.items():
+            path.write_bytes(content)
+
+    return bring_back
+
+
+def file_under(cluster, prefix):
+    async def read():
+        async with cluster.etcd() as store:
+            return (await BLOBS.scan(store, prefix))[-1].record.name
+
+    return asyncio.run(read())
+
+
+def restoring(cluster, file, **options):
+    lose_catalog(cluster)
+    return cluster.transport().request("POST", "/v1/catalog/restore", query=options, body=file.read_bytes())
+
+
+def test_a_released_backup_brings_no_purged_row_back_from_a_node_that_was_away(cluster, steward, tmp_path):
+    crowd, other, released, kept = Crowd(cluster), Crowd(cluster), tmp_path / "a.json", tmp_path / "b.json"
+    while mark_of(other.points.info.uid) == mark_of(crowd.points.info.uid):
+        other.points.drop()
+        other = Crowd(cluster)
+    back_up(cluster, released)
+    cluster.run("catalog", "release")
+    cluster.kill("node-0")
+    state = crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    assert state()["waits_for_nodes"] == ["node-0"]
+    later = back_up(cluster, kept)
+
+    for _ in range(2):  # the second time, only a restored catalog has known of the purge
+        with pytest.raises(Conflict, match=f"released, and may have rows of {crowd.name} that"):
+            restoring(cluster, released)
+        cluster.run("catalog", "restore", kept)
+        steward.take_over()
+        cluster.transport().call("DELETE", "/v1/catalog/backups", query={"through": later})
+        steward.do("purge")
+    assert crowd.left_of(crowd.names[:1]), "the node has yet to delete them"
+    restoring(cluster, released, skip_lost=True)
+    assert [each.name for each in cluster.client().collections()] == [other.name]
+
+
+def test_a_mend_that_lacks_a_file_does_not_give_way_to_the_purged_rows(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    before = {path.name for path in copies(cluster)}
+    cluster.kill("node-0")
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    bring_back = stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
+    with pytest.raises(Conflict, match="start every node"):
+        restoring(cluster, file)
+    bring_back()
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+@pytest.mark.parametrize(("prefix", "cause"), [("purges/", "cannot go on"), ("holds/", "which files are")])
+def test_a_restore_waits_for_a_list_or_a_hold_that_is_out_of_reach(cluster, steward, tmp_path, prefix, cause):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    back_up(cluster, tmp_path / "later.json")
+    state, name = crowd.purge(crowd.names[:1]), file_under(cluster, prefix)
+    bring_back = stop_without(cluster, lambda path: path.name.startswith(name))
+    with pytest.raises(Conflict, match=cause):
+        restoring(cluster, file)
+    bring_back()
+    crowd.restore(file)
+    steward.take_over()
+    steward.until()
+    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
+
+
+def test_a_roll_from_before_the_backup_does_not_purge_rows_that_were_written_again(
+    cluster, steward, tmp_path
+):
+    crowd, file, folder = Crowd(cluster), tmp_path / "backup.json", cluster.data_dir("node-0") / "files"
+    crowd.purge(crowd.names[:1])
+    shutil.copytree(folder, tmp_path / "away")
+    steward.until()
+    crowd.write(crowd.names[:1])
+    back_up(cluster, file)
+    stop_without(cluster, lambda path: "-roll-" in path.name)
+    shutil.copytree(tmp_path / "away", folder, dirs_exist_ok=True)
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names)
+
+
+def test_a_backup_that_a_purge_waits_for_restores_without_the_rows(cluster, steward, tmp_path):
+    crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
+    back_up(cluster, older)
+    crowd.write(crowd.names[:2])
+    held = back_up(cluster, newer)
+    stop_without(cluster, lambda path: "-roll-" in path.name)  # as release 0.2.0 leaves the nodes
+    lose_catalog(cluster)
+    assert f"Ask again for any of: {crowd.name}" in cluster.run("catalog", "restore", newer).stdout
+    steward.take_over()
+    state = crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    assert state()["waits_for_backups"] == [held]
+
+    crowd.restore(older)
+    assert crowd.ids() == set(crowd.names[1:])
+    steward.take_over()
+    cluster.run("catalog", "release")
+    steward.until()
+    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())

@@ -2,8 +2,12 @@
 
 import json
 
+import pytest
+
+from medoid.errors import Conflict, NotFound
 from tests.data.helpers import copies
 from tests.data.stepping import Stepper
+from tests.data.test_purge_restores import restoring
 from tests.golden import folder, kept, purged
 from tests.golden.test_stored_data import holds, reopen, rows
 from tests.operations.test_backups import back_up, lose_catalog
@@ -72,3 +76,17 @@ def test_a_purge_ends_after_a_restore_beside_a_backup_of_format_2(start_cluster,
             "POST", "/v1/collections/cited/deletes", message={"ids": [number], "purge": True}
         )
         steward.until()
+
+
+def test_a_restore_does_not_end_a_purge_of_format_2_without_a_word(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), kept.FOLDER)
+    steward, file = Stepper(cluster), kept.FOLDER / "backup.json"
+    steward.take_over()
+    steward.do("purge")
+    (key,) = (each["key"] for each in folder.read_catalog(kept.FOLDER) if "/medoid/purges/" in each["key"])
+    with pytest.raises(Conflict, match="a purge of cited was unfinished and cannot go on"):
+        restoring(cluster, file)
+    assert "Ask again for any of: cited" in cluster.run("catalog", "restore", file, "--skip-lost").stdout
+    assert rows(cluster, "cited").keys() == set(range(kept.ROWS))
+    with pytest.raises(NotFound, match="ask for it again"):
+        cluster.transport().call("GET", f"/v1/collections/cited/purges/{key.rpartition('/')[2]}")

@@ -142,7 +142,7 @@ class RestoreOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     with_tokens: bool = False
     """Bring back the tokens too, and so any that were revoked after the backup."""
     skip_lost: bool = False
-    """Leave out collections whose files are gone, instead of refusing."""
+    """Go on without the collections, purges and other backups whose files are gone, instead of refusing."""
     request_id: RequestId | None = None
 
 
@@ -151,3 +151,5 @@ class Restored(msgspec.Struct, kw_only=True):
     """When the backup was made, in Unix time."""
     collections: list[str]
     lost: list[str]
+    purge_again: list[str] = []
+    """Any purge of these collections that was unfinished has ended, and may have left rows."""

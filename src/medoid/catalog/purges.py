@@ -42,6 +42,12 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
 PURGES = Table("purges/", Purge)  # uid/purge, while it is unfinished
 FINISHED_PURGES = Table("finished-purges/", Purge)  # uid/purge; leased for the request window
 UNHELD = Table("unheld/", bool)  # backup/uid: a purge by release 0.2.0 gave up that part of the backup
+ERASED_BY = Table("erased-by/", int)  # mark_of(uid): the clock by which purges without a list had erased
+
+
+def mark_of(uid: str) -> str:
+    """A mark outlasts its collection. So that there are few, one stands for several."""
+    return uid[:3]
 
 
 def ids_name(key: str) -> str:

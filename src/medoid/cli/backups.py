@@ -75,7 +75,7 @@ def list_backups(as_json: bool) -> None:
 @catalog.command()
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
-@click.option("--skip-lost", is_flag=True, help="Leave out collections whose files are not all there.")
+@click.option("--skip-lost", is_flag=True, help="Go on without what has lost files, instead of refusing.")
 def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     """Fill a new, empty catalog from FILE. Whatever was written after the backup is left out."""
     query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
@@ -84,6 +84,10 @@ def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
     if done.lost:
         click.echo(f"Left out: {', '.join(done.lost)}")
+    if done.purge_again:
+        click.echo(
+            f"Purges that were unfinished do not go on. Ask again for any of: {', '.join(done.purge_again)}"
+        )
     if not with_tokens:
         click.echo("Teams need new tokens: medoid token create")
 

@@ -9,12 +9,12 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from medoid.catalog import records
-from medoid.catalog.clock import Time
+from medoid.catalog.backups import Backup
 from medoid.catalog.data import File
-from medoid.catalog.holds import HOLDS, decode_hold
+from medoid.catalog.holds import HOLDS, begun_at, decode_hold
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
-from medoid.catalog.purges import RECORD_KEY, Purge, ids_name
+from medoid.catalog.purges import RECORD_KEY, Purge, ids_name, mark_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.roll import ROLL_KIND, Roll
 from medoid.coordinator.data.whereabouts import Whereabouts, identify
@@ -48,39 +48,70 @@ class Leftovers:
         """By backup."""
         self.purges: dict[str, FoundPurge] = {}
         """The unfinished ones, by key."""
-        self.has_all_holds = False
+        self.erased_by: dict[str, int] = {}
+        self._missed_roll = False
+        self.has_roll = False
+        """One that is no older than the backup. Without it, nothing is known of other backups or purges."""
+        self.lost_holds: list[str] = []
+        """The backups whose holds are out of reach."""
+        self.lost_purges: list[str] = []
+        """The collections, by uid, of the unfinished purges that cannot be carried on."""
 
-    async def find(self, backed_up: Time) -> None:
+    @property
+    def has_all_holds(self) -> bool:
+        return self.has_roll and not (self._missed_roll or self.lost_holds)
+
+    async def find(self, backup: Backup) -> None:
         """What is on the catalog's latest roll."""
-        names, rolls = self._by_kind.get(ROLL_KIND, []), []
-        for name in names:
-            with contextlib.suppress(Unavailable):  # no repair has looked after an old one
+        rolls = []
+        for name in self._by_kind.get(ROLL_KIND, []):
+            try:
                 rolls.append(records.decode((await self._read(name))[1], Roll))
-        if not (own := [each for each in rolls if each.catalog == backed_up.catalog]):
+            except Unavailable:  # no repair has looked after an old one
+                self._missed_roll = True
+        # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
+        least = backup.time.now, begun_at(backup.id)
+        if not (own := [each for each in rolls if each.catalog == backup.time.catalog and each.at >= least]):
             return
         roll = max(own, key=lambda each: each.at)
-        for key, file in roll.blobs.items():
-            file = self._places.moved(file)
-            if key.startswith(HOLDS):
-                with contextlib.suppress(Unavailable):
-                    backup = key.removeprefix(HOLDS)
-                    self.holds[backup] = await self._hold(backup, file)
-            elif file.holders:  # or else the purge has ended since
-                ids = decode_table(await self._data.replicas.read(file))
-                if record := (ids.schema.metadata or {}).get(RECORD_KEY):  # release 0.2.0 left none
-                    purge = FoundPurge(records.decode(record, Purge), file, ids)
-                    self.purges[key.removeprefix(ids_name(""))] = purge
-        named = sum(key.startswith(HOLDS) for key in roll.blobs)
-        self.has_all_holds = roll.at[0] >= backed_up.now and (len(rolls), len(self.holds)) == (
-            len(names),
-            named,
-        )
+        self.has_roll, self.erased_by = True, roll.erased_by
+
+        def under(prefix: str) -> list[tuple[str, File]]:
+            keys = (key for key in roll.blobs if key.startswith(prefix))
+            return [(key.removeprefix(prefix), self._places.moved(roll.blobs[key])) for key in keys]
+
+        for key, file in under(ids_name("")):
+            await self._find_purge(key, file)
+        for name, file in under(HOLDS):
+            try:
+                self.holds[name] = await self._hold(name, file)
+            except Unavailable:
+                self.lost_holds.append(name)
+
+    async def _find_purge(self, key: str, file: File) -> None:
+        with contextlib.suppress(Unavailable):
+            ids = decode_table(await self._data.replicas.read(file))
+            # Release 0.2.0 left no record, and its backups do not say whether they have a purge's delete.
+            if record := (ids.schema.metadata or {}).get(RECORD_KEY):
+                self.purges[key] = FoundPurge(records.decode(record, Purge), file, ids)
+        if key not in self.purges:
+            self.lost_purges.append(key.partition("/")[0])
+
+    def is_unmended(self, backup: Backup, uid: str) -> bool:
+        """Whether a purge may have passed it over, since it had been released."""
+        is_held = backup.id in self.holds or backup.id in self.lost_holds
+        return not is_held and int(backup.time.now) <= self.erased_by.get(mark_of(uid), -1)
 
     async def mends(self, backup: str, uid: str) -> list[tuple[Mend, File | None]]:
-        """The latest first, and last of all none. One may never have been committed, and lack its files."""
+        """Those that may be the last to have been committed, the latest first. Number 0 stands for none.
+
+        The one before the latest has rows that were purged, so it will do only for a purge that goes on.
+        """
         read = [await self._read(name) for name in self._by_kind.get(mend_kind(backup, uid), ())]
         found = [(records.decode(content, Mend), file) for file, content in read]
-        return [*sorted(found, key=lambda each: -each[0].number), (Mend(backup=backup, uid=uid), None)]
+        mends = [*sorted(found, key=lambda each: -each[0].number), (Mend(backup=backup, uid=uid), None)]
+        goes_on = any(each.record.uid == uid for each in self.purges.values())
+        return [each for each in mends if each[0].number >= mends[0][0].number - goes_on]
 
     async def _hold(self, backup: str, file: File) -> FoundHold:
         hold = decode_hold(await self._data.replicas.read(file))
@@ -90,7 +121,7 @@ class Leftovers:
             found.mends.append(next((m for m in mends if m[0].held(named) <= self._places.keys()), mends[0]))
             found.needed.update(needed := found.mends[-1][0].held(named))
             for name in needed if uid and uid not in found.epochs else ():  # release 0.2.0 wrote no label
-                if "-layout-" in name:
+                if "-layout-" in name and name in self._places:
                     layout = records.decode((await self._read(name))[1], Layout)
                     found.epochs[uid] = max(each.changed for each in layout.partitions)
         return found

@@ -2,6 +2,8 @@
 
 import asyncio
 import secrets
+from collections.abc import Iterator
+from itertools import starmap
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -18,7 +20,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
 from medoid.catalog.layout import Manifest, manifest_name
 from medoid.catalog.mends import Mend, mend_name
-from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
+from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.backups import names_of
 from medoid.coordinator.data.plane import Data
@@ -58,14 +60,12 @@ class _Restore:
 
     async def run(self, options: RestoreOptions) -> Restored:
         backup, clock = self._backup, self._data.clock
+        await self._left.find(backup)
         found = {saved.collection.name: await self._locate(saved) for saved in backup.collections}
         whole, lost = list(filter(None, found.values())), [name for name in found if not found[name]]
-        if lost and not options.skip_lost:
-            raise Conflict(
-                f"no running node has all the files of {some_of(lost)}: start every node and try "
-                "again, or leave such collections out with --skip-lost"
-            )
-        await self._left.find(backup.time)
+        again = [each.saved.collection.name for each in whole if each.mend.uid in self._left.lost_purges]
+        if not options.skip_lost and (causes := "; ".join(self._obstacles(lost, again))):
+            raise Conflict(causes)
         request = options.request_id or secrets.token_hex(8)
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
@@ -77,6 +77,7 @@ class _Restore:
                 await self._write(each.saved, guard, now - int(backup.time.now))
             await self._hold(whole, guard)
             await self._resume_purges(whole, guard)
+            await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info)
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
@@ -93,13 +94,40 @@ class _Restore:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
         await self._data.publish_roll()
-        return Restored(
-            created=backup.created, collections=[name for name in found if found[name]], lost=lost
-        )
+        restored = [name for name in found if found[name]]
+        again = again if self._left.has_roll else restored
+        return Restored(created=backup.created, collections=restored, lost=lost, purge_again=again)
+
+    def _obstacles(self, lost: list[str], purged: list[str]) -> Iterator[str]:
+        """What the user must agree to lose."""
+        uids = {saved.collection.name: saved.collection.uid for saved in self._backup.collections}
+        if unmended := [name for name in lost if self._left.is_unmended(self._backup, uids[name])]:
+            yield (
+                f"this backup was released, and may have rows of {some_of(unmended)} that have been purged "
+                "since: restore a later one, or leave such collections out with --skip-lost"
+            )
+        if missing := sorted(set(lost) - set(unmended)):
+            yield (
+                f"no running node has all the files of {some_of(missing)}: start every node and try "
+                "again, or leave such collections out with --skip-lost"
+            )
+        if purged:
+            yield (
+                f"a purge of {some_of(purged)} was unfinished and cannot go on, since release 0.2.0 began it "
+                "or no running node has its list: start every node and try again, or restore with "
+                "--skip-lost and then ask for that purge again"
+            )
+        if holds := self._left.lost_holds:
+            yield (
+                f"no running node says which files are those of the backups {some_of(holds)}: start every "
+                "node and try again. With --skip-lost all files are kept, and purges wait for their release"
+            )
 
     async def _locate(self, saved: Saved) -> _Whole | None:
         """With its latest mend that is whole."""
         places = self._places
+        if self._left.is_unmended(self._backup, saved.collection.uid):
+            return None
         for mend, source in await self._left.mends(self._backup.id, saved.collection.uid):
             now = backups.mended(saved, mend)
             now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))

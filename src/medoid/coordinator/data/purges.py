@@ -91,4 +91,4 @@ class Purges:
         unfinished, finished = (await self._etcd.txn((), [PURGES.read(key), FINISHED_PURGES.read(key)])).reads
         if stored := PURGES.one(unfinished or finished):
             return stored.record.info
-        raise NotFound(f"there is no purge {purge[:64]!r}")
+        raise NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")

@@ -14,7 +14,7 @@ from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import ids_name
+from medoid.catalog.purges import ERASED_BY, ids_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.upgrade import not_upgraded
@@ -32,23 +32,26 @@ class Roll(msgspec.Struct, frozen=True):
     at: tuple[float, int]
     """The cluster's clock, which a restore puts forward, and the catalog's revision."""
     blobs: dict[str, File]
+    erased_by: dict[str, int] = {}
+    """A released backup from before its collection's mark has not been mended."""
 
 
 async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
     """Afterwards the nodes have a roll that is no older than this call."""
     while True:
         reads = [TIME.read(""), *map(BLOBS.read_under, (_ROLL, HOLDS, ids_name("")))]
-        found = await context.etcd.txn((), reads)
+        found = await context.etcd.txn((), [*reads, ERASED_BY.read_under("")])
+        marks = {each.key: each.record for each in map(ERASED_BY.decode, found.reads[4])}
         time, old = TIME.one(found.reads[0]), BLOBS.one(found.reads[1])
         entries = map(BLOBS.decode, found.reads[2] + found.reads[3])
         named = {each.key: replace(each.record, holders=()) for each in entries}
         # An earlier release would make backups that are not on the roll, and a restore would not spare them.
         if time is None or (old is None and (not named or await not_upgraded(context))):
             return
-        key = _ROLL + digest_of(time.record.catalog, named)
+        key = _ROLL + digest_of(time.record.catalog, named, marks)
         if old and old.key == key:
             return
-        roll = Roll(time.record.catalog, (time.record.now, found.revision), named)
+        roll = Roll(time.record.catalog, (time.record.now, found.revision), named, marks)
         await clock.refresh()
         async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ROLL)

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from medoid.api.purges import MOST_NAMED
 from medoid.catalog.data import BLOBS
-from medoid.catalog.etcd import Op
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, Purge, ids_name
+from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, Purge, ids_name, mark_of
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.held import Held
@@ -51,19 +51,22 @@ class Remnants:
             return
         ids = await BLOBS.get(self._etcd, ids_name(key))
         ids_file = ids.record.name if ids else purge.ids_file
-        unsearched = uncleared(purge, holds)
+        unsearched = uncleared(purge, holds) + [each for each in holds if each.uid == UNKNOWN]
         doubtful = {(each.backup, each.uid) for each in unsearched}
-        known = [each for each in holds if each.uid != UNKNOWN and (each.backup, each.uid) not in doubtful]
+        known = [each for each in holds if (each.backup, each.uid) not in doubtful]
         innocent = {item.file.name for item in listing.files}.union(*(each.files for each in known))
         suspects, away = self._suspects(stored, listing, innocent - {ids_file})
-        keeping = [
-            each for each in holds if (each.uid == UNKNOWN or each in unsearched) and each.files & suspects
-        ]
+        keeping = [each for each in unsearched if each.files & suspects]
         left = suspects.difference(*(each.files for each in keeping))
-        ops = []
-        # The list stays for as long as a backup may have to be searched with it.
-        if ids and left <= {ids_file} and not any(away or each in keeping for each in unsearched):
-            purge, ops = replace(purge, ids_file=ids_file), [BLOBS.delete(ids.key)]
+        when, ops = [], []
+        # The list stays for as long as a backup that is kept may have the rows: its restore would need it.
+        if ids and left <= {ids_file} and not (keeping or (away and unsearched)):
+            mark = await ERASED_BY.get(self._etcd, name := mark_of(purge.uid))
+            purge, when = (
+                replace(purge, ids_file=ids_file),
+                [ERASED_BY.unchanged(mark) if mark else ERASED_BY.absent(name)],
+            )
+            ops = [BLOBS.delete(ids.key), ERASED_BY.put(name, max(purge.at, mark.record if mark else 0))]
         elif ids:
             left.discard(ids_file)
         info = replace(
@@ -72,7 +75,7 @@ class Remnants:
             waits_for_backups=sorted({each.backup for each in keeping})[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],
         )
-        await self._record(stored, replace(purge, info=info), ops)
+        await self._record(stored, replace(purge, info=info), when, ops)
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
 
@@ -105,7 +108,7 @@ class Remnants:
                     self._survey.nodes[node].url, REMOVE, Remove([name], ANY_STAMP)
                 )
 
-    async def _record(self, stored: Stored[Purge], purge: Purge, ops: list[Op]) -> None:
+    async def _record(self, stored: Stored[Purge], purge: Purge, when: list[Compare], ops: list[Op]) -> None:
         key = stored.key
         if purge.info.state == "done":
             lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._context.config.request_ttl)})
@@ -118,4 +121,4 @@ class Remnants:
         elif purge != stored.record:
             ops = [*ops, PURGES.put(key, purge)]
         if ops:
-            await self._etcd.txn([PURGES.unchanged(stored)], ops)
+            await self._etcd.txn([PURGES.unchanged(stored), *when], ops)
