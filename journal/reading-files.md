@@ -115,6 +115,10 @@ The shorter lists, of what one writer leaves, were tried against general rules o
 | `rank1`, `gpu0` and the like | Any number is a shard's | `b16_0.npy` and `b32_0.npy` would be joined |
 | `img_emb`, `text_emb` | Any folder of arrays pairs with a `metadata` beside it | It changes the IDs of inputs that are read today |
 
+**Copies are known by their rows.** Of about 100 more inputs, five were read twice over without a word: `a (1).parquet`, `a copy.parquet`, a link named `latest` to a file or
+to a folder, and `all.parquet` beside its shards. A list of such names would never end, and equal bytes miss the last. So files without IDs that begin with the same eight distinct vectors
+are refused, in every format. With IDs a copy only replaces its rows. Other vectors for the same points under a name that no list has, such as `a_old.parquet`, are still read as more points, with at most a note.
+
 **Length ranks columns.** Lists of floats always beat text, so a pair of coordinates beat a printed embedding. Up to four numbers now lose to any
 longer vector. A wrong guess: counting every longer column as a rival refused a vector beside word counts or one-hot labels, so counts have no length.
 Sparse vectors are known by content: distinct counts, beside a list with as many entries in every row.

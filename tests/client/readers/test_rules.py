@@ -190,6 +190,9 @@ def test_rows_that_are_cut_short_are_not_taken_for_settings():
 
 SETS = [
     ("epoch1", "epoch2"),
+    ("epoch=1", "epoch=2"),
+    ("embTrain", "embTest"),
+    ("trainset", "testset"),
     ("emb", "emb_v2"),
     ("layer_6/a", "layer_12/a"),
     ("train/a", "validation/a"),
@@ -223,6 +226,25 @@ def test_shards_that_were_saved_twice_are_refused(ending, stems):
         save(f"d/data-{stem}.{ending}", emb=ROWS)
     with pytest.raises(BadRequest, match=f"{stems[-1]}"):
         read()
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("way", ["copy", "link", "joined"])
+def test_rows_that_a_folder_has_twice_are_refused(ending, way):
+    save(f"d/0/a.{ending}", emb=ROWS[:8])
+    if way == "link":
+        Path("d/1").symlink_to("0")
+    else:
+        save(f"d/1/a.{ending}", emb=ROWS if way == "joined" else ROWS[:8])
+    with pytest.raises(BadRequest, match=r"more than once, as 'd/0/a.*'d/1/a"):
+        read()
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+def test_shards_may_begin_with_the_same_blanks(ending):
+    for number in range(2):
+        save(f"d/{number}.{ending}", emb=[ROWS[0]] * 8 + [ROWS[number + 1]])
+    assert len(read()[VECTOR]) == 18
 
 
 @pytest.mark.parametrize("ending", TABLES)

@@ -9,13 +9,16 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 
 from medoid.client.readers.files import File, Found, reading
 from medoid.client.readers.formats import FORMATS, format_of
-from medoid.client.readers.reader import Reader
+from medoid.client.readers.reader import Reader, in_batches
 from medoid.errors import BadRequest
 from medoid.rows.columns import ID_NAMES, listed
+from medoid.rows.schema import VECTOR
 
+_TELLING = 8  # rows
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
@@ -23,8 +26,8 @@ _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
-    r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_-]?[0-9]+(?![a-z0-9])"
-    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?![a-z]))"
+    r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_=-]?[0-9]+(?![a-z0-9])"
+    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?(?![a-z]))"
 )
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
@@ -88,23 +91,26 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
     return choices[names.index(named)]
 
 
-def check_shards(readers: Sequence[Reader]) -> Iterator[str]:
+def check_shards(readers: Sequence[Reader], pool: Executor) -> Iterator[str]:
     """Refuse shards that were saved twice, and yield any doubts. Some names say how many there should be."""
-    copies, counted, unnamed = defaultdict(list), defaultdict(list), defaultdict[int, dict[str, str]](dict)
-    for reader in readers:
-        file = reader.file
+    copies, counted = defaultdict[object, list[str]](list), defaultdict(list)
+    unnamed = defaultdict[int, dict[str, str]](dict)
+    bare = [each for each in readers if each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))]
+    for reader, first_rows in zip(bare, pool.map(_first_rows, bare), strict=True):
+        copies[first_rows].append(reader.file.name)  # a copy, a link, or the shards joined in one file
+        if len(reader.file.stem) > 1:
+            unnamed[reader.rows][_series(reader.file, codes=True)] = reader.file.name
+    for file in (reader.file for reader in readers):
         copies[f"{file.folder}/{file.stem}"].append(file.name)
         if match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+)[^/]*", file.name):
             counted[match[1]].append((int(match[2]), file.name))
-        if reader.rows and len(file.stem) > 1 and not ID_NAMES & set(map(str.lower, reader.names)):
-            unnamed[reader.rows][_series(file, codes=True)] = file.name
     for start, files in counted.items():
         if len(dict(files)) > 1 or len(files) > files[0][0]:
             copies[start] = [*dict(files).values()] if len(dict(files)) > 1 else [name for _, name in files]
         elif len(files) < files[0][0]:
             yield f"{start}* are only {len(files):,} of the {files[0][0]:,} files that their names count"
     if names := next((names for names in copies.values() if len(names) > 1), None):
-        raise BadRequest(f"the same shards were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
+        raise BadRequest(f"the same rows were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
     if names := next(([*each.values()] for each in unnamed.values() if len(each) > 1), None):
         yield f"{listed(names, 4)} have equally many rows, and are read as different points, not as versions"
 
@@ -136,9 +142,17 @@ def logged_table(files: Iterable[File]) -> str | None:
     return None
 
 
+def _first_rows(reader: Reader) -> object:
+    """The same for files that begin with the same vectors, unless those repeat, as blanks do."""
+    with reading(reader.file.name):
+        first = next(in_batches(reader.tables({}, _TELLING), _TELLING), None)
+    rows = list(map(str, first[VECTOR].to_pylist())) if first else []
+    return hash((reader.vector, *rows)) if len(set(rows)) == _TELLING else reader
+
+
 def _variants(path: str) -> list[str]:
     """A folder such as split=test becomes an attribute, so its rows can be told apart."""
-    return _VARIANT.findall(re.sub(r"[^/]*=[^/]*/", "", path).lower())
+    return _VARIANT.findall(re.sub(r"[^/]*=[^/]*/|(?<=[a-z])(?=[A-Z][a-z]{3})", " ", path).lower())
 
 
 def _series(file: File, codes: bool) -> str:

@@ -113,7 +113,7 @@ class Layout:
         for folder in self._folders:
             inside = set(folder.files)
             own = folders.one_set(folder, [each for each in readers if each.file in inside], self._named)
-            self.notes += folders.check_shards(own)
+            self.notes += folders.check_shards(own, self._pool)
             chosen |= {each.file for each in own}
         return [each for each in readers if each.file in chosen]
 
