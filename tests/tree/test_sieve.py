@@ -10,6 +10,7 @@ from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
 from medoid.errors import TooLarge
 from medoid.jobs.select import mergers
+from medoid.jobs.select.intake import Intake
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine, Coverage
 from medoid.tree import sieve
@@ -41,6 +42,17 @@ def test_small_stars_are_found_with_room_for_a_seventh_of_the_rows(monkeypatch, 
     with_little_room(monkeypatch.setattr, 4000, is_routed)
     share, result = Trap(replace(RECIPE, **fields)).run(threads=2)
     assert is_in_pieces(result)
+    assert share >= 0.85
+
+
+def test_one_leafs_picks_in_one_region_are_shared_out_if_they_are_too_many(monkeypatch):
+    with_little_room(monkeypatch.setattr, 4000)
+    taken, check = [], Intake.check
+    monkeypatch.setattr(
+        Intake, "check", lambda self, picks, rows: (taken.append(picks), check(self, picks, rows))
+    )
+    share, _ = Trap(replace(RECIPE, star=4, partitions=2)).run(threads=2)
+    assert (sum(taken), max(taken) <= 1000) == (RECIPE.rows, True)
     assert share >= 0.85
 
 

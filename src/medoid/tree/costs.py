@@ -71,7 +71,7 @@ class Costs:
 
     def root_of_graph(self, picks: int, edges: int, numbers: int) -> tuple[int, float]:
         offers = picks * ((3 * self.stored + 3) * self.dim + _ROW_BYTES)
-        judges = min(numbers, judge_rows(self.dim)) * self._row_memory
+        judges = min(numbers, judge_rows(self.dim)) * self._row_memory * 4 // 3  # each is packed twice
         graph = edges * _EDGE_BYTES + min(numbers, 2 * edges) * 56
         return (
             2 * _BASE_MEMORY + offers + judges + graph + self._given_memory,

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import median_low
 
 import numpy as np
@@ -18,6 +18,8 @@ class Load:
     leaves: tuple[int, int]
     buckets: tuple[int, int]
     rows: int
+    part: tuple[int, int] = (0, 1)
+    """It takes only every so many of that input's rows, from this one on."""
 
 
 def deal(counts: np.ndarray, target: int, capacity: int) -> list[Load]:
@@ -61,6 +63,16 @@ def parted(loads: list[Load], counts: np.ndarray, fits: Callable[[Load], bool]) 
             if rows := int(counts[slice(*load.leaves), bucket].sum()):
                 parts.append(Load(load.leaves, (bucket, bucket + 1), rows))
     return parts
+
+
+def sliced(loads: list[Load], most: int) -> list[Load]:
+    """With none above `most`, as even one bucket of one leaf can be."""
+    return [
+        replace(load, rows=len(range(first, load.rows, step)), part=(first, step))
+        for load in loads
+        for step in [-(-load.rows // most)]
+        for first in range(step)
+    ]
 
 
 def dues(loads: list[Load], counts: np.ndarray, needs: np.ndarray) -> list[float]:

@@ -19,7 +19,7 @@ from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
 from medoid.tree.finalists import finalists
-from medoid.tree.packing import Load, best_first, dues, evened, parted
+from medoid.tree.packing import Load, best_first, dues, evened, parted, sliced
 from medoid.tree.tuning import TUNING
 
 _LEAST_OFFERS = 256  # for each merger, unless k is less
@@ -78,7 +78,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     margins = [leaf.margin for leaf in leaves.reports if leaf.unrouted]
 
     def intake_of(load: Load) -> Intake:
-        return Intake(load.rows, int(demand[slice(*load.buckets)].sum()) + leaves.unrouted_rows)
+        return Intake(load.rows, int(demand[slice(*load.buckets)].sum()) + leaves.unrouted_rows, load.part)
 
     def fits(load: Load) -> bool:
         return not margins and intake_of(load).fits(leaves)
@@ -86,6 +86,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
         loads = evened(loads, picks, demand)
+    loads = sliced(loads, leaves.costs.most_picks)
     offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)

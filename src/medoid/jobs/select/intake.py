@@ -21,6 +21,8 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
     picks: int
     rows: int
     """What the task must receive."""
+    part: tuple[int, int] = (0, 1)
+    """Of the picks that it pulls, as in `Load`."""
     pulls: int = 0
     """Those that come in pieces."""
     step: int = 0
@@ -29,7 +31,7 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
     """The rows that it keeps of them."""
 
     def fits(self, leaves: Leaves) -> bool:
-        return self.rows <= leaves.costs.room(self.picks)
+        return self.rows <= leaves.costs.room(self._held)
 
     def in_pieces(self, leaves: Leaves, routed: list[Pull], largest: int) -> tuple[Self, list[Pull]]:
         """Of the unrouted rows, and of pulls that take at most the `largest` number from any one leaf."""
@@ -39,14 +41,19 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
             if leaves.unrouted_rows
         ]
         largest = max(largest, leaves.most_unrouted // PIECES + 1)
-        room = leaves.costs.room(self.picks)
+        room = leaves.costs.room(self._held)
         intake = replace(self, pulls=len(pulls), step=room // (2 * sieve.BATCHES * largest) + 1, room=room)
         return intake, [replace(pull, in_pieces=True) for pull in pulls]
 
     def cost(self, leaves: Leaves, effort: float) -> tuple[int, float]:
         costs, held = leaves.costs, min(self.room or self.rows, self.rows)
-        memory, _ = costs.picking(self.picks, held, effort)
+        memory, _ = costs.picking(self._held, held, effort)
         return memory, costs.picking(self.picks, self.rows, effort)[1]
+
+    @property
+    def _held(self) -> int:
+        """A pick that is only pulled takes a third of the memory at most."""
+        return self.picks * (self.part[1] + 2) // 3
 
     def check(self, picks: int, rows: int) -> None:
         check_intake((self.picks, self.rows), picks, rows)

@@ -62,6 +62,9 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         problem, frame = problem_of(job, inputs), frame_of(job, inputs)
         at_once, in_pieces = inputs.pulled[: self.pulls], inputs.pulled[self.pulls :][: self.intake.pulls]
         candidates = wire.candidates_in(received := joined(at_once), job.schema)
+        twins, (first, step) = wire.twins_in(received), self.intake.part
+        if step > 1:
+            candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
         if in_pieces:
             placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
             demand, judges = self.intake.sifted(
@@ -74,7 +77,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
             is_judge = sample.rows["role"] == Role.JUDGE
             demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge)
-        offers = merge.offers(problem, candidates, wire.twins_in(received), demand, self.wanted)
+        offers = merge.offers(problem, candidates, twins, demand, self.wanted)
 
         table = candidates[offers.index].to_table()
         table = table.append_column("facts", wire.blobs(offers.facts, np.ones(len(table), np.int64)))
