@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [one-search.md](one-search.md) | today's tree, algorithm 3: one search at every level, judged by its worst job |
 | [ablation.md](ablation.md) | which of the tree's numbers and mechanisms earn their place |
+| [pieces.md](pieces.md) | tasks of 3 GB, and even mergers |
 | [core-sets.md](core-sets.md), [cheaper-tree.md](cheaper-tree.md) | algorithm 2: greedy at the leaves, and what made it cheaper |
 | [random-placement.md](random-placement.md), [routing-by-region.md](routing-by-region.md) | why rows are spread at random, and picks are not |
 | [large-k-greedy.md](large-k-greedy.md), [kernel-speed.md](kernel-speed.md), [settling.md](settling.md) | one machine's greedy, and the race with k-means |
