@@ -92,6 +92,7 @@ A third reading, by a model that had written none of the roll, took each file th
 | The latest roll is out of reach, and a returning node has one from before the backup | A finished purge was made again, and took the rows written since | A roll that is older than the backup is ignored |
 | A purge waits for files of no known owner, and one of those backups is restored | The purge had deleted its list, so the rows came back | The list stays for as long as the purge waits for any backup |
 | A released backup is restored from a node that was away | The rows came back | Refused, by a mark on the roll |
+| A purge that had erased goes on after a restore, and a released backup is from another history | Its mark, as first written, had the time of that erasure, and let the later backup pass | A purge that goes on takes the restore's time |
 | A hold is out of reach | Every file was kept, and purges exited 3 from then on | Refused until the nodes are started. `--skip-lost` does as before |
 | A purge of 0.2.0's is on the roll | The restore passed over it without a word | Refused. `--skip-lost` names the collection |
 

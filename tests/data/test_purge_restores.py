@@ -335,3 +335,24 @@ def test_a_backup_that_a_purge_waits_for_restores_without_the_rows(cluster, stew
     cluster.run("catalog", "release")
     steward.until()
     assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
+
+
+def test_a_purge_that_goes_on_marks_the_backups_of_every_history(cluster, steward, tmp_path):
+    crowd, (before, erased, again) = Crowd(cluster), (tmp_path / f"{number}.json" for number in range(3))
+    crowd.points.snapshot("v1")
+    back_up(cluster, before)
+    crowd.purge(crowd.names[:1])
+    steward.until("collecting")
+    back_up(cluster, erased)
+    crowd.restore(before)
+    steward.take_over()
+    back_up(cluster, again)  # later than the first erasure, and v1 may have the row again
+    cluster.run("catalog", "release")
+    steward.do("purge")
+
+    crowd.restore(erased)
+    steward.take_over()
+    cluster.kill("node-0")
+    steward.until("waiting")
+    with pytest.raises(Conflict, match="was released"):
+        restoring(cluster, again)

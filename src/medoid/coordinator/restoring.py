@@ -76,7 +76,7 @@ class _Restore:
             for each in whole:
                 await self._write(each.saved, guard, now - int(backup.time.now))
             await self._hold(whole, guard)
-            await self._resume_purges(whole, guard)
+            await self._resume_purges(whole, guard, now)
             await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info)
@@ -171,7 +171,7 @@ class _Restore:
             await self._etcd.txn([guard], [BLOBS.put(HOLDS + name, hold.file)])
         await self._etcd.in_batches((BLOBS.put(key, to) for key, to in blobs.items() if to), [guard])
 
-    async def _resume_purges(self, whole: list[_Whole], guard: Compare) -> None:
+    async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
         sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
         restored, found = {each.mend.uid for each in whole}, self._left.purges
@@ -179,7 +179,7 @@ class _Restore:
         async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
             self._writers.add(foreign.writer(file.name))
             # Revisions start again in a new etcd, and every backup is searched again.
-            record = replace(sealed.get(key, purge), erased=0, cleared=[], ids_file="")
+            record = replace(sealed.get(key, purge), at=now, erased=0, cleared=[], ids_file="")
             along = [guard, PURGES.absent(key)], [PURGES.put(key, record), BLOBS.put(ids_name(key), file)]
             if key in sealed or purge.uid not in restored:
                 await self._etcd.txn(*along)
