@@ -102,6 +102,11 @@ the same job's time varied by a third.
 | one greedy over all groups, within their quotas | the right answer, but a further route |
 | **refuse, and name the way that works** | a job for each group with the earlier picks given is that greedy, group by group |
 
+How much that script loses was measured later, with exact greedy on the tutorial's images: 500 of them as the target, 5 groups, k = 20 and 100. Against one greedy within the
+quotas, a job for each group with the earlier picks given has 0.90 to 0.93 of the gain over random if the groups are alike, and 0.84 to 0.87 if they differ. Groups that each cover the
+target by themselves have 0.05 to 0.50. So neither is an answer to give unasked, and they are all that the existing searches can do: shortlists, swaps and ranking each assume that
+any pick may replace any other. The true answer also needs a second rule for scoring, chosen by the data, which `score` and assignments would have to find again. The refusal stays.
+
 A k below the number of groups is not refused, as "at most one pick from each video" is a fair request. The seed breaks the ties, and a warning counts
 the groups that went without. Warnings are worked out when a result is read, so one function serves every interface, and stored results too.
 

@@ -125,6 +125,21 @@ def test_a_leaf_that_sends_few_of_its_rows_serves_a_topic_whose_middle_is_barred
     assert near[result.ids].max() < threshold and result.value > 0.99 * whole.value
 
 
+def test_the_nearest_rows_that_pass_are_found_behind_a_targets_near_copies():
+    random = np.random.default_rng(2)
+    target = random.normal(size=(200, 32))
+    copies, alike = (
+        np.tile(target, (n, 1)) + blur * random.normal(size=(200 * n, 32))
+        for n, blur in ((50, 0.1), (2, 0.6))
+    )
+    many = medoid.Points(
+        np.r_[target, copies, alike, random.normal(size=(20_000, 32))], partitions=2, threads=2
+    )
+    options = {"represent": "id < 200", "candidates": "@rest", "avoid": "id < 200", "avoid_threshold": 0.95}
+    result = many.select(200, merge_capacity=1000, **options)
+    assert result.rounds == 3 and result.value > 0.98 * many.select(200, **options).value
+
+
 @pytest.mark.parametrize("objective", OBJECTIVES)
 @pytest.mark.parametrize("route", [name for name in ROUTES if "groups" in name])
 def test_groups_that_check_only_around_their_picks_lose_little(route, objective, monkeypatch):
