@@ -82,3 +82,5 @@ A load above 1.7 times the median of that is taken apart: into its regions, and 
   Its sample is not read in pieces, so a search for hubs in a large target can pass 3 GB, and so can a group that goes whole.
 - Every task holds all the given points.
 - On long vectors with no clusters the frame gives one region nearly all rows, which wastes the routing.
+- Only tasks are bounded. In process all the leaves' outputs stay in memory, and stars in two domains of 1.1M x 256 passed 30 GB. With the leaves
+  made to send each row once, that job reached 0.997 in 11 CPU minutes. So a leaf should perhaps stop routing sooner.
