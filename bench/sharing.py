@@ -55,7 +55,7 @@ def main() -> None:
 
         def job(k: int) -> float:
             began = time.perf_counter()
-            collection.select(k, snapshot="v1", seed=next(seeds), timeout=120)
+            collection.select(k, snapshot="v1", seed=next(seeds), timeout=600)
             return time.perf_counter() - began
 
         def held() -> tuple[int, int]:

@@ -104,35 +104,12 @@ def test_a_silent_machines_tasks_start_elsewhere_at_once_and_may_still_win():
     assert job.step() == [] and job.driver.finished
 
 
-def test_a_box_that_is_behind_in_all_its_tasks_is_helped_but_one_late_task_is_not():
+def test_tasks_that_are_only_slower_than_the_others_run_once():
     job = Job(scans(80), nodes=make_nodes(80, per_box=8), second=9)
     attempts = job.step()
     job.now = 2
-    job.end([each for each in attempts if each.node.box != "m3" and each.task.index != 0])
-    assert job.step(0.2) == []
-    helped = []
-    while backups := job.step(0.2):
-        assert len({each.node.box for each in backups}) == len(backups), "each needs a whole idle box"
-        helped += [each.task.index for each in backups]
-        job.end(backups)
-    assert sorted(helped) == list(range(24, 32))
-
-
-def test_a_box_that_was_slow_is_helped_sooner_and_gets_no_task_that_could_run_elsewhere():
-    sums = replace(SUM, tasks=tuple(Task(index=i, pulls=(Pull("scan", (0, 160)),)) for i in range(40)))
-    job = Job(scans(160), sums, replace(scans(160), name="again"), nodes=make_nodes(160, per_box=8), second=9)
-    attempts = job.step()
-    job.now = 2
     job.end([each for each in attempts if each.node.box != "m3"])
-    job.now = 3
-    job.end(attempts)
-    attempts = job.step()
-    assert len(attempts) == 40 and "m3" not in {each.node.box for each in attempts}
-    job.end(attempts)
-    attempts = job.step()
-    job.now += 2
-    job.end([each for each in attempts if each.node.box not in ("m3", "m9")])
-    assert {each.task.index // 8 for each in job.step(0.01)} == {3}
+    assert job.step(2) == []
 
 
 def test_a_lone_task_has_a_twin_and_neither_shares_a_box_with_their_inputs():
@@ -141,7 +118,6 @@ def test_a_lone_task_has_a_twin_and_neither_shares_a_box_with_their_inputs():
     job = Job(parts, last, nodes=make_nodes(160, per_box=8))
     job.end(inputs := job.step())
     first, twin = job.step()
-    assert first.beside and twin.beside and not any(each.beside for each in inputs)
     assert twin.spare and not first.spare and first.node.box != twin.node.box
     assert not {first.node.box, twin.node.box} & {each.node.box for each in inputs}
     job.end([twin])

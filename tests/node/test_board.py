@@ -36,11 +36,17 @@ def test_no_more_tasks_start_than_there_are_cores():
 
 def test_the_team_with_the_fewest_cores_goes_first():
     rows = board({"state": RUNNING, "team": 1}, {"team": 1}, {"team": 1}, {"team": 2}, {"team": 2})
-    assert admit(rows, cores=4, memory=100) == [3, 1, 4]
+    assert admit(rows, cores=4, memory=100) == [3, 1, 4, 2]
 
 
 def test_a_quick_task_does_not_wait_for_long_ones():
-    assert admit(board({"state": RUNNING, "threads": 8}, {}, {"quick": True}), cores=8, memory=100) == [2]
+    assert admit(board(*[{"state": RUNNING}] * 10, {}, {"quick": True}), cores=8, memory=100) == [11]
+
+
+@pytest.mark.parametrize(("quick", "long"), [(0, 10), (3, 7), (8, 2), (30, 2)])
+def test_long_tasks_take_the_cores_that_quick_ones_leave_and_always_a_few(quick, long):
+    admitted = admit(board(*[{}] * 20, *[{"quick": True}] * quick), cores=8, memory=100)
+    assert (sum(row < 20 for row in admitted), len(admitted)) == (long, long + min(quick, 10))
 
 
 def test_beside_long_tasks_quick_ones_get_half_of_the_memory():
@@ -48,9 +54,9 @@ def test_beside_long_tasks_quick_ones_get_half_of_the_memory():
     assert admit(board(*long, *[{"quick": True, "memory": 10}] * 6), cores=8, memory=100) == [6, 7, 8, 9, 10]
 
 
-def test_a_quick_task_with_every_thread_leaves_half_of_the_cores_to_others():
-    rows = board({"state": RUNNING, "threads": 4, "quick": True}, *[{"quick": True}] * 3)
-    assert admit(rows, cores=4, memory=100) == [1, 2]
+def test_a_task_with_every_thread_counts_as_one_core():
+    rows = board({"state": RUNNING, "threads": 3, "quick": True}, *[{"quick": True}] * 3)
+    assert admit(rows, cores=3, memory=100) == [1, 2]
 
 
 @pytest.mark.parametrize(("memory", "threads"), [(5, 1), (30, 4), (50, 8), (90, 8)])

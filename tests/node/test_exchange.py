@@ -19,7 +19,7 @@ from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.inbox import Inbox
-from medoid.protocol.outputs import ERRAND, KEEP, LEND, PIECE, PULL, Shared, Slice, Slices
+from medoid.protocol.outputs import KEEP, LEND, PIECE, PULL, Shared, Slice, Slices
 from medoid.protocol.tasks import Bytes
 
 TABLE = pa.table({"x": range(1_000)})
@@ -31,7 +31,7 @@ class Network:
 
     def __init__(self, folder):
         self._folder, self._handlers = folder, {}
-        self.calls, self.sent, self.doubted = [], Counter(), set()
+        self.calls, self.sent = [], Counter()
         self.dead, self.paused, self.resumed = set(), set(), asyncio.Event()
 
     def add(self, url, memory=1 << 30):
@@ -44,7 +44,6 @@ class Node:
         self.exchange, self.broadcast = Exchange(url, self, cache), Broadcast(url, self, None, cache)
         network._handlers[url] = {
             PULL: self.exchange.serve_slices,
-            ERRAND: self.exchange.serve_errand,
             LEND: self.exchange.serve_loan,
             KEEP: self.broadcast.serve_keep,
             PIECE: self.broadcast.serve_piece,
@@ -55,16 +54,13 @@ class Node:
         return kept
 
     def inbox(self):
-        return Inbox(self.url, ord(self.url[0]), self, self.exchange)
+        return Inbox(self.url, ord(self.url[0]), self, self.exchange, 1)
 
     def is_up(self, url):
         return True
 
     def answers(self, url):
         return url not in self.network.paused
-
-    def doubt(self, url):
-        self.network.doubted.add(url)
 
     async def fetch(self, url, rpc, message, *_, **__):
         network = self.network
@@ -128,31 +124,15 @@ async def test_a_task_pulls_once_from_each_other_site(network, table, memory):
     ]
 
 
-@pytest.mark.parametrize("table", [TABLE, LARGE])
-async def test_helpers_pull_for_a_task_and_one_that_is_dead_is_done_without(network, table):
-    inbox, holders = network.add("a0").inbox(), [network.add(f"{site}0") for site in "bcdefghijk"]
-    helpers = [network.add(f"a{i}").url for i in (1, 2, 3)]
-    for i, node in enumerate(holders):
-        node.put(node.url, Output(table, offsets=[0, i, len(table)]))
-    wanted = [Slice(node.url, node.url, (1, 2)) for node in holders]
-    network.dead = {"a3", "k0"}
-    assert await inbox.fill("j", sites_of(*wanted), helpers) == wanted[-1:]
-    assert [inbox[each] for each in wanted[:-1]] == [table.slice(i) for i in range(len(holders) - 1)]
-    assert {caller for caller, _, rpc in network.calls if rpc is PULL} == {"a0", "a1", "a2"}
-    assert (network.sent["a1"] == 0) == (table is LARGE)
-
-
-async def test_a_site_that_keeps_a_helper_waiting_is_pinged(network):
-    puller, helper = network.add("a0"), network.add("a1")
-    for site in "bcdefghi":
-        network.add(site).put(site, Output(TABLE))
-    network.paused.add("i")
-    puller.answers = lambda url: url not in network.doubted
-    inbox, wanted = puller.inbox(), sites_of(*(Slice(site, site) for site in "bcdefghi"))
-    warnings = []
-    assert await inbox.fill("j", wanted, [helper.url], warnings.append) == [Slice("i", "i")]
-    assert warnings == [["i"]]
-    inbox.close()
+async def test_a_task_with_one_core_has_few_pulls_open_at_once(network):
+    inbox, holders = network.add("a0").inbox(), [network.add(site) for site in "bcdefghijk"]
+    for node in holders:
+        node.put(node.url, Output(TABLE))
+    network.paused = {node.url for node in holders}
+    wanted = sites_of(*(Slice(node.url, node.url) for node in holders))
+    assert (len(await inbox.fill("j", wanted)), len(network.calls)) == (10, 4)
+    network.resumed.set()
+    assert await inbox.fill("j", wanted) == []
 
 
 async def test_neighbours_read_a_large_output_from_its_holders_memory(network):

@@ -12,7 +12,7 @@ import aiohttp
 from medoid.errors import Error, Unavailable
 from medoid.net.lines import BEAT, Line
 from medoid.net.peers import PING_AFTER, Peers
-from medoid.protocol.tasks import LINE, Cancel, Failed, Interim, News, Order, Release, Run, Start
+from medoid.protocol.tasks import LINE, Cancel, Copied, Failed, News, Order, Release, Run, Start
 
 log = logging.getLogger(__name__)
 _numbers = itertools.count()
@@ -108,7 +108,7 @@ class _Link:
         self._peers.heard(self.url)
         for number, news in messages:
             if ticket := self.tickets.get(number):
-                if not isinstance(news, Interim):
+                if not isinstance(news, Copied):
                     self.remove(ticket)
                 ticket.tell(news)
         if messages:

@@ -53,8 +53,6 @@ class Piece(msgspec.Struct, frozen=True):
 
 PULL = Rpc("tasks.pull", Slices, list[int])
 """The reply has the size of each slice in the bulk bytes, or 0 for one that is not to be had."""
-ERRAND = Rpc("tasks.errand", tuple[str, Slices], tuple[list[int], Loan])
-"""Pull from that node for a neighbour, and lend it the reply."""
 LEND: Rpc[tuple[str, str], Loan | None] = Rpc("tasks.lend", tuple[str, str], Loan | None)  # type: ignore[arg-type]
 """For a job and a key. The reply is None if the table is not in memory."""
 KEEP = Rpc("tasks.keep", tuple[Shared, list[str]], Loan)
@@ -64,16 +62,9 @@ PIECE = Rpc("tasks.piece", Piece, type(None))
 
 async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[Slice, memoryview]:
     """The encoded slices that a node could give."""
-    return by_slice(slices, *await pull_reply(peers, url, slices))
-
-
-async def pull_reply(peers: Peers, url: str, slices: Slices) -> tuple[list[int], memoryview]:
     try:
-        return await peers.fetch(url, PULL, slices, timeout=600)
+        sizes, bulk = await peers.fetch(url, PULL, slices, timeout=600)
     except Unavailable as error:
         log.info("a pull failed: %s", error, extra={"job": slices.job})
-        return [0] * len(slices.wanted), memoryview(b"")
-
-
-def by_slice(slices: Slices, sizes: list[int], bulk: memoryview) -> dict[Slice, memoryview]:
+        return {}
     return {each: part for each, part in zip(slices.wanted, cut(bulk, sizes), strict=True) if len(part)}

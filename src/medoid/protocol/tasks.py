@@ -63,8 +63,6 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     keeper: str | None
     """The relay on this box, which fetches shared tables for it."""
     quick: bool
-    beside: bool
-    """Its tasks run beside whatever has the cores. If they held them, every job would wait."""
     due: float
     """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
 
@@ -78,8 +76,6 @@ class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
     threads: int
     spare: bool
     """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
-    helpers: list[str] = []
-    """Idle nodes of its site, which can pull for it."""
 
 
 class Run(msgspec.Struct, frozen=True, tag=True):
@@ -130,15 +126,8 @@ class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):
     output: Place
 
 
-class Waiting(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    """The task goes on, and only these nodes keep it waiting. The driver may want to ping them too."""
-
-    urls: list[str]
-
-
-Interim = Copied | Waiting
 Command = Run | Cancel | Release
-News = Done | Lost | Failed | Interim
+News = Done | Lost | Failed | Copied
 
 
 def output_key(digest: str, stage: str, index: int) -> str:

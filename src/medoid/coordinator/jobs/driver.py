@@ -9,10 +9,10 @@ from collections.abc import Callable, Collection, Iterator
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.locations import Locations
-from medoid.coordinator.jobs.placement import MANY_BOXES, Placement
+from medoid.coordinator.jobs.placement import Placement
 from medoid.coordinator.jobs.queues import Queues
 from medoid.coordinator.jobs.state import Attempt, Slot, StageRun, State, Stop, Wanted, World
-from medoid.coordinator.jobs.stragglers import WORTH_HELPING, late_slots, may_be_late
+from medoid.coordinator.jobs.stragglers import late_slots, may_be_late
 from medoid.errors import BadRequest, Busy, Error, Unavailable
 from medoid.jobs.sweep import is_adding_up
 from medoid.jobs.tasks import Pull, Reports, Stage
@@ -169,24 +169,17 @@ class Driver:
         for name, done in self._stages.items():
             if name not in self._reports:
                 self._reports[name] = done.close(now)
-                usual = done.usual_duration() or 0
-                if (
-                    usual >= WORTH_HELPING
-                    and len(done.took) >= MANY_BOXES
-                    and done.slots[0].task.partition is not None
-                ):
-                    self._world.paces.learn(done.took, done.beaten, usual)
         planned = self._plan(self._reports)
         if planned is None:
             self._plan_ended = True
             return
-        roster, slow = self._world.roster().with_room(planned), self._world.paces.slow
+        roster = self._world.roster().with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
         seed = planned.name if is_adding_up(planned) else self._seed
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             trace=StageTrace.of(planned),
-            placement=Placement(roster, self._world.is_up, seed, len(planned.tasks), slow),
+            placement=Placement(roster, self._world.is_up, seed, len(planned.tasks)),
             started=now,
             shared={
                 pull
@@ -277,7 +270,6 @@ class Driver:
             sources=[self._for(node, stage, *pair) for pair in zip(task.pulls, sources, strict=True)],
             relays=stage.placement.relays if relayed else [],
             keeper=stage.placement.keeper(node) if relayed else None,
-            beside=stage.placement.is_sparse and task.partition is None,
             spare=bool(slot.attempts)
             and any(self._world.is_up(other.node.name) for other in slot.attempts)
             and now - (slot.late_since or now) < _WEDGED_AFTER,
@@ -310,14 +302,9 @@ class Driver:
             if all(attempt.node.name in silent for attempt in slot.attempts):
                 yield from self._back_up(slot, (), now)
         full = {box for box, until in self._full_until.items() if until > now}
-        slow = self._world.paces.slow
-        # A task that is only a little late gains nothing from less than a whole, quick box.
-        taken = full | set(+self._queues.in_flight) | set(slow)
-        for slot, a_little in late_slots(running, slow, now):
+        for slot in late_slots(running, now):
             slot.late_since = slot.late_since or now
-            for attempt in self._back_up(slot, taken if a_little else full, now):
-                taken.add(attempt.node.box)
-                yield attempt
+            yield from self._back_up(slot, full, now)
 
     def _back_up(self, slot: Slot, full: Collection[str], now: float) -> Iterator[Attempt]:
         if (sources := self._sources(slot, {})) is None:

@@ -11,7 +11,6 @@ from functools import partial
 from typing import Any, Self
 
 import msgspec
-from msgspec.structs import replace
 
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
@@ -20,6 +19,7 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.sites import Sites
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
+from medoid.jobs import framing
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.lines import BEAT
@@ -28,15 +28,17 @@ from medoid.protocol.dispatch import Ticket
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
-from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, Waiting, output_key
+from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, output_key
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
 
 _BIG_PAIRS = 10**12  # points times picks
-_QUICK_SECONDS = 1.0
-"""A stage that needs no longer than this on a box goes in the box's quick lane."""
-_BIG_JOBS_QUICK_SECONDS = 0.1
+_QUICK_SECONDS = 3.0
+"""A job runs in the boxes' quick lanes while it has needed no more than this of each core."""
+_QUICK_PAIRS = 5 * 10**8  # for each core
+_BRIEF = 0.1  # seconds of a box; such a stage of any job is quick
+_FRAMES_HEAD_START = 60.0  # seconds; a job that waits for a frame will queue again for its leaves
 _STEP_EVERY = 0.1
 _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
 _FEW = 16
@@ -44,7 +46,6 @@ _FEW = 16
 help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
 _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
-_HELPED_THREADS, _HELPED_MEMORY = 4, 256 << 20  # a task with that much has neighbours pull for it
 _SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
 
 
@@ -60,8 +61,18 @@ class Work:
     """The name of each one's blob."""
 
     @property
+    def pairs(self) -> int:
+        return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0))
+
+    @property
     def big(self) -> bool:
-        return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0)) > _BIG_PAIRS
+        return self.pairs > _BIG_PAIRS
+
+    def quick_seconds(self, cores: int, cpu_seconds: float) -> float:
+        """The most of a box that a quick stage may need. A filter may leave hardly any work."""
+        if self.pairs > _QUICK_PAIRS * cores and not self.job.request.where:
+            return _BRIEF
+        return max(_QUICK_SECONDS - cpu_seconds / cores, _BRIEF)
 
 
 class Execution:
@@ -73,8 +84,7 @@ class Execution:
         self._sites = sites
         self._work = work
         self._plan = msgspec.Raw(msgspec.msgpack.encode(work.job))
-        self._quick_seconds = _BIG_JOBS_QUICK_SECONDS if work.big else _QUICK_SECONDS
-        self._began = time.monotonic()
+        self._began = time.monotonic() - _FRAMES_HEAD_START * (work.job.kind in framing.KINDS)
         self._partitions: list[PartitionRef] = []
         self._files: dict[str, FileRef] = {}
         self._tickets: dict[Attempt, Ticket] = {}
@@ -84,7 +94,7 @@ class Execution:
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
-        world = World(sites.roster, sites.answers, lambda index: self._partitions[index].holders, sites.paces)
+        world = World(sites.roster, sites.answers, lambda index: self._partitions[index].holders)
         self.driver = Driver(partial(next_stage, work.job), world, work.digest)
 
     async def __aenter__(self) -> Self:
@@ -162,7 +172,8 @@ class Execution:
             return packed.get(id(source), source)
 
         work, first = self._work, attempts[0]
-        quick = first.box_seconds <= self._quick_seconds
+        spent = sum(stage.cpu_seconds for stage in self.driver.trace)
+        quick = first.box_seconds <= work.quick_seconds(self._sites.roster().cores, spent)
         order = Order(
             job=work.id,
             team=work.team,
@@ -174,7 +185,6 @@ class Execution:
             relays=first.relays,
             keeper=first.keeper,
             quick=quick,
-            beside=first.beside,
             # In a burst of small jobs the oldest finishes before the next takes its cores.
             due=first.box_seconds - (first.started - self._began) * quick,
         )
@@ -184,8 +194,6 @@ class Execution:
             start = Start(
                 node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
             )
-            if attempt.threads >= _HELPED_THREADS and task.memory >= _HELPED_MEMORY and not partition:
-                start = replace(start, helpers=self._sites.neighbours(node, attempt.threads))
             self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt), beat)
             self._used[node.url] = node
         self._sites.start(first.node.site, [self._tickets[attempt] for attempt in attempts])
@@ -193,10 +201,6 @@ class Execution:
     def _hear(self, attempt: Attempt, news: News) -> None:
         if isinstance(news, Copied):
             return self.driver.copied(*news.output)
-        if isinstance(news, Waiting):  # the second opinion is then ready when the task reports a loss
-            for url in news.urls:
-                self._peers.doubt(url)
-            return
         del self._tickets[attempt]
         if isinstance(news, Done):
             return self._end(attempt, news)

@@ -3,15 +3,14 @@
 import itertools
 import math
 import random
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
-MANY_BOXES = 16
-"""From this many on, a stage can spare a few, and most of them show what is usual."""
+_MANY_BOXES = 16  # from this many on, a stage can spare a few
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 
 
@@ -26,6 +25,7 @@ class Roster:
         for _, node in sorted(nodes.items()):
             sites[node.site].append(node)
         self.sites = list(sites.values())
+        self.cores = sum({node.box: node.cores for node in nodes.values()}.values()) or 1
 
     def with_room(self, stage: Stage) -> "Roster":
         """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
@@ -42,10 +42,7 @@ class Placement:
     """Spreads one stage's tasks over the boxes. The same seed makes the same choices, so that a coordinator
     that adopts a job asks the nodes that already hold its outputs."""
 
-    def __init__(
-        self, roster: Roster, is_up: Callable[[str], bool], seed: str, tasks: int, slow: Collection[str]
-    ) -> None:
-        """Tasks that could run anywhere keep off the `slow` boxes."""
+    def __init__(self, roster: Roster, is_up: Callable[[str], bool], seed: str, tasks: int) -> None:
         self._nodes = roster.nodes
         self._is_up = is_up
         self._sites = defaultdict[str, list[list[NodeInfo]]](list)
@@ -53,14 +50,11 @@ class Placement:
             self._sites[site[0].box].append(site)
         self._turns: dict[str, deque[NodeInfo]] = {}
         self._loads = dict.fromkeys(self._sites, 0.0)
-        self.is_wide = len(self._sites) >= MANY_BOXES
-        self.is_sparse = self.is_wide and 4 * tasks <= len(self._sites)
-        self._preferred = [box for box in self._sites if box not in slow]
+        self.is_wide = len(self._sites) >= _MANY_BOXES
+        self._preferred = list(self._sites)
         if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]
         self._keepers: dict[str, NodeInfo] = {}
-        self.given = Counter[str]()
-        """The number of tasks for each box."""
         self.relays: list[str] = []
         """A node of each box that has any."""
 
@@ -109,7 +103,6 @@ class Placement:
 
     def assign(self, task: Task, node: NodeInfo) -> None:
         self._loads[node.box] += _seconds(task) / node.cores
-        self.given[node.box] += 1
         if node.box not in self._keepers:
             self._keepers[node.box] = node
             self.relays.append(node.url)

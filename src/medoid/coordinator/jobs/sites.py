@@ -1,12 +1,10 @@
 """A coordinator's way to the nodes that run its jobs: one line to each site."""
 
 import asyncio
-import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
 from medoid.coordinator.context import Context
-from medoid.coordinator.jobs.paces import Paces
 from medoid.coordinator.jobs.placement import Roster
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
@@ -23,7 +21,6 @@ class Sites:
         self._known: dict[str, NodeInfo] | None = None
         self._roster = Roster({})
         self._by_site: dict[int, list[str]] = {}
-        self.paces = Paces()
         self.cancel = self._dispatcher.cancel
 
     async def run(self) -> None:
@@ -50,10 +47,6 @@ class Sites:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
             return False
         return node.url not in self._peers.silent or name not in self.silent()
-
-    def neighbours(self, node: NodeInfo, count: int) -> list[str]:
-        urls = (url for url in sorted(self._by_site.get(node.site, ())) if url != node.url)
-        return list(itertools.islice(filter(self._peers.answers, urls), count))
 
     def start(self, site: int, tickets: list[Ticket]) -> None:
         self._dispatcher.start(self._gateway(site) or tickets[0].start.node, tickets)

@@ -1,13 +1,11 @@
 """What a job's driver knows: of the cluster, and of each stage, task and attempt."""
 
 import statistics
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
 from medoid.api.jobs import StageTrace
-from medoid.coordinator.jobs.paces import Paces
 from medoid.coordinator.jobs.placement import Placement, Roster
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
@@ -23,7 +21,6 @@ class World:
     is_up: Callable[[str], bool]
     holders: Callable[[int], Sequence[str]]
     """The nodes that have a partition, first choice first."""
-    paces: Paces = field(default_factory=Paces)
 
 
 class State(IntEnum):
@@ -65,7 +62,6 @@ class Attempt:
     sources: list[Source]
     relays: list[str]
     keeper: str | None
-    beside: bool
     spare: bool
     """It is only worth an idle core, since a live node has the task already."""
     counts: bool = True
@@ -114,12 +110,6 @@ class StageRun:
     slots: list[Slot] = field(default_factory=list)
     durations: list[float] = field(default_factory=list)
     times: list[tuple[float, ...]] = field(default_factory=list)
-    took: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
-    """For how long each task ran on its first box. Waiting for other jobs does not make a box slow."""
-    beaten: set[str] = field(default_factory=set)
-    """The boxes that lost a task to a backup."""
-    behind: set[str] = field(default_factory=set)
-    """Those that had more tasks unfinished than chance would leave."""
     wanted: int = 0
 
     def usual_duration(self) -> float | None:
@@ -140,11 +130,6 @@ class StageRun:
             self.durations.append(now - attempt.started)
             dispatch = max(0, now - self.started - done.pull - done.wait - done.run)
             self.times.append((dispatch, done.pull, done.wait, done.run))
-            first = attempt
-            if slot.attempts and slot.attempts[0].started < attempt.started:
-                first = slot.attempts[0]
-                self.beaten.add(first.node.box)
-            self.took[first.node.box].append(now - first.started - done.wait)
 
     def close(self, now: float) -> list[bytes]:
         """Complete its trace, and give its reports."""

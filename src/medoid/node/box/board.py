@@ -65,6 +65,10 @@ class Turn:
         self._dispatch()
         await self.granted.wait()
 
+    def move_to_long_lane(self) -> None:
+        self._row["quick"] = False
+        self._dispatch()
+
     def give_up_cores(self) -> None:
         if not self.over:
             self._row["threads"] = 0

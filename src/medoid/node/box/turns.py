@@ -1,8 +1,9 @@
 """Whose turn it is on a box: a pure function of the board's rows, so that every node gets the same answer.
 
-Work is in one of two lanes, quick or long. Each lane may use all the cores, so quick work never waits for
-a long task's core. Each also has a share of the memory, for which the other lane makes way, so neither can
-starve the other.
+Work is in one of two lanes, quick or long. A task counts as one core, however many threads it has: much of
+its time goes on one. Quick work never waits for a long task's core, and long work takes the cores that quick
+work leaves, or at least a few. Each lane also has a share of the memory, for which the other makes way, so
+neither can starve the other.
 """
 
 from collections import Counter
@@ -45,6 +46,8 @@ class _Lane:
     share: float
     most: float
     """The memory that it may fill while the other lane asks for none."""
+    width: int = 0
+    """The tasks that it may run at once."""
     memory: int = 0
     tasks: int = 0
     cores: Counter[int] = field(default_factory=Counter)
@@ -56,9 +59,9 @@ class _Lane:
         self.tasks += 1
         self.cores[task.team] += task.threads
 
-    def head(self, cores: int, blocked: bool) -> _Waiter | None:
+    def head(self, blocked: bool) -> _Waiter | None:
         """The team with the fewest cores goes first, and then the work that is due soonest."""
-        full = self.cores.total() >= cores
+        full = self.cores.total() >= self.width
         able = (
             task for task in self.waiting if not (full and task.threads) and not (blocked and task.memory)
         )
@@ -87,8 +90,7 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
     lanes = [_Lane(memory * _SHARE, _most(memory, quick)) for quick in (False, True)]
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
-        # A short task spends much of its time on one thread, however many it has.
-        task, lane = _Waiter(due, row, size, team, -(-threads // 2) if quick else threads), lanes[quick]
+        task, lane = _Waiter(due, row, size, team, min(threads, 1)), lanes[quick]
         if state == READY:
             lane.add(task._replace(threads=0))
             lane.waiting.append(task._replace(memory=0))
@@ -97,8 +99,12 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
         else:
             lane.add(task)
 
+    long, quick = lanes
+    asked, few = quick.cores.total() + sum(task.threads for task in quick.waiting), max(cores // 4, 1)
+    # With a few too many, the task that a failed machine adds to a full box does not wait for a whole turn.
+    long.width, quick.width = max(cores + cores // 4 - asked, few), cores + cores // 4
     admitted, set_aside, blocked = [], 0, set[_Lane]()
-    while heads := [(lane, head) for lane in lanes if (head := lane.head(cores, lane in blocked))]:
+    while heads := [(lane, head) for lane in lanes if (head := lane.head(lane in blocked))]:
         lane, task = min(heads, key=lambda pair: (not pair[0].has_room(pair[1], pair[0].share), pair[1]))
         fits = sum(each.memory for each in lanes) + set_aside + task.memory <= memory
         idle = not any(each.tasks for each in lanes)

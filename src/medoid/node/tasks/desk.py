@@ -16,7 +16,6 @@ from medoid.protocol.tasks import (
     Copied,
     Done,
     Failed,
-    Interim,
     News,
     Order,
     Release,
@@ -78,7 +77,7 @@ class Desk:
             tell(Failed(Error.status, f"internal error: {fault!r}"))
 
     def _tell(self, run: Run, began: float, number: int, news: News) -> None:
-        if not isinstance(news, Interim):
+        if not isinstance(news, Copied):
             self._open.pop(number, None)
         may_wait = isinstance(news, Done | Copied) and any(other in self._open for other in run.starts)
         wait = min(max(_GATHER * (time.monotonic() - began), _LEAST_GATHER), _MOST_GATHER)

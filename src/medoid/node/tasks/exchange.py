@@ -15,7 +15,7 @@ from medoid.net.wire import Bytes, WithBulk
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.protocol.fetching import lay_out
-from medoid.protocol.outputs import ERRAND, LEND, Loan, Slice, Slices, by_slice, pull_reply, pull_slices
+from medoid.protocol.outputs import LEND, Slice, Slices, pull_slices
 from medoid.rows.ipc import decode_table, encode_table
 
 _LOAN_SECONDS = 2.0  # a loan keeps the memory alive, whatever its holder does
@@ -40,20 +40,6 @@ class Exchange:
         held = self._cache.whole(key, job)
         return held.lend() if isinstance(held, Encoded) else None
 
-    async def serve_errand(
-        self, asked: tuple[str, Slices], _: memoryview
-    ) -> WithBulk[tuple[list[int], Loan]]:
-        sizes, bulk = await pull_reply(self._peers, *asked)
-        try:
-            copy = await asyncio.to_thread(Encoded.joined, [bulk])
-        except OSError as error:
-            raise Unavailable(f"no room in memory for a table: {error}") from None
-        asyncio.get_running_loop().call_later(
-            _LOAN_SECONDS, lambda: copy
-        )  # until the neighbour has mapped it
-        lent = copy.lend()
-        return WithBulk((sizes, lent.reply), lent.bulk)
-
     async def of_site(self, slices: Slices) -> dict[Slice, pa.Table]:
         """Those that are to be had, of slices whose holders are on this node's site."""
         found, loans = {}, {}
@@ -74,15 +60,9 @@ class Exchange:
             found |= await self.through(holder, Slices(slices.job, wanted))
         return found
 
-    async def through(self, url: str, slices: Slices, helper: str | None = None) -> dict[Slice, pa.Table]:
-        """The same, of another node's site. A `helper` on this one handles the bytes instead."""
-        parts = None
-        if helper and self._peers.answers(helper):
-            with contextlib.suppress(Unavailable, OSError):
-                (sizes, loan), bulk = await self._peers.fetch(helper, ERRAND, (url, slices), (), 600)
-                parts = by_slice(slices, sizes, memoryview(Encoded.borrowed(loan, bulk).data))
-        if parts is None:
-            parts = await pull_slices(self._peers, url, slices)
+    async def through(self, url: str, slices: Slices) -> dict[Slice, pa.Table]:
+        """The same, of another node's site."""
+        parts = await pull_slices(self._peers, url, slices)
         return {each: decode_table(part) for each, part in parts.items()}
 
     async def _borrow(self, job: str, wanted: Slice) -> Encoded | None:

@@ -2,31 +2,30 @@
 
 import asyncio
 import random
-import time
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping
 
 import pyarrow as pa
 
-from medoid.net.peers import PING_AFTER, Peers
+from medoid.net.peers import Peers
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol.outputs import Slice, Slices
 
-_PULLS_AT_ONCE = 32
+_PULLS_A_CORE = 4  # with many more into one machine, packets are lost, and each loss can cost seconds
 _LOOK_EVERY = 0.05
-_HELPED_FROM = 8  # sites
 
 
 class Inbox:
     """It outlasts a try that finds some slices lost or late, so that the next pulls only what it lacks."""
 
-    def __init__(self, url: str, site: int, peers: Peers, exchange: Exchange) -> None:
+    def __init__(self, url: str, site: int, peers: Peers, exchange: Exchange, cores: int) -> None:
+        """`cores` is the task's part of its box."""
         self._url = url
         self._site = site
         self._peers = peers
         self._exchange = exchange
-        self._turns = asyncio.Semaphore(_PULLS_AT_ONCE)
+        self._turns = asyncio.Semaphore(_PULLS_A_CORE * cores)
         self._pulls: dict[Slice, tuple[str, asyncio.Task[None]]] = {}
         """The last call for each slice, and whom it asked."""
         self._reported: set[asyncio.Task[None]] = set()
@@ -39,43 +38,29 @@ class Inbox:
         for _, pull in self._pulls.values():
             pull.cancel()
 
-    async def fill(
-        self,
-        job: str,
-        sites: Mapping[Slice, int],
-        helpers: Sequence[str] = (),
-        warn: Callable[[list[str]], None] = lambda _: None,
-    ) -> list[Slice]:
+    async def fill(self, job: str, sites: Mapping[Slice, int]) -> list[Slice]:
         """Pull slices from their sites, and return those that did not come.
 
         The first time that only silent sites are left it returns, with their calls still under way: the
-        driver may know better, and if it does not, nothing is lost. With `helpers` it first calls `warn`.
+        driver may know better, and if it does not, nothing is lost.
         """
         lacking = self._lacking(list(sites))
         by_site = defaultdict[int, list[Slice]](list)
         for each in lacking:
             if each not in self._pulls or self._pulls[each][1].done():
                 by_site[sites[each]].append(each)
-        helpers, began = helpers if len(by_site) >= _HELPED_FROM else (), time.monotonic()
         # If every merger went through the sites in one order, they would all wait on the same few.
         for site, wanted in random.sample(list(by_site.items()), len(by_site)):
             asked = self._url if site == self._site else self._gateway(wanted)
-            helper = helpers[site % len(helpers)] if helpers else None
-            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted), helper))
+            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
 
         asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}
-        left, warned = set(asked_by), False
+        left = set(asked_by)
         while left:
             done, left = await asyncio.wait(left, timeout=_LOOK_EVERY)
             for pull in done:
                 pull.result()
-            if helpers and 0 < len(left) < _HELPED_FROM and time.monotonic() - began > PING_AFTER:
-                for url in (late := [asked_by[pull] for pull in left]):
-                    self._peers.doubt(url)  # a site that a helper called owes this node no answer
-                if not warned:
-                    warn(late)
-                warned = True
             if left - self._reported and not any(self._peers.answers(asked_by[pull]) for pull in left):
                 self._reported |= left
                 break
@@ -90,10 +75,10 @@ class Inbox:
         holders = list(filter(self._peers.answers, holders)) or holders
         return holders[zlib.crc32(self._url.encode()) % len(holders)]
 
-    async def _pull(self, asked: str, slices: Slices, helper: str | None) -> None:
+    async def _pull(self, asked: str, slices: Slices) -> None:
         async with self._turns:
             if asked == self._url:
                 found = await self._exchange.of_site(slices)
             else:
-                found = await self._exchange.through(asked, slices, helper)
+                found = await self._exchange.through(asked, slices)
         self._tables.update({(each.key, each.buckets): table for each, table in found.items()})

@@ -35,6 +35,10 @@ class Meter:
         self._settle()
         account.weight = threads
 
+    def seconds(self, account: Account) -> float:
+        self._settle()
+        return account.seconds
+
     def _settle(self) -> None:
         before, self._read = self._read, time.process_time()
         weight = sum(account.weight for account in self._open)

@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -41,19 +41,19 @@ from medoid.protocol.tasks import (
     Bytes,
     Copied,
     Done,
-    Interim,
     Lost,
     Order,
     Source,
     Start,
-    Waiting,
     output_key,
 )
 
 log = logging.getLogger(__name__)
 
-# Answering peers comes first. A quick task gets twice a long one's part of a core: any more would starve it.
-_QUICK_NICENESS, _LONG_NICENESS = 6, 9
+# Answering peers comes first, and a quick task gets six times a long one's part of a core.
+_QUICK_NICENESS, _LONG_NICENESS = 6, 14
+_SECOND_THREAD_FROM = 0.25
+"""Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
 _UNCLAIMED_SECONDS = 30  # for which an output, or a task's inputs, wait for a caller to come back
 
 
@@ -77,7 +77,6 @@ class Runner:
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, outputs.PULL, self._exchange.serve_slices)
-        serve(app, outputs.ERRAND, self._exchange.serve_errand)
         serve(app, outputs.LEND, self._exchange.serve_loan)
         serve(app, outputs.KEEP, self._broadcast.serve_keep)
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
@@ -85,7 +84,7 @@ class Runner:
     async def background(self) -> None:
         await every(10, self._cache.expire)
 
-    async def run(self, order: Order, start: Start, tell: Callable[[Interim], None]) -> Done | Lost:
+    async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
         name = self._config.name
         if order.algorithm != ALGORITHM_VERSION:
             raise Unavailable(f"{name} runs algorithm {ALGORITHM_VERSION}, not {order.algorithm}")
@@ -106,7 +105,7 @@ class Runner:
             raise never_fits(order.stage, memory, self._config.memory)
 
     async def _metered(
-        self, key: str, order: Order, start: Start, tell: Callable[[Interim], None]
+        self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
         with self._meter.account() as account:
             while True:
@@ -123,7 +122,7 @@ class Runner:
         return msgspec.structs.replace(outcome, cpu_seconds=account.seconds)
 
     async def _attempt(
-        self, key: str, order: Order, start: Start, tell: Callable[[Interim], None], account: Account
+        self, key: str, order: Order, start: Start, tell: Callable[[Copied], None], account: Account
     ) -> Done | Lost:
         task, began = start.task, time.monotonic()
         if order.stage == "root":  # all other machines wait for it
@@ -134,7 +133,9 @@ class Runner:
             keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
             slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
             if pull.in_pieces:
-                later[pull] = Pieces(order.job, slices[-1], source.sites, self._new_inbox)
+                later[pull] = Pieces(
+                    order.job, slices[-1], source.sites, partial(self._new_inbox, start.threads)
+                )
                 continue
             if not source.shared:
                 sites.update(zip(slices[-1], source.sites, strict=True))
@@ -150,20 +151,21 @@ class Runner:
 
         pulling = time.monotonic() - began
         threads = self._board.threads_for(task.memory, order.quick, start.threads)
+        if task.seconds >= _SECOND_THREAD_FROM and self._config.cores > 1:
+            threads = max(threads, 2)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            cores = 0 if order.beside else threads
-            need = Need(task.memory, 0 if sites else cores, order.team, order.quick, order.due)
+            need = Need(task.memory, 0 if sites else threads, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
             if sites:
                 pulling -= time.monotonic()
-                inbox = self._take_inbox(key)
-                filling = inbox.fill(order.job, sites, start.helpers, lambda urls: tell(Waiting(urls)))
-                if lacking := await self._fill(key, inbox, filling):
-                    return _lost(task, slices, lacking)
+                try:
+                    inbox = await self._pulled(key, order.job, sites, start.threads)
+                except Unpulled as lacking:
+                    return _lost(task, slices, lacking.slices)
                 shared |= {each: inbox[each] for each in sites}
                 pulling += time.monotonic()
-                await turn.take_cores(cores)
+                await turn.take_cores(threads)
             started = time.monotonic()
             self._meter.computes(account, threads)
             pulled = [
@@ -174,7 +176,8 @@ class Runner:
                 None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads, task.memory
             )
             # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
-            work = asyncio.create_task(self._compute(key, order, start, inputs, stack.pop_all()))
+            is_quick = partial(self._is_quick, order, task, turn, account)
+            work = asyncio.create_task(self._compute(key, order, start, inputs, is_quick, stack.pop_all()))
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
         try:
@@ -200,29 +203,44 @@ class Runner:
         except NotFound as error:  # its copies have moved; the driver will look them up again
             raise Unavailable(str(error)) from None
 
+    async def _pulled(self, key: str, job: str, sites: dict[Slice, int], cores: int) -> Inbox:
+        """Raises Unpulled, and then keeps what did come for the task's next attempt here."""
+        inbox = self._take_inbox(key) if key in self._inboxes else self._new_inbox(cores)
+        try:
+            lacking = await inbox.fill(job, sites)
+        except BaseException:
+            inbox.close()
+            raise
+        if lacking:
+            loop = asyncio.get_running_loop()
+            self._inboxes[key] = (
+                inbox,
+                loop.call_later(_UNCLAIMED_SECONDS, lambda: self._take_inbox(key).close()),
+            )
+            raise Unpulled(lacking)
+        inbox.close()
+        return inbox
+
     def _take_inbox(self, key: str) -> Inbox:
-        if key not in self._inboxes:
-            return self._new_inbox()
         inbox, expiry = self._inboxes.pop(key)
         expiry.cancel()
         return inbox
 
-    async def _fill(self, key: str, inbox: Inbox, filling: Awaitable[list[Slice]]) -> list[Slice]:
-        lacking: list[Slice] = []
-        try:
-            return (lacking := await filling)
-        finally:
-            if lacking:
-                loop = asyncio.get_running_loop()
-                self._inboxes[key] = (
-                    inbox,
-                    loop.call_later(_UNCLAIMED_SECONDS, lambda: self._take_inbox(key).close()),
-                )
-            else:
-                inbox.close()
+    def _is_quick(self, order: Order, task: Task, turn: Turn, account: Account) -> bool:
+        """One that takes far longer than its plan said, as a search for hubs does, leaves the lane."""
+        if order.quick and self._meter.seconds(account) < 1 + 2 * task.seconds:
+            return True
+        turn.move_to_long_lane()
+        return False
 
     async def _compute(
-        self, key: str, order: Order, start: Start, inputs: Inputs, turn: contextlib.AsyncExitStack
+        self,
+        key: str,
+        order: Order,
+        start: Start,
+        inputs: Inputs,
+        is_quick: Callable[[], bool],
+        turn: contextlib.AsyncExitStack,
     ) -> int:
         async with turn:
             job = msgspec.msgpack.decode(order.plan, type=Job)
@@ -234,7 +252,7 @@ class Runner:
                     lambda: self._cache.copy(
                         run_task(job, order.stage, start.task, replace(inputs, share=share))
                     ),
-                    _QUICK_NICENESS if order.quick else _LONG_NICENESS,
+                    is_quick,
                 )
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
@@ -268,19 +286,23 @@ async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:
         raise
 
 
-async def _in_thread(work: Callable[[], Kept], niceness: int) -> tuple[Kept, int]:
+async def _in_thread(work: Callable[[], Kept], is_quick: Callable[[], bool]) -> tuple[Kept, int]:
     """The work's result, and the most memory that this process was seen to hold meanwhile."""
 
-    def niced() -> Kept:
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), min(19, os.nice(0) + niceness))
-        return work()
+    def renice(thread: int, quick: bool) -> None:
+        niceness = os.nice(0) + (_QUICK_NICENESS if quick else _LONG_NICENESS)
+        os.setpriority(os.PRIO_PROCESS, thread, min(19, niceness))
 
     # A thread of its own: niceness cannot be taken back, and an idle node should have no threads.
-    pool = ThreadPoolExecutor(1)
-    result = asyncio.wrap_future(pool.submit(niced))
-    pool.shutdown(wait=False)
-    process, peak = psutil.Process(), 0
-    while not result.done():
-        await asyncio.wait([result], timeout=0.1)
-        peak = max(peak, process.memory_info().rss)
+    pool, quick, process, peak = ThreadPoolExecutor(1), is_quick(), psutil.Process(), 0
+    try:
+        renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
+        result = asyncio.wrap_future(pool.submit(work))
+        while not result.done():
+            await asyncio.wait([result], timeout=0.1)
+            peak = max(peak, process.memory_info().rss)
+            if quick and not (quick := is_quick()):
+                renice(thread, quick)
+    finally:
+        pool.shutdown(wait=False)
     return result.result(), peak
