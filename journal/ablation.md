@@ -24,15 +24,13 @@ rounds. Without them the central candidates looked worthless, and they are worth
 
 ## Verdicts
 
-**Delete.** Together these are `needless` in `experiments/ablation_changes.py`.
+**Delete.** With dues by need and `sample_urn`, which [proved useful after all](#jobs-made-for-one-guard), these are `needless` in `experiments/ablation_changes.py`.
 
 | | alone |
 |---|---|
 | the merger's own check | worst -0.003; 0.06 of the time |
 | further rounds of the check (`_CHECKS`) | -0.001 |
-| dues by need, with `needs` and `_LEAVES_WITH_NEEDS` | -0.005 to +0.004 |
 | the ceilings' `stretch`, and their `_LEAST_ROWS` | 0 to +0.005; -0.002 |
-| `sample_urn`, which draws fewer rows from large clusters, and `_FIRST_STAND_INS` | -0.004 |
 | `least_step` | -0.004 |
 | the second round of k-means before the central candidates | -0.006 |
 | swaps in the first 100 of the ranking | 0.02 of the head, which is its noise |
@@ -80,6 +78,20 @@ second shortlist and a higher price. Each did no harm alone. Together they lost 
 
 The final list moves the five real jobs by at most 0.002, `blobs-given` by 0.001, `tail768-k10000` by -0.003 and `manytopics-k20000` by -0.006. Three of those four drawn instances are
 back at 1.0. The fourth, with k = 10 and given points that prove half, stays at 0.87. On the other jobs only the longer first list was run, and lost at most 0.007.
+
+## Jobs made for one guard
+
+A guard against data that the panel lacks passes any such ablation. So for five of them we wrote the data that each was meant for, at commit 9ada232.
+
+| without | the data | share of the gain | |
+|---|---|---|---|
+| dues by need | One domain of sixteen has a thousand times the weight, and the leaves send every row | **0.42**, where no job above lost over 0.005 | keep |
+| `sample_urn` | 99.5% or more of the rows are copies of one | 0.96 to 1.00 in six jobs; 0.89 with a small sample | keep |
+| the merger's check | 56 jobs with 200 to 3,000 piles of copies among noise, and k from 0.9 to 5 times as many | 0.995 or more | delete |
+| `_HUB_EDGES` | 34 jobs with small stars beside dense clusters | 0.995 or more | delete |
+| `_LEAST_OFFERS` | 10 jobs with k up to 1,000, small capacities, and all the gain in one region | 1.00 or more | delete |
+
+`tests/tree/test_uneven_demand.py` holds the first two.
 
 ## Less effort
 
