@@ -6,10 +6,12 @@ python -m tests.golden.curated     writes the record of this version of the algo
 import functools
 import json
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
 import medoid
+from medoid.jobs import avoid
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden.inputs import draw, vectors
 
@@ -39,6 +41,7 @@ CASES = {
     "avoid": {"k": 40, "where": "shelf < 3"} | _AVOID,
     "avoid-in-a-tree": {"k": 100, "merge_capacity": 2000} | _AVOID,
     "avoid-in-groups": {"k": 40, "balance": "shelf", "given": _GIVEN} | _AVOID,
+    "avoid-many-in-groups": {"k": 40, "balance": "shelf"} | _AVOID,
     "avoid-a-target": {"k": 30, "represent": "many = 7", "candidates": "@rest", "merge_capacity": 200}
     | _AVOID,
 }
@@ -53,7 +56,8 @@ def _points(threads):
 
 
 def answer(case, threads):
-    result = _points(threads).select(**CASES[case])
+    with mock.patch.object(avoid, "is_dear", lambda *_: "-many-" in case):
+        result = _points(threads).select(**CASES[case])
     number = result.request.gamma or result.request.threshold
     return {"case": case, "number": number, "value": result.value, "ids": result.ids}
 
