@@ -292,3 +292,18 @@ def test_the_search_finds_the_lucky_balls_in_even_data():
     low, high = (value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k)))
     reached = value(vectors, pick(vectors, objective, k), objective)
     assert (reached - low) / (high - low) > 0.95
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_lone_rows_are_picked_before_second_copies_from_a_pile(seed):
+    random = np.random.default_rng(seed)
+    lone, piles = random.normal(size=(20, 16)), random.normal(size=(12, 16))
+    copies = piles[np.arange(100_000) % 12] + 0.003 * random.normal(size=(100_000, 16))
+    picks = medoid.select(np.r_[lone, copies], 22, partitions=4).ids
+    assert sum(pick < 20 for pick in picks) == 10
+
+
+def test_a_gamma_past_float32_still_lets_a_row_serve_itself():
+    rows, weight = np.random.default_rng(0).normal(size=(300, 3)), np.r_[1e6, np.ones(299)]
+    request = {"objective": "rbf", "gamma": 1e50, "weight": "w", "merge_capacity": 40}
+    assert medoid.select(rows, 3, attributes={"w": weight}, partitions=1, **request).value == 1e6 + 2

@@ -24,6 +24,14 @@ def probes_for(rng, points, sites):
     return search.Probes(11, rng.integers(12, size=sites), visited, visitor)
 
 
+def visits_by_cell(points, sites, group, slack, threads):
+    if not len(sites):
+        return ()
+    home, visited, visitor = search.near_groups(points, sites, group, 0.7, slack, threads)
+    order = np.argsort(visited, kind="stable")
+    return home, visited[order], visitor[order]
+
+
 def triples(begin, end, point, distance):
     """Site, point and distance, in an order that does not depend on the threads."""
     places = search.places_of_runs(begin, end)
@@ -41,6 +49,7 @@ def everything(points, sites, unit, quantised, seed, threads):
         *a.arrays,
         matrix,
         search.group_distances(a, b, rng.integers(5, size=len(b)), threads),
+        *visits_by_cell(a, b, rng.integers(5, size=len(b)), limit.astype(np.float32) / 2, threads),
         search.row_distances(a, a[::-1]),
         *search.nearest(a, b, threads),
         *search.top(a, b, 7, threads),
@@ -165,6 +174,20 @@ def test_the_native_loops_refuse_a_probe_of_no_cell_or_point_or_out_of_order(nam
             search.top(codes, codes, 1, 2, probes)
         with pytest.raises(ValueError, match="wrong probes"):
             search.pairs(codes, codes, np.ones(2), 4, probes, 2)
+
+
+@pytest.mark.parametrize("name", KERNELS)
+@pytest.mark.parametrize("slack", [-100, 3, 100])
+def test_a_point_visits_its_nearest_group_and_those_within_its_reach(name, slack):
+    rng = np.random.default_rng(0)
+    points, sites = (Space(False, None).encode(rng.standard_normal((size, 9))) for size in (700, 400))
+    group, slack = np.arange(400) % 50, np.float32(slack * rng.random(700))
+    matrix = search.group_distances(points, sites, group)
+    with with_kernel(name):
+        home, *visits = visits_by_cell(points, sites, group, slack, 3)
+    least = matrix.min(axis=0)
+    assert (home == matrix.argmin(axis=0)).all()
+    assert np.array_equal(visits, np.nonzero((matrix == least) | (matrix < least * np.float32(0.7) + slack)))
 
 
 def test_an_unknown_kernel_is_named():

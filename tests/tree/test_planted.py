@@ -17,6 +17,15 @@ def test_cosine_finds_the_shared_axes(capacity):
     assert share_of_optimum("axes-8", k=4, partitions=31, capacity=capacity) >= 0.95
 
 
+def test_the_shared_axes_are_found_whatever_the_seed():
+    data = plant("axes-8", k=4, partitions=31)
+    points = medoid.Points(data[:], partitions=31, threads=2)
+    assert (
+        min(points.select(4, merge_capacity=200, seed=seed).value for seed in range(12))
+        >= 0.95 * data.optimum
+    )
+
+
 def test_leaves_with_many_points_for_each_pick_keep_what_they_cannot_judge():
     # 100 points for each pick in a leaf, and one point of a star at most.
     data = plant("hub-20", k=25, partitions=1000)

@@ -11,64 +11,97 @@ from medoid.kernels.codes import Codes, scramble, spread
 from medoid.kernels.search import Probes
 
 _MOST_CELLS = 4096
-_MOST_VISITS = 64
 _TRAINING_ROWS, _ROUNDS = 24, 3
 _CROWDED = 16  # times the mean size
+_TRIAL_ROWS, _TRIAL_SITES, _TRIAL_EDGES = 512, 4096, 4
 _TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 256, 2048, 16
 
 
 @dataclass(frozen=True)
 class Search:
-    """Searches for some points, each of which meets the sites of its nearest cells. With no cells, all."""
+    """Searches for some points, each of which meets the sites of some near cells. With no cells, all."""
 
     points: Codes
     threads: int
     centres: Codes | None = None
-    visited: np.ndarray | None = None
+    visits: tuple[np.ndarray, ...] = ()
+    """Each point's nearest cell; and the cell and the point of each visit."""
 
     @staticmethod
-    def of(points: Codes, sites: Codes, pairs: float, threads: int, radius: float = 0) -> "Search":
-        """One that takes about so many distances for these sites, the making of the cells included.
+    def of(points: Codes, sites: Codes, pairs: float, threads: int) -> "Search":
+        """For the nearest sites, in about so many distances. Each point visits as many cells."""
+        share = pairs / max(len(points) * len(sites), 1)
+        count = min(_cell_count(points, sites, pairs), int(TUNING.visits / max(share, 1e-9)))
+        if share >= TUNING.dense_share or count < 2:
+            return Search(points, threads)
+        centres = k_means(sites, count, threads)
+        visits = max(round(share * len(centres) * (1 - TUNING.cell_share)), 1)
+        visited = search.top(points, centres, visits, threads)[0]
+        visitor = np.arange(len(points), dtype=np.int32).repeat(visits)
+        return Search(points, threads, centres, (visited[:, 0].copy(), visited.ravel(), visitor))
+
+    @staticmethod
+    def within(
+        points: Codes, limit: np.ndarray, sites: Codes, pairs: float, threads: int, radius: float = 0
+    ) -> "Search":
+        """For the sites within each point's limit, in at most so many distances: fewer if those find most.
 
         It takes more if most pairs at the squared distance `radius` would not meet otherwise.
         """
-        share = pairs / max(len(points) * len(sites), 1)
-        if share >= TUNING.dense_share:
+        size, trial = len(points) * len(sites), spread(np.flatnonzero(limit > 0), _TRIAL_ROWS)
+        count = min(_cell_count(points, sites, pairs), math.isqrt(TUNING.visits * len(sites) // 2))
+        is_cheap = size <= min(pairs / TUNING.dense_share, math.inf if radius else TUNING.least_pairs / 4)
+        if is_cheap or count < 2 or not len(trial):
             return Search(points, threads)
-        for_cells = pairs * TUNING.cell_share
-        affordable = min(for_cells / (len(points) + len(sites) + 1), math.sqrt(for_cells / 128), _MOST_CELLS)
-        count = int(min(affordable, len(sites) / TUNING.cell_size, TUNING.visits / max(share, 1e-9))) + 1
-        while share < TUNING.dense_share and count > 1:
-            centres = k_means(sites, count, threads)
-            visits = max(round(share * len(centres) * (1 - TUNING.cell_share)), 1)
-            if radius:
-                from_hubs, from_spokes = (search.distances(each, centres) for each in spokes(sites, radius))
-                home = from_spokes[np.arange(len(from_hubs)), from_hubs.argmin(axis=1), None]
-                visits = max(visits, 1 + int(enough((from_spokes < home).sum(axis=1))))
-                share = max(share, visits / len(centres))
-            if visits <= _MOST_VISITS and share < TUNING.dense_share:
-                visited = search.top(points, centres, visits, threads)[0]
-                return Search(points, threads, centres, visited)
-            count = min(count // 2, int(_MOST_VISITS / share / 2))
-        return Search(points, threads)
+        centres, rows = k_means(sites, count, threads), points[trial]
+        to_cells = search.distances(centres, rows)
+        limit = np.minimum(limit, to_cells.max())
+        stretches = _stretches(to_cells, limit[trial])
+        ordered = np.sort(stretches, axis=None)
+        share = (pairs - len(points) * len(centres)) / np.count_nonzero(limit) / len(sites)
+        stretch = ordered[int(min(max(share, 0), 1) * (len(ordered) - 1))]
+        if radius:
+            hubs, ends = spokes(sites, radius)
+            needs = _stretches(search.distances(centres, ends), np.float32(radius))
+            stretch = max(stretch, enough(needs[search.nearest(hubs, centres)[0], np.arange(len(hubs))]))
+        else:
+            some = sites[spread(np.arange(len(sites)), _TRIAL_SITES)]
+            # A few edges of each row, or those with very many would decide.
+            site, distance = search.top(rows, some, _TRIAL_EDGES, threads)
+            is_edge = distance < limit[trial, None]
+            needs = stretches[search.nearest(some, centres, threads)[0][site[is_edge]], is_edge.nonzero()[0]]
+            if np.count_nonzero(needs) >= _NEIGHBOURS:
+                stretch = min(stretch, enough(needs, TUNING.edge_recall))
+        if ordered.searchsorted(stretch) > TUNING.dense_share * len(ordered):
+            return Search(points, threads)
+        slack, cells = limit * np.float32(2 * stretch), np.arange(len(centres))
+        visits = search.near_groups(points, centres, cells, float(stretch), slack, threads)
+        return Search(points, threads, centres, visits)
 
     def probes(self, sites: Codes) -> Probes | None:
-        if (
-            self.centres is None
-            or self.visited is None
-            or len(sites) < TUNING.cell_size * self.visited.shape[1]
-        ):
+        if self.centres is None or len(sites) * len(self.points) < 2 * TUNING.cell_size * len(self.visits[1]):
             return None
         cells, is_same = len(self.centres), sites is self.points
-        cell = self.visited[:, 0].copy() if is_same else search.nearest(sites, self.centres, self.threads)[0]
+        cell = self.visits[0].copy() if is_same else search.nearest(sites, self.centres, self.threads)[0]
         # No cell can part copies of one point, and one of them does for all.
         crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED * (len(sites) // cells + 1))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = cells
-        visitor = np.arange(len(self.points), dtype=np.int32).repeat(self.visited.shape[1])
-        return Probes(cells, cell, self.visited.ravel(), visitor)
+        return Probes(cells, cell, *self.visits[1:])
 
     def top(self, sites: Codes, count: int) -> tuple[np.ndarray, np.ndarray]:
         return search.top(self.points, sites, count, self.threads, self.probes(sites))
+
+
+def _cell_count(points: Codes, sites: Codes, pairs: float) -> int:
+    for_cells = pairs * TUNING.cell_share
+    affordable = min(for_cells / (len(points) + len(sites) + 1), math.sqrt(for_cells / 128), _MOST_CELLS)
+    return int(min(affordable, len(sites) / TUNING.cell_size)) + 1
+
+
+def _stretches(to_cells: np.ndarray, limit: np.ndarray | np.float32) -> np.ndarray:
+    """How unlikely each cell is to hold a site within each point's limit. The nearest cell has 0."""
+    least = to_cells.min(axis=0)
+    return np.where(to_cells > least, to_cells / (least + 2 * limit + np.float32(1e-30)), 0)
 
 
 def near(points: Codes, sites: Codes, pairs: float, threads: int) -> tuple[np.ndarray, np.ndarray]:
@@ -125,10 +158,10 @@ def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
     return hubs, hubs.like(middle + tie * (hubs.floats() - middle) + np.sqrt((1 - tie * tie) / 2) * across)
 
 
-def enough(needs: np.ndarray) -> float:
+def enough(needs: np.ndarray, share: float = TUNING.recall) -> float:
     """What meets most of the needs that are not zero. Spokes that stay at home may all be easy ones."""
     needs = np.sort(needs[needs > 0])
-    return needs[int(TUNING.recall * (len(needs) - 1))] if len(needs) else 0
+    return needs[int(share * (len(needs) - 1))] if len(needs) else 0
 
 
 def _first_copies(codes: Codes) -> np.ndarray:

@@ -10,6 +10,8 @@ from medoid.kernels import search
 from medoid.kernels.codes import Codes, total
 from medoid.kernels.objectives import Objective
 
+_FEW = 64
+
 
 @dataclass(frozen=True)
 class Demand:
@@ -96,3 +98,13 @@ class Demand:
     @cached_property
     def urn(self) -> Urn:
         return Urn(self.at_stake)
+
+    def fair_urn(self, k: int, threads: int, rough: Codes | None = None) -> Urn:
+        """Rows that a few of k picks will serve well, as in a huge cluster, get fewer draws, but never none.
+
+        `rough` has codes of the rows that are cheaper to search.
+        """
+        codes = self.codes if rough is None else rough
+        served = self.capped(search.nearest(codes, codes[self.urn.draw(min(k, _FEW))[0]], threads)[1])
+        before, after = (each.at_stake.astype(np.float64) for each in (self, served))
+        return Urn(after + before * (served.left / self.left if served.left else 1))

@@ -13,14 +13,12 @@ from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.graph import EXACT, Graph
-from medoid.greedy.settle import by_greedy, by_swaps, central
+from medoid.greedy.settle import by_greedy, by_swaps, promising
 from medoid.greedy.shortlist import Effort, possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING
-from medoid.greedy.urn import Urn
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Traced, total
 
-_FIRST_STAND_INS = 64
 _TRIAL_ROWS = 2048
 
 
@@ -47,12 +45,6 @@ def greedy(
         least = TUNING.least_pairs / max(candidates.pair_cost / 4, 1) / (16 if is_hurried else 1)
         picks = _searched(candidates, demand, k, given, Effort(least, 0, threads))
     return np.append(picks, np.delete(everything, picks)[: k - len(picks)])
-
-
-def sample_urn(opening: Demand, served: Demand) -> Urn:
-    """Rows that some stand-ins serve well, as in a huge cluster, get fewer draws, but never none."""
-    before, after = (each.at_stake.astype(np.float64) for each in (opening, served))
-    return Urn(after + before * (served.left / opening.left if served.left else 1))
 
 
 def losses(picks: Codes, rows: Demand, threads: int) -> np.ndarray:
@@ -82,15 +74,13 @@ def _searched(candidates: Codes, demand: Demand, k: int, given: float, effort: E
         )
         pool = np.union1d(stand, shortlist(candidates, left, k, wanted, listing))
 
-    urn = demand.urn
-    if urn.count > rows:
-        urn = sample_urn(demand, demand.served(demand.codes[urn.draw(min(k, _FIRST_STAND_INS))[0]], threads))
+    urn = demand.fair_urn(k, threads) if demand.urn.count > rows else demand.urn
     sample = demand.take(*urn.draw(rows)) if urn.count > rows else demand.drawn(len(demand))
     settling = effort.at_least(len(sample) * (TUNING.settling_pairs + min(k, 20_000) // 2))
     few = sample.drawn(max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 8))
     picks, rivals = by_greedy(candidates, pool, few, k, settling.times(len(few) / len(sample)))
     picks = picks if len(picks) else pool[:1]
-    pool = np.concatenate([picks, rivals, central(candidates, picks, sample, settling)])
+    pool = np.concatenate([picks, rivals, promising(candidates, picks, sample, settling)])
 
     share = earned(candidates[picks], demand.drawn(_TRIAL_ROWS, 1), threads)
     evidence = Evidence(demand.objective, k, share, given)

@@ -4,13 +4,12 @@ import numpy as np
 
 from medoid.greedy.demand import Demand
 from medoid.greedy.graph import EXACT
-from medoid.greedy.settle import by_greedy, swapped
 from medoid.greedy.shortlist import Effort, sampled_graph, shortlist, stand_ins
 from medoid.kernels.codes import Codes
 
 _LENGTHS = (10, 100, 1000, 3000)
 _ROWS_PER_PICK, _LEAST_ROWS = 64, 4096
-_PAIRS = 1 << 25
+_PAIRS, _PAIRS_PER_PICK = 1 << 25, 16_000
 
 
 def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
@@ -27,20 +26,26 @@ def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
             or (length > _LENGTHS[0] and 2 * length > len(picks) + length // 2 and len(head) > 100)
         ):
             break
-        effort = Effort(_PAIRS + 32_000 * length, 0, threads)
-        codes, pool = picks[rest], np.arange(len(rest))
+        effort, codes = Effort(_PAIRS + _PAIRS_PER_PICK * length, 0, threads), picks[rest]
         sample = judges.drawn(_ROWS_PER_PICK * length + _LEAST_ROWS)
         sample = sample.served(picks[head], threads) if len(head) else sample
         if not sample.urn.count:
             break
-        if len(rest) > (wanted := 4 * count + 64):
-            stand, left = stand_ins(codes, sample, count, len(sample), effort)
-            pool = np.union1d(stand, shortlist(codes, left, count, wanted, effort))
         if count < 100:
-            sample, graph = sampled_graph(codes, pool, sample, effort.times(4))
-            chosen = graph.copy().greedy(sample.weight, sample.loss, count, threads, EXACT).index
-            chosen = pool[swapped(graph, sample.weight, sample.loss, chosen, len(chosen), threads).index]
+            chosen = _few(codes, sample, count, effort)
         else:
-            chosen = by_greedy(codes, pool, sample, count, effort.times(2))[0]
+            # A few stand-ins keep the graph sparse, and leave greedy nearly plain.
+            sample = stand_ins(codes, sample, count // 16, len(sample), effort)[1]
+            chosen = shortlist(codes, sample, count, count, effort.times(2))
         head, rest = np.append(head, rest[chosen]), np.delete(rest, chosen)
     return np.append(head, rest)
+
+
+def _few(codes: Codes, sample: Demand, count: int, effort: Effort) -> np.ndarray:
+    """So few differ by little, and are worth exact greedy."""
+    pool = np.arange(len(codes))
+    if len(codes) > (wanted := 4 * count + 64):
+        stand, left = stand_ins(codes, sample, count, len(sample), effort)
+        pool = np.union1d(stand, shortlist(codes, left, count, wanted, effort))
+    sample, graph = sampled_graph(codes, pool, sample, effort.times(4))
+    return pool[graph.greedy(sample.weight, sample.loss, count, effort.threads, EXACT).index]

@@ -15,10 +15,11 @@ from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import ROUGH, Graph, Picks
 from medoid.greedy.shortlist import Effort, nearest_candidates, sampled_graph
 from medoid.greedy.tuning import TUNING
+from medoid.greedy.urn import Urn
 from medoid.kernels.codes import Codes, scramble, spread
 
-_CHECKS = 3
-_LLOYD_ROUNDS = 2
+_SERVED_ROWS_PER_PICK = 8
+_SPARE_DRAWS = 64  # or a small k leaves it to luck which clusters are seen
 _MOST_EDGES = 1 << 26
 
 
@@ -30,9 +31,9 @@ def by_greedy(
     assert rows.floor is not None
     rivals = graph.copy().greedy(rows.weight, rows.floor, 2 * k, effort.threads, ROUGH, 1 / 2).index
     picks = graph.greedy(rows.weight, rows.floor, k, effort.threads)
-    return checked(candidates, replace(picks, index=pool[picks.index]), k, missed(rows, picks), effort), pool[
-        rivals
-    ]
+    return checked(
+        candidates, replace(picks, index=pool[picks.index]), k, *_doubtful(rows, picks), effort
+    ), pool[rivals]
 
 
 def by_swaps(
@@ -48,15 +49,19 @@ def by_swaps(
     rows, graph = _below_ceilings(candidates, pool, demand, start, effort, hubs)
     assert rows.floor is not None
     picks = swapped(graph, rows.weight, rows.floor, pool.searchsorted(start), k, effort.threads)
-    return checked(candidates, replace(picks, index=pool[picks.index]), k, missed(rows, picks), effort)
+    return checked(candidates, replace(picks, index=pool[picks.index]), k, *_doubtful(rows, picks), effort)
 
 
 def _below_ceilings(
     candidates: Codes, pool: np.ndarray, demand: Demand, rough: np.ndarray, effort: Effort, hubs: Hubs
 ) -> tuple[Demand, Graph]:
     """The rows, with their ceilings among the `rough` picks as floors, and the pool's edges up to those."""
-    search = Search.of(demand.codes, candidates[pool], effort.pairs, effort.threads, hubs.radius)
-    capped = demand.capped(search.top(candidates[rough], TUNING.depth)[1][:, -1])
+    sites = candidates[rough]
+    search = Search.of(demand.codes, sites, effort.pairs / 4, effort.threads)
+    capped = demand.capped(search.top(sites, TUNING.depth)[1][:, -1])
+    search = Search.within(
+        demand.codes, capped.limit, candidates[pool], effort.pairs, effort.threads, hubs.radius
+    )
     room = min(4 * TUNING.depth * (len(pool) // len(rough) + 1) * len(demand), _MOST_EDGES) + len(pool)
     capped, graph = edges_within(candidates, pool, capped, np.arange(len(demand)), room, search, hubs)
     return replace(demand, weight=capped.weight, floor=capped.loss), graph
@@ -89,9 +94,12 @@ def edges_within(
             demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, 2 * demand.weight, 0))
 
 
-def missed(rows: Demand, picks: Picks) -> Demand:
-    """Those of the rows that are still at their floors."""
-    return rows.take(np.flatnonzero((picks.loss >= rows.floor) & (rows.at_stake > 0)))
+def _doubtful(rows: Demand, picks: Picks) -> tuple[Demand, np.ndarray]:
+    """The rows that are still at their floors, and a sample of the others; and which are the former."""
+    is_missed = (picks.loss >= rows.floor) & (rows.at_stake > 0)
+    served, times = Urn(rows.at_stake * ~is_missed).draw(_SERVED_ROWS_PER_PICK * len(picks.index) + 1)
+    some = np.append(np.flatnonzero(is_missed), served)
+    return rows.take(some, np.append(np.ones(len(some) - len(served)), times)), is_missed[some]
 
 
 def swapped(
@@ -105,10 +113,8 @@ def swapped(
 
 
 def rescuers(candidates: Codes, rows: Demand, picks: np.ndarray, count: int, effort: Effort) -> Picks:
-    """Up to `count` more picks, for what the picks leave the rows above their floors."""
-    if len(picks):
-        rows = rows.capped(near(rows.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
-    drawn = rows.urn.draw(count, effort.salt)[0]
+    """Up to `count` more picks, for what the `picks` have left the rows above their floors."""
+    drawn = rows.fair_urn(count, effort.threads).draw(count + _SPARE_DRAWS, effort.salt)[0]
     sites = np.setdiff1d(nearest_candidates(candidates, rows, drawn, effort.times(1 / 8)), picks)
     if not len(sites):
         return Picks(sites, np.empty(0), rows.loss)
@@ -117,31 +123,41 @@ def rescuers(candidates: Codes, rows: Demand, picks: np.ndarray, count: int, eff
     return replace(found, index=sites[found.index])
 
 
-def checked(candidates: Codes, picks: Picks, k: int, rows: Demand, effort: Effort) -> np.ndarray:
-    """Up to k picks. The last make way for any that gain more by serving `rows` down to their floors."""
-    rescued, gains = picks.index[:0], np.append(picks.gain, np.zeros(k))
-    for _ in range(_CHECKS):
-        if not (room := k - len(rescued)):
-            break
-        more = rescuers(candidates, rows, np.append(rescued, picks.index[:room]), room, effort)
+def checked(
+    candidates: Codes, picks: Picks, k: int, rows: Demand, is_missed: np.ndarray, effort: Effort
+) -> np.ndarray:
+    """Up to k picks. The last make way for any that gain more by serving missed rows down to their floors.
+
+    One that makes way may have been all that its own rows had, so they are checked next.
+    """
+    index, rescued, gains = picks.index, picks.index[:0], np.append(picks.gain, np.zeros(k))
+    owner, distance = np.full(len(rows), -1), np.full(len(rows), np.inf, np.float32)
+    some = np.arange(len(rows))
+    while len(some) and (room := k - len(rescued)):
+        part = effort.times(max(len(some) / len(rows), 1 / 16))
+        if len(index):
+            found, distance[some] = near(rows.codes[some], candidates[index], part.pairs / 8, part.threads)
+            owner[some] = index[found]
+        some = some if len(rescued) else np.flatnonzero(is_missed)
+        left = rows.take(some).capped(distance[some])
+        more = rescuers(candidates, left, index, room, part)
         is_better = np.logical_and.accumulate(more.gain > gains[:room][::-1][: len(more.gain)])
-        rescued = np.append(rescued, more.index[is_better])
-        # Only a pick that has made way can have left more rows unserved.
-        if not is_better.any() or len(picks.index) + len(rescued) <= k:
+        if not is_better.any():
             break
-    return np.append(rescued, picks.index[~np.isin(picks.index, rescued)])[:k]
+        rescued = np.append(rescued, more.index[is_better])
+        index = np.append(rescued, picks.index[~np.isin(picks.index, rescued)])[:k]
+        some = np.flatnonzero(~np.isin(owner, index))
+    return index
 
 
-def central(candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effort) -> np.ndarray:
-    """The candidates nearest to where k-means takes the picks. A mean draws on all of a cluster's rows."""
-    centres = candidates[picks]
-    search = Search.of(demand.codes, centres, effort.pairs / 8, effort.threads)
-    for _ in range(_LLOYD_ROUNDS):
-        owner = search.top(centres, 1)[0][:, 0]
-        centres = demand.codes.means(
-            np.maximum(owner, 0), len(centres), demand.weight * (owner >= 0), effort.threads
-        )
-    found = Search.of(centres, candidates, effort.pairs / 4, effort.threads).top(candidates, TUNING.central)[
-        0
-    ]
-    return found[found >= 0]
+def promising(candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effort) -> np.ndarray:
+    """For swaps. Some lie near the mean of a pick's rows, which draws on all of them.
+
+    Others are drawn by the loss that the picks leave, which the shortlist may have seen too little of.
+    """
+    centres, threads = candidates[picks], effort.threads
+    owner, distance = near(demand.codes, centres, effort.pairs / 8, threads)
+    drawn = demand.capped(distance).urn.draw(len(picks) // 2 + _SPARE_DRAWS, effort.salt)[0]
+    centres = demand.codes.means(owner, len(centres), demand.weight, threads)
+    found = Search.of(centres, candidates, effort.pairs / 4, threads).top(candidates, TUNING.central)[0]
+    return np.append(found[found >= 0], nearest_candidates(candidates, demand, drawn, effort.times(1 / 8)))

@@ -112,8 +112,8 @@ def sampled_graph(
         excess = np.count_nonzero(is_edge) / max(is_edge.size, 1) * len(sites) * len(rows) / room
         if excess <= 1.25 or len(rows) == 1:
             sample = demand.drawn(len(demand)) if len(rows) == demand.urn.count else demand.take(rows, times)
-            near = Search.of(sample.codes, codes, effort.pairs, effort.threads, radius)
             limit = np.minimum(sample.limit, within)
+            near = Search.within(sample.codes, limit, codes, effort.pairs, effort.threads, radius)
             if graph := Graph.of(candidates, sites, sample, limit, int(4 * room), near, radius > 0):
                 return sample, graph
             excess = 2

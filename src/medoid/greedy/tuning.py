@@ -13,12 +13,14 @@ class Tuning:
     # Cells.
     dense_share: float = 0.5
     """Of the pairs. Past it, cells cost more than they save."""
-    cell_share: float = 0.3
+    cell_share: float = 0.25
     """Of a search, for finding cells. Four times the cells find as much with two fifths of the pairs."""
-    cell_size: int = 64
+    cell_size: int = 32
     """Smaller cells leave the kernel's lanes empty. It is also what a visit to a cell costs, in pairs."""
-    visits: int = 16
+    visits: int = 24
     """A longer list of cells is dear to keep in order."""
+    edge_recall: float = 0.85
+    """Of the edges that leave their row's nearest cell. The last few would take most of a search."""
 
     # The shortlist.
     cut: int = 8
@@ -27,13 +29,13 @@ class Tuning:
     """A sample that is large enough."""
     pairs_per_edge: int = 80
     """Greedy takes about as long over an edge as the search takes over so many pairs."""
-    rows_per_stand_in: int = 24
+    rows_per_stand_in: int = 32
     """More stand-ins would leave the rows too few candidates to judge."""
     least_step: float = 1 / 8
     """So no place draws more than eight rivals while others have none."""
 
     # Choosing k.
-    shortlist_per_pick: int = 6
+    shortlist_per_pick: int = 4
     shortlist_pairs: int = 3000
     """For each candidate, up to k = 2,500."""
     rows_per_pick: int = 400
@@ -46,6 +48,7 @@ class Tuning:
     central: int = 4
     """Candidates near the mean of each pick's rows. Where clusters are wide they gain 0.14 of the gap."""
     swap_passes: int = 2
+    """One leaves second picks in piles of copies."""
 
     # The search for hubs.
     rows_per_hub: int = 12

@@ -23,7 +23,7 @@ class Urn:
 
     @cached_property
     def _sizes(self) -> tuple[np.ndarray, np.ndarray]:
-        size = np.ceil(self.importance * (np.float64(_LARGEST) / self.importance.max())).astype(np.int64)
+        size = np.ceil(self.importance / np.float64(self.importance.max()) * _LARGEST).astype(np.int64)
         return size, size.cumsum()
 
     def draw(self, count: int, salt: int = 0) -> tuple[np.ndarray, np.ndarray]:

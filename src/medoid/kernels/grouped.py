@@ -77,7 +77,7 @@ def left(
     threads: int,
 ) -> np.ndarray:
     """For each site, the weighted loss of its group's points under it, each clipped to its two bounds."""
-    parameter = min(max(objective.gamma, 1e-37), 1e38) if isinstance(objective, Rbf) else objective.reach
+    parameter = objective.rate if isinstance(objective, Rbf) else objective.reach
     sums = np.empty(len(sites.rows))
     loops(_loops.portable).grouped_left(
         *(*codes.arrays, sites.rows, sites.start, points.rows, points.start, weight, *between),

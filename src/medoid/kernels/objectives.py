@@ -84,13 +84,18 @@ class Rbf(Objective):
     @property
     def reach(self) -> float:
         # From here on the loss rounds to 1 in float32.
-        return min(17.5 / self.gamma, 3e38)
+        return min(17.5 / self.rate, 3e38)
+
+    @property
+    def rate(self) -> float:
+        """Gamma, as far as float32 has room for it and for its inverse."""
+        return min(max(self.gamma, 1e-37), 1e38)
 
     def loss(self, distance: np.ndarray) -> np.ndarray:
         # With g(x) = 1 - exp(-x), g(2x) = g(x) * (2 - g(x)): halve x until a short series is enough.
         halvings, terms, far = (6, 6, 17.5) if distance.dtype == np.float32 else (8, 11, 40)
         with np.errstate(over="ignore"):
-            small = np.minimum(distance * min(max(self.gamma, 1e-37), 1e38), far) * 0.5**halvings
+            small = np.minimum(distance * self.rate, far) * 0.5**halvings
         loss = small / terms
         for term in range(terms - 1, 0, -1):
             loss = (1 - loss) * small * (1 / term)
@@ -103,5 +108,5 @@ class Rbf(Objective):
         small = loss.astype(np.float64)
         for _ in range(10):
             small /= 1 + np.sqrt(1 - small)
-        distance = small * (1 + small * (1 / 2 + small * (1 / 3 + small / 4))) * (1024 / self.gamma)
+        distance = small * (1 + small * (1 / 2 + small * (1 / 3 + small / 4))) * (1024 / self.rate)
         return np.minimum(distance, self.reach).astype(loss.dtype)

@@ -4,6 +4,7 @@ Every function fills the arrays that it is given. Codes arrive as three arrays: 
 """
 
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 from numpy import ndarray
@@ -127,6 +128,18 @@ def group_distances(*arguments: ndarray) -> None:
     matrix[:] = np.inf
     for rows, block in _blocks(*codes):
         np.minimum.at(matrix[:, rows], group, block.T)
+
+
+def near_groups(*arguments: Any) -> int:
+    """(point codes, site codes, group, groups, stretch, slack, home, visits, threads)"""
+    *codes, group, groups, stretch, slack, home, visits, threads = arguments
+    group_distances(*codes, group, matrix := np.empty((groups, len(home)), np.float32), threads)
+    home[:] = matrix.argmin(axis=0)
+    is_near = matrix < np.maximum(matrix.min(axis=0) * np.float32(stretch) + slack, np.finfo(np.float32).tiny)
+    is_near[home, np.arange(len(home))] = True
+    if (count := np.count_nonzero(is_near)) <= visits.shape[1]:
+        visits[:, :count] = np.nonzero(is_near)
+    return int(count)
 
 
 def row_distances(*arguments: ndarray) -> None:

@@ -8,6 +8,8 @@ from medoid.kernels import reference
 from medoid.kernels._native import loops
 from medoid.kernels.codes import Codes
 
+_USUAL_VISITS = 128  # room that is not used is never touched
+
 
 @dataclass(frozen=True)
 class Probes:
@@ -60,6 +62,24 @@ def group_distances(points: Codes, sites: Codes, group: np.ndarray, threads: int
     matrix = np.empty((group.max(initial=-1) + 1, len(points)), np.float32)
     loops(reference).group_distances(*_arrays(points, sites), group.astype(np.int32), matrix, threads)
     return matrix
+
+
+def near_groups(
+    points: Codes, sites: Codes, group: np.ndarray, stretch: float, slack: np.ndarray, threads: int = 1
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Each point's nearest group of sites; and the group and the point of each visit, as `Probes` has them.
+
+    A point visits that group, and those nearer than `stretch` times its squared distance plus its `slack`.
+    """
+    home, count = np.empty(len(points), np.int32), _USUAL_VISITS * len(points)
+    groups = group.astype(np.int32), int(group.max()) + 1
+    while True:
+        visits = np.empty((2, count), np.int32)
+        count = loops(reference).near_groups(
+            *_arrays(points, sites), *groups, stretch, slack, home, visits, threads
+        )
+        if count <= visits.shape[1]:
+            return home, visits[0, :count], visits[1, :count]
 
 
 def row_distances(first: Codes, second: Codes) -> np.ndarray:

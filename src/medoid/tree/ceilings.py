@@ -10,12 +10,16 @@ import numpy as np
 
 from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, spread, total
+from medoid.kernels.codes import Codes, spread
+from medoid.kernels.threads import map_in_threads
 from medoid.tree.tuning import TUNING
 
-_PAIRS, _LEAST_ROWS = 1000, 65_536
+_PAIRS = 1000  # for each row. Half as many lose 0.013 of the gap
+_MOST_PICKS = 12_500  # past them the root has more edges and no better picks
 _RANKS = 8
+_BLOCK = 2048
 _TINY = 1e-30
 
 
@@ -23,7 +27,7 @@ def ceilings(
     opening: Demand, rough: Codes, rows: np.ndarray, picks: np.ndarray, k: int, depth: float, threads: int
 ) -> np.ndarray:
     """`picks` are rows of `opening`, best first, and `rough` has codes of all that are cheaper to search."""
-    picks, codes = picks[: k // 4 + 64], opening.codes
+    picks, codes = picks[: min(k + 64, _MOST_PICKS)], opening.codes
     if len(picks) <= _RANKS or not len(rows) or not opening.objective.smooth:
         return opening.loss[rows]
 
@@ -31,18 +35,21 @@ def ceilings(
         """Other than the row itself. A row that meets too few is given the last pick."""
         sites = among[picks]
         found = picks[Search.of(among[rows], sites, pairs, threads).top(sites, count + 1)[0]]
-        others = np.take_along_axis(
-            found, (found == rows[:, None]).argsort(axis=1, kind="stable")[:, :count], 1
-        )
-        own = codes[rows]
-        return np.stack([search.row_distances(own, codes[each]) for each in others.T], axis=1) + _TINY
+        order = (found == rows[:, None]).argsort(axis=1, kind="stable")[:, :count]
+        others = np.take_along_axis(found, order, 1)
 
-    spacing = np.add(*nearest(rough, rows, 2, max(len(rows), _LEAST_ROWS) * _PAIRS).T)
-    places = spread(np.arange(len(rows)), TUNING.trial_rows)
-    trial = nearest(codes, rows[places], _RANKS, math.inf)
-    stretch = total((trial[:, 0] + trial[:, 1]) / spacing[places]) / len(trial) / 2  # for what cells missed
+        def measured(start: int) -> np.ndarray:
+            own = codes[rows[start : start + _BLOCK]]
+            return np.stack(
+                [search.row_distances(own, codes[each]) for each in others[start : start + _BLOCK].T], 1
+            )
+
+        return np.concatenate(map_in_threads(measured, range(0, len(rows), _BLOCK), threads)) + _TINY
+
+    spacing = np.add(*nearest(rough, rows, 2, max(len(rows) * _PAIRS, GREEDY.least_pairs / 8)).T)
+    trial, stretch = nearest(codes, spread(rows, TUNING.trial_rows), _RANKS, math.inf), 0.5
     # A gap between clusters spoils one step of a row, and a median does not see it.
-    steps = (trial[:, 1:] / trial[:, :-1] - 1) * np.arange(1, _RANKS, dtype=np.float32)
+    steps = (trial[:, 1:] / trial[:, :-1].astype(np.float64) - 1) * np.arange(1, _RANKS)
     step = 1 + min(float(np.sort(steps, axis=None)[steps.size // 2]), 2) / 2  # for a rank of √2 times as much
     rank, wanted = 1.5, depth * len(picks) / k
     while rank > 1.19 * wanted:

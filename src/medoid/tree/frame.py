@@ -3,6 +3,7 @@
 It is fitted to the rows with the lowest hashes. Cells are numbered so that any run of them is compact.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,10 +24,7 @@ _PAIRS = 2048  # for each row, in each search
 
 def cell_count(rows: int, dim: int) -> int:
     """A power of two, so that a growing collection seldom needs another frame."""
-    least, most = TUNING.cells
-    wanted = min(
-        max(rows // TUNING.points_per_cell, least), most, TUNING.whole_numbers // dim // TUNING.rows_per_cell
-    )
+    wanted = min(math.isqrt(4 * rows), TUNING.most_cells, TUNING.whole_numbers // dim // TUNING.rows_per_cell)
     return 1 << max(min(wanted, rows // 32), 1).bit_length() - 1
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
-from medoid.greedy.greedy import earned, sample_urn
+from medoid.greedy.greedy import earned
 from medoid.greedy.shortlist import possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
@@ -91,7 +91,7 @@ def coreset(
         found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
         picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
 
-    urn = sample_urn(opening, opening.capped(search.nearest(rough, rough[finalist[:64]], threads)[1]))
+    urn = opening.fair_urn(problem.k, threads, rough)
     count = max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves))
     draws = urn.draw(count, problem.salt(5)), urn.draw(budget.judges, problem.salt(6))
     sampled, times = map(np.concatenate, zip(*draws, strict=True))
@@ -128,7 +128,7 @@ def leaf_picks(
     """`count` picks or all; the best k; and those that greedy chose on merit, best first."""
     k, everything = problem.k, np.arange(len(candidates))
     effort = problem.effort(_pairs(k, len(candidates), leaves))
-    stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // 32)
+    stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // GREEDY.rows_per_stand_in)
     stand, left = stand_ins(candidates, demand, stand_in_count, 2 * GREEDY.rows_per_entry * count, effort)
     chosen = shortlist(candidates, left, k, count, effort)
     best = chosen

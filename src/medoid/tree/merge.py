@@ -9,14 +9,13 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
-from medoid.greedy.cells import Search
+from medoid.greedy.cells import Search, near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.settle import edges_within, rescuers
-from medoid.greedy.shortlist import possible_hubs, shortlist
+from medoid.greedy.shortlist import Effort, possible_hubs, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.kernels import search
 from medoid.kernels.codes import Codes
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.problem import Problem
@@ -31,7 +30,7 @@ OFFER = np.dtype(
     ]
 )
 
-_HOME_ROWS_PER_OFFER = 4
+_HOME_ROWS_PER_OFFER, _HOME_PAIRS = 4, 1200
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
 
@@ -78,12 +77,12 @@ def offers(
         sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
-    pairs = max(int(np.count_nonzero(is_home)), least_rows) * TUNING.edge_pairs
+    pairs = max(int(np.count_nonzero(is_home)), least_rows) * TUNING.merger_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
     def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:
-        near = Search.of(demand.codes, codes[sites], pairs, threads, hubs.radius)
-        return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, near, hubs)
+        search = Search.within(demand.codes, demand.limit, codes[sites], pairs, threads, hubs.radius)
+        return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, search, hubs)
 
     thinned, graph = edges(sites, demand, effort.pairs)
     picks = graph.copy().greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
@@ -91,12 +90,9 @@ def offers(
     index, gain = sites[picks.index[:kept]], picks.gain[:kept]
 
     # The ceilings are only promises. What the region's own rows lose above them counts too.
-    home = (
-        replace(opening, floor=demand.loss).take(np.flatnonzero(is_home)).drawn(_HOME_ROWS_PER_OFFER * count)
-    )
-    index = np.append(index, rescuers(codes, home, index, count, effort).index)
-    index = np.append(index, np.delete(np.arange(len(codes)), index)[: max(count - len(index), 0)])
-    facts = _facts(codes[index], home, threads)
+    home = replace(opening, floor=demand.loss).take(np.flatnonzero(is_home))
+    home = home.take(*home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER * count))
+    index, facts = _checked(codes, index, home, count, effort)
     facts["worth"][: len(gain)] += gain
     facts["worth"], facts["weight"] = facts["worth"] * scale, facts["weight"] * scale
     order = np.argsort(-facts["worth"], kind="stable")[:kept]
@@ -108,26 +104,41 @@ def offers(
     place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
     graph = graph.joined(more).only(place[index])
     gains = (
-        np.maximum(demand.loss[graph.row] - graph.loss, 0) * (thinned.weight * np.float32(scale))[graph.row]
+        np.maximum(demand.loss[graph.row] - graph.loss, 0)
+        * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
     )
     return Offers(index, facts, graph.end - graph.begin, sample.rows["number"][graph.row], gains)
 
 
-def _facts(offers: Codes, home: Demand, threads: int) -> np.ndarray:
-    """The worth is what each offer, after those before it, gains the rows above their floors."""
+def _checked(
+    codes: Codes, index: np.ndarray, home: Demand, count: int, effort: Effort
+) -> tuple[np.ndarray, np.ndarray]:
+    """At least `count` offers: those, any that the rows still need, and then the first. And their facts.
+
+    The worth is what each offer, after those before it, gains the rows above their floors.
+    """
     assert home.floor is not None
-    facts = np.zeros(len(offers), OFFER)
-    owner = np.zeros(len(home), np.int32)
-    least = np.full(len(home), np.inf, np.float32)
-    start, rows = 0, home
-    while start < len(offers):
-        nearest, distance = search.nearest(home.codes, offers[start : (stop := 4 * start + 1)], threads)
-        after = rows.capped(distance)
-        facts["worth"] += np.bincount(nearest + start, rows.at_stake - after.at_stake, len(offers))
-        owner, least = np.where(distance < least, nearest + start, owner), np.minimum(distance, least)
-        start, rows = stop, after
-    facts["weight"] = weight = np.bincount(owner, home.weight, len(offers))
+    facts, rows = np.zeros(max(count, len(index)) + count, OFFER), home
+    owner, least = np.zeros(len(home), np.int32), np.full(len(home), np.inf, np.float32)
+
+    def serve(start: int) -> None:
+        nonlocal rows
+        while start < len(index):
+            some = codes[index[start : 4 * start + 1]]
+            nearest, distance = near(home.codes, some, len(home) * _HOME_PAIRS, effort.threads)
+            after = rows.capped(distance)
+            facts["worth"] += np.bincount(nearest + start, rows.at_stake - after.at_stake, len(facts))
+            np.copyto(owner, nearest + start, "unsafe", distance < least)
+            np.minimum(distance, least, out=least)
+            start, rows = 4 * start + 1, after
+
+    serve(0)
+    picked, index = len(index), np.append(index, rescuers(codes, rows, index, count, effort).index)
+    index = np.append(index, np.delete(np.arange(len(codes)), index)[: max(count - len(index), 0)])
+    serve(picked)
+    facts = facts[: len(index)]
+    facts["weight"] = weight = np.bincount(owner, home.weight, len(index))
     # An offer promises a row no more than it gives it, or the root would take it for a cluster of them.
     for name, loss in (("opening", home.loss), ("ceiling", np.maximum(home.floor, rows.loss))):
-        facts[name] = np.bincount(owner, home.weight * loss, len(offers)) / np.maximum(weight, 1e-300)
-    return facts
+        facts[name] = np.bincount(owner, home.weight * loss, len(index)) / np.maximum(weight, 1e-300)
+    return index, facts

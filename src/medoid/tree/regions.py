@@ -3,6 +3,7 @@ visits the regions nearby, so that borders hide little of a pick's worth.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -17,8 +18,7 @@ from medoid.tree.tuning import TUNING
 Visits = tuple[np.ndarray, np.ndarray, np.ndarray]
 """The region, the sampled row and its role there, by region."""
 
-_BLOCK = 4096
-_TRIAL_PICKS = 16_384
+_BLOCK = 16_384
 
 
 class Router:
@@ -30,66 +30,56 @@ class Router:
     def home(self, codes: Codes) -> np.ndarray:
         return self._region[search.nearest(self._placed(codes), self._frame.centres, self._threads)[0]]
 
-    def margin(self, rows: Codes, picks: Codes, evidence: Evidence, room: int) -> float:
+    def margin(self, rows: Codes, evidence: Evidence, room: int) -> float:
         """How much further than its own a region may be from a row that visits it.
 
-        Most rows are to meet their nearest pick, as far as the usual number of visits allows, and the `room`
-        for so many in all. In a search for hubs most spokes must meet theirs, whatever that takes.
+        That gives the usual number of visits, if there is `room` for so many in all. In a search for hubs
+        most spokes must meet theirs, whatever that takes.
         """
-        if not len(rows) or len(picks) < 2:
+        if len(rows) < 2:
             return 0.0
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
-        # The nearest may be the row itself.
-        needs = np.sort(
-            self._needs(picks[search.top(trial, picks[:_TRIAL_PICKS], 2, self._threads)[0][:, 1]], trial)
-        )
-        excess = np.sort(self._excess(trial), axis=None)
         visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used), room / len(rows))
-        most = int(max(visits, 1) * len(trial))
-        margin = float(min(needs[int(TUNING.meeting * (len(needs) - 1))], excess[most - 1]))
+        margin = float(np.sort(self._excess(trial), axis=None)[int(max(visits, 1) * len(trial)) - 1])
         if not evidence.radius:
             return margin
+        hubs, ends = spokes(rows, evidence.radius)
+        needs = self._excess(ends)[self._excess(hubs).argmin(axis=0), np.arange(len(ends))]
         # Under a threshold nothing further out than the hubs' radius counts.
-        return float(
-            max(margin * evidence.objective.smooth, enough(self._needs(*spokes(rows, evidence.radius))))
-        )
-
-    def _needs(self, picks: Codes, rows: Codes) -> np.ndarray:
-        """The margin with which each row would meet that pick."""
-        return self._excess(rows)[self._excess(picks).argmin(axis=0), np.arange(len(rows))]
+        return float(max(margin * evidence.objective.smooth, enough(needs)))
 
     def visits(self, codes: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
         """None if there are more than `room`."""
-        home, marks = self._marks(codes, roles, margin, slice(None))
-        if np.count_nonzero(marks) > room:
-            return None
-        visited, row = np.divmod(np.flatnonzero(marks), max(len(codes), 1))
-        return self._used[visited], row, np.where(visited == home[row], roles[row], Role.VISITOR)
+        found: list[Visits] = []
+        for block in self._blocks(codes, roles, margin):
+            found.append(block)
+            if (room := room - len(block[0])) < 0:
+                return None
+        region, row, role = map(np.concatenate, zip(*found, strict=True))
+        order = search.sort_by_cell(region, self._used[-1] + 1)
+        return region[order], row[order], role[order]
 
     def visitors(self, sample: Sample, margin: float, region: int) -> Sample:
         """The rows that visit one region, with their roles there."""
-        codes, place = (
-            sample.moved_to(self._frame.space, self._threads).codes,
-            self._used.searchsorted(region),
-        )
-        home, marks = self._marks(codes, sample.rows["role"], margin, slice(place, place + 1))
-        sample = sample[rows := np.flatnonzero(marks)]
-        sample.rows["role"][home[rows] != place] = Role.VISITOR
+        codes = sample.moved_to(self._frame.space, self._threads).codes
+        blocks = self._blocks(codes, sample.rows["role"], margin)
+        found = [(row[visited == region], role[visited == region]) for visited, row, role in blocks]
+        rows, roles = map(np.concatenate, zip(*found, strict=True))
+        sample = sample[rows]
+        sample.rows["role"] = roles
         return sample
 
-    def _marks(
-        self, codes: Codes, roles: np.ndarray, margin: float, places: slice
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Each row's own place among the regions, and for each of those places whether the row goes there."""
-        margins = np.where(roles == Role.JUDGE, np.float32(-1), np.float32(margin))
-        home, marks = np.empty(len(codes), np.int64), np.empty((len(self._used[places]), len(codes)), bool)
-        for start in range(0, len(codes), _BLOCK):
+    def _blocks(self, codes: Codes, roles: np.ndarray, margin: float) -> Iterator[Visits]:
+        """The visits of some rows at a time, as there may be too many to hold."""
+        # A margin that is met exactly counts, as where many regions tie.
+        slack = np.where(roles == Role.JUDGE, np.float32(-np.inf), np.float32(margin * (1 + 2**-10)))
+        for start in range(0, max(len(codes), 1), _BLOCK):
             part = slice(start, start + _BLOCK)
-            excess = self._excess(codes[part])
-            home[part], goes = excess.argmin(axis=0), excess <= margins[part]
-            goes[home[part], np.arange(goes.shape[1])] = True
-            marks[:, part] = goes[places]
-        return home, marks
+            home, place, row = search.near_groups(
+                self._placed(codes[part]), self._frame.centres, self._place, 1, slack[part], self._threads
+            )
+            role = np.where(place == home[row], roles[part][row], np.uint8(Role.VISITOR))
+            yield self._used[place], row + start, role
 
     def _excess(self, codes: Codes) -> np.ndarray:
         """For each region and row, how much further the region is than the row's own."""

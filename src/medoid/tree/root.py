@@ -88,7 +88,8 @@ def of_edges(
         rows, size = places.astype(np.uint32), len(numbers)
     graph = Graph(ends - counts, ends, rows.view(np.int32), losses)
     state = np.ones(size, np.float32), np.zeros(size, np.float32)
-    if len(rows) <= TUNING.most_swapped_edges:
+    # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
+    if size <= 1.25 * TUNING.small_rows:
         picks = swapped(graph, *state, graph.copy().greedy(*state, k, threads).index, k, threads)
     else:
         picks = graph.greedy(*state, k, threads)
@@ -100,6 +101,8 @@ def of_edges(
         replace(around, floor=facts["ceiling"].copy()),
         replace(picks, gain=picks.gain / around.unit),
     )
-    index = checked(codes, picks, k, around, problem.effort(len(codes) * _CHECK_PAIRS))
+    index = checked(
+        codes, picks, k, around, np.ones(len(codes), bool), problem.effort(len(codes) * _CHECK_PAIRS)
+    )
     by_worth = np.argsort(-facts["worth"], kind="stable")
     return offers[np.append(index, by_worth[~np.isin(by_worth, index, kind="table")])[:k]]

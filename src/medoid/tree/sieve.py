@@ -57,7 +57,8 @@ def _grouped(
 ) -> tuple[Sample, np.ndarray]:
     """The rows that can count. Group 2 c has those near the candidate c, and 2 c + 1 its others."""
     objective, codes = problem.objective, rows.moved_to(space, problem.threads).codes
-    search = Search.of(codes, sites, len(codes) * _PAIRS, problem.threads, radius)
+    effort, limit = (sites, len(codes) * _PAIRS, problem.threads), np.full(len(codes), radius, np.float32)
+    search = Search.within(codes, limit, *effort, radius) if radius else Search.of(codes, *effort)
     owner, distance = (each[:, 0] for each in search.top(sites, 1))
     group = 2 * np.maximum(owner, 0).astype(np.int64)
     if objective.smooth:

@@ -99,7 +99,7 @@ class Sizes:
 
     def _mergers(self, picks: int) -> int:
         """Listing the edges is much work, and all cores should share it. But few leaves mean few cores."""
-        most = min(max(2 * len(self.shares), 16), cell_count(self.total, self.dim) // 16)
+        most = min(max(len(self.shares), 16), cell_count(self.total, self.dim) // 16)
         for_edges = min(self.k // TUNING.picks_per_region, most) * self.by_region
         return max(picks // TUNING.merger_picks, for_edges, TUNING.regions[0])
 

@@ -10,7 +10,7 @@ import numpy as np
 from medoid.greedy.cells import near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
-from medoid.greedy.greedy import earned, greedy, is_small, sample_urn
+from medoid.greedy.greedy import earned, greedy, is_small
 from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
@@ -49,10 +49,7 @@ class Target:
         if len(self) <= count:
             return np.arange(len(self)), np.ones(len(self))
         opening, _ = self.opening(problem, len(self))
-        urn = opening.urn
-        if urn.count > count:
-            first = opening.codes[urn.draw(min(problem.k, 256), problem.salt(1))[0]]
-            urn = sample_urn(opening, opening.served(first, problem.threads))
+        urn = opening.fair_urn(problem.k, problem.threads) if opening.urn.count > count else opening.urn
         return urn.draw(count, problem.salt(purpose))
 
     def take(self, rows: np.ndarray, times: np.ndarray) -> "Target":

@@ -24,8 +24,6 @@ class Tuning:
     """Compare the finalists, and rank the head of the list."""
     visits: float = 11
     """Regions that a sampled row visits on average."""
-    meeting: float = 0.97
-    """It visits fewer if that share of the rows then meet their nearest pick. 0.85 loses 0.04 of the gap."""
     coarse_error: float = 0.035
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 
@@ -38,32 +36,28 @@ class Tuning:
     """Held out, to learn what a set is worth within some 0.02."""
     evidence: int = 5
     """Rows of a leaf's own that a hub must have, or the leaf sends every candidate."""
-    ceiling_depth: tuple[float, float] = (3.5, 2)
+    ceiling_depth: tuple[float, float] = (2.5, 2)
     """About so many of the final picks lie below a sampled row's ceiling: up to `small_rows`, and past them,
     where the root has no time for more edges."""
 
     # Mergers and the root.
-    merger_picks: int = 48_000
+    merger_picks: int = 50_000
     """Smaller mergers cost more in requests and borders than they save."""
     picks_per_region: int = 200
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
     merger_pairs: int = 10_000
-    """For each candidate. At the main job 3,000 lose 0.004 of the gap, and 24,000 gain nothing."""
-    edge_pairs: int = 12_000
-    """Offers that a sampled row meets, over all its visits, when the edges are listed."""
+    """For each candidate in the shortlist, and for each sampled row, over all its visits, for the edges."""
     pool_per_pick: float = 3.5
     """Offers that the root takes. Several regions offer one small topic, so 2.5 can lose 0.03 of the gap."""
     least_pool: int = 1024
     """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
     offers_per_place: float = 1.5
     """A region may deserve far more of the pool than its due."""
-    most_swapped_edges: int = 26_000_000
-    """Swaps take twice as long as greedy."""
 
     # The frame.
-    cells: tuple[int, int] = (128, 8192)
-    points_per_cell: int = 1024
+    most_cells: int = 8192
+    """There are about twice the root of the rows. Half as many lose 0.005 of the gap."""
     rows_per_cell: int = 64
     """The sample that the frame is fitted to."""
 

@@ -280,7 +280,7 @@ def _routed(
     router, rows = Router(frame, regions, problem.threads), core.sample.rows
     codes = core.sample.moved_to(frame.space, problem.threads).codes
     picked = frame.space.encode(share.vectors[core.picks], problem.threads)
-    margin = router.margin(codes, picked, core.evidence, room)
+    margin = router.margin(codes, core.evidence, room)
     visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
     region, row, role = visits or (router.home(codes), slice(None), rows["role"])
     need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
