@@ -146,7 +146,7 @@ def _first_rows(reader: Reader) -> object:
     """The same for files that begin with the same vectors, unless those repeat, as blanks do."""
     with reading(reader.file.name):
         first = next(in_batches(reader.tables({}, _TELLING), _TELLING), None)
-    rows = list(map(str, first[VECTOR].to_pylist())) if first else []
+    rows = [str(row.values[:16].to_pylist()) for row in first[VECTOR] if row.is_valid] if first else []
     return hash((reader.vector, *rows)) if len(set(rows)) == _TELLING else reader
 
 
