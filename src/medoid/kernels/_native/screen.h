@@ -101,7 +101,7 @@ class Screen {
   static constexpr int64_t kFirstRun = 64, kMostRun = 512;
   static constexpr int32_t kHighest = 1 << 30;  // beyond any sum, and still in range with one added
   static constexpr int32_t kFewWords = 12;      // that cost about as much as taking up a listed pick's sums again
-  static constexpr double kGoingOn = 0.125;     // the best share of picks to be listed; half of it if they start anew
+  static constexpr double kGoingOn = 0.25;      // the best share of picks to be listed; a quarter of it if they start anew
 
   // A tile has a row of its points for each word, and then for each level's terms, errors and paired terms.
   MEDOID_INLINE int32_t* words_of(int64_t lane) { return &tiles_[lane / kTilePoints * tile_size_ + lane % kTilePoints]; }
@@ -286,7 +286,7 @@ class Screen {
       }
     }
     // The next run takes all pairs a level further, or less far, if the share that went on was far from the best.
-    const double balance = went_on * (keeps ? 1 : 2) / (kGoingOn * count * kTileVectors);
+    const double balance = went_on * (keeps ? 1 : 4) / (kGoingOn * count * kTileVectors);
     level_for_all = std::clamp(level_for_all + (balance > 1.4) - (balance < 0.6), picks_.lowest, last);
     return hits;
   }

@@ -86,7 +86,7 @@ class Trial {
       }
     });
 
-    const int64_t lowest = std::min<int64_t>(quantile(firsts, 0.5), rungs - 1);
+    const int64_t lowest = std::min<int64_t>(quantile(firsts, 0.25), rungs - 1);
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
