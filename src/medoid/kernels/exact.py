@@ -61,6 +61,7 @@ def cover_bytes(points: int, picks: int, dim: int) -> int:
 
 
 def cover_seconds(points: int, picks: int, dim: int) -> float:
+    """Some subsets change with it, since it decides how rows to avoid are checked."""
     share = 0.5 if dim >= 128 and _pays_for_axes(points, picks, dim) else 1
     return (share * points * picks / 3.6e11 + points * min(picks + 1, 30) * 2e-10 + picks * 4e-9) * dim
 
