@@ -9,7 +9,7 @@ from medoid.kernels.codes import Codes
 
 _LENGTHS = (10, 100, 1000, 3000)
 _ROWS_PER_PICK, _LEAST_ROWS = 64, 4096
-_PAIRS, _PAIRS_PER_PICK = 1 << 25, 16_000
+_PAIRS, _PAIRS_PER_PICK = 20_000_000, 10_000
 
 
 def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:

@@ -13,7 +13,7 @@ class Tuning:
     # Cells.
     dense_share: float = 0.5
     """Of the pairs. Past it, cells cost more than they save."""
-    cell_share: float = 0.25
+    cell_share: float = 0.35
     """Of a search, for finding cells. Four times the cells find as much with two fifths of the pairs."""
     cell_size: int = 32
     """Smaller cells leave the kernel's lanes empty. It is also what a visit to a cell costs, in pairs."""
@@ -27,7 +27,7 @@ class Tuning:
     """A sample that is too small for the whole list keeps one candidate in so many, for a larger one."""
     rows_per_entry: int = 16
     """A sample that is large enough."""
-    pairs_per_edge: int = 80
+    pairs_per_edge: int = 48
     """Greedy takes about as long over an edge as the search takes over so many pairs."""
     rows_per_stand_in: int = 32
     """More stand-ins would leave the rows too few candidates to judge."""
@@ -36,7 +36,7 @@ class Tuning:
 
     # Choosing k.
     shortlist_per_pick: int = 4
-    shortlist_pairs: int = 3000
+    shortlist_pairs: int = 1800
     """For each candidate, up to k = 2,500."""
     rows_per_pick: int = 400
     least_rows: int = 262_144

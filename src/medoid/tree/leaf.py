@@ -145,7 +145,7 @@ def leaf_picks(
 def _pairs(k: int, rows: int, leaves: int) -> int:
     """The best of many rough searches is good, but the best of a few is not."""
     least, most = TUNING.leaf_pairs
-    return rows * min(math.isqrt(least * max(k, least) * min(64 // leaves + 1, 5)), most)
+    return rows * min(math.isqrt(least * max(k, 500) * min(64 // leaves + 1, 5)), most)
 
 
 def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:

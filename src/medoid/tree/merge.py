@@ -77,7 +77,7 @@ def offers(
         sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
-    pairs = max(int(np.count_nonzero(is_home)), least_rows) * TUNING.merger_pairs
+    pairs = max(int(np.count_nonzero(is_home)), least_rows) * 2 * TUNING.merger_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
     def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:

@@ -29,7 +29,7 @@ class Tuning:
 
     # A leaf's greedy.
     picks_per_stand_in: int = 3
-    leaf_pairs: tuple[int, int] = (500, 4000)
+    leaf_pairs: tuple[int, int] = (180, 2400)
     """The distances for each row of a share: the root of the first times k, within those bounds.
     Few leaves take up to twice as many, which gains 0.025 of the gap."""
     trial_rows: int = 512
@@ -46,7 +46,7 @@ class Tuning:
     picks_per_region: int = 200
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
-    merger_pairs: int = 10_000
+    merger_pairs: int = 6000
     """For each candidate in the shortlist, and for each sampled row, over all its visits, for the edges."""
     pool_per_pick: float = 3.5
     """Offers that the root takes. Several regions offer one small topic, so 2.5 can lose 0.03 of the gap."""
