@@ -51,7 +51,7 @@ def narrowed(codes: Codes, axes: Codes, threads: int) -> Codes:
     return Codes.concatenate(map_in_threads(of_block, range(0, max(len(codes), 1), _BLOCK), threads))
 
 
-def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int) -> tuple[Codes, float]:
+def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int, least: int = 0) -> tuple[Codes, float]:
     """The first axes on which the rows still find good sites, or none; and what they make of near distances.
 
     A wrong choice of site may add only a small part of what dropping three sites in four would.
@@ -66,7 +66,7 @@ def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int) -> tuple[C
     is_same = true == 0
     true[is_same] = true.max()
     best, fewer = total(true.min(axis=1)), total(true[:, ::4].min(axis=1))
-    for width in (width for width in WIDTHS if width <= len(axes)):
+    for width in (width for width in WIDTHS if least <= width <= len(axes)):
         seen = search.distances(narrowed(rows, axes[:width], threads), narrowed(sites, axes[:width], threads))
         seen[is_same] = seen.max()
         if total(true[np.arange(len(rows)), seen.argmin(axis=1)]) - best < _REGRET * (fewer - best):

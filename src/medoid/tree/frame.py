@@ -44,9 +44,9 @@ def fit_frame(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
 class Frame:
     space: Space
     axes: Codes
-    """The main ones, if the vectors are long."""
+    """As many main ones as a rough search needs, if those are far fewer than all."""
     centres: Codes
-    """On as many of the axes as they are wide or, if they are wider, in the space itself."""
+    """On the axes, if there are any."""
     counts: np.ndarray
     """The sampled rows in each cell."""
 
@@ -58,8 +58,7 @@ class Frame:
 
     def placed(self, codes: Codes, threads: int) -> Codes:
         """Codes of the space, as the centres are."""
-        width = self.centres.values.shape[1]
-        return narrowed(codes, self.axes[:width], threads) if width <= len(self.axes) else codes
+        return narrowed(codes, self.axes, threads)
 
     def regions(self, count: int) -> np.ndarray:
         """The region of each cell: runs with about as many rows in each."""
@@ -76,8 +75,8 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
     """The arrays of a frame."""
     space = Space.around(sample, unit)
     codes = space.encode(sample, threads)
-    axes = main_axes(codes)
-    codes = narrowed(codes, enough_axes(axes, codes[1::2], codes[::2], threads)[0], threads)
+    axes = enough_axes(main_axes(codes), codes[1::2], codes[::2], threads)[0]
+    codes = narrowed(codes, axes, threads)
     # Greedy's picks lie where a job's will, so more rows share a cell with theirs than under plain k-means.
     few = codes[: len(codes) // 2 + 1]
     gentle = Rbf(0.125 / max(float(np.sort(codes.norm)[len(codes) // 2]), 1e-30))

@@ -16,6 +16,7 @@ from medoid.greedy.greedy import earned
 from medoid.greedy.shortlist import possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
+from medoid.kernels.axes import enough_axes
 from medoid.kernels.codes import Codes, Space, spread, total
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
@@ -46,12 +47,16 @@ class Coreset:
     finalist: np.ndarray
     """The leaf's own answer: k rows, or all."""
     sample: Sample
+    sampled: np.ndarray
+    """Its rows of the share."""
     twins: np.ndarray
     """For each row of the share, its number in the sample if it stands for others there."""
     bits: int
     """For each number of a sampled row."""
     evidence: Evidence
     opening: Demand
+    placed: Codes | None
+    """Every row as the frame's centres are, if that is at hand."""
 
 
 def coreset(
@@ -71,13 +76,11 @@ def coreset(
     codes, trial, rest = opening.codes, opening.take(held_out, times), opening.weight.copy()
     rest[held_out] = 0
     demand = replace(opening, weight=rest).paired(1 / budget.leaves)
-    rough, rough_demand = (
-        problem.narrow(codes, demand, frame.axes) if space is frame.space else (codes, demand)
-    )
+    placed, rough = _on_axes(frame, demand, threads) if space is frame.space else (None, codes)
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
     count = budget.picks if budget.picks < size else size // 4 + 1
-    picks, finalist, sites = leaf_picks(problem, rough, rough_demand, count, budget.leaves)
+    picks, finalist, sites = leaf_picks(problem, rough, replace(demand, codes=rough), count, budget.leaves)
     screen = screen or Screen.of(np.ones(size, bool))
     picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
     # A share that sends every row that passes hides no hub, however little those earn.
@@ -105,21 +108,25 @@ def coreset(
     # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
     if space is not frame.space or not (evidence.is_safe or problem.objective.smooth):
         space = Space(space.unit, None)
-        return Coreset(
-            picks,
-            finalist,
-            Sample(space.encode(vectors[sampled], threads), space, rows),
-            twins,
-            8,
-            evidence,
-            opening,
-        )
-    bits = (
-        _fewest_bits(trial.codes, codes[spread(sites, 4096)], evidence.radius or np.inf)
-        if problem.objective.smooth
-        else 8
-    )
-    return Coreset(picks, finalist, Sample(codes[sampled], space, rows), twins, bits, evidence, opening)
+        sample, bits = Sample(space.encode(vectors[sampled], threads), space, rows), 8
+    else:
+        sample, tried_sites = Sample(codes[sampled], space, rows), codes[spread(sites, 4096)]
+        radius = evidence.radius or np.inf
+        bits = _fewest_bits(trial.codes, tried_sites, radius) if problem.objective.smooth else 8
+    return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed)
+
+
+def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, Codes]:
+    """The rows as the frame places them, if that will do for a rough search; and that search's codes."""
+    codes, axes = demand.codes, frame.axes
+    if not len(axes):
+        return codes, codes
+    axes, ratio = enough_axes(axes, demand.drawn(512).codes, codes, threads, len(axes))
+    if not len(axes):
+        return None, codes
+    # Scaled, so that losses keep their meaning.
+    placed, factor = frame.placed(codes, threads), np.float32(1 / math.sqrt(ratio))
+    return placed, Codes(placed.values, placed.scale * factor, placed.norm * (factor * factor))
 
 
 def leaf_picks(

@@ -1,6 +1,5 @@
 """What every task of one job knows."""
 
-import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -11,7 +10,6 @@ from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned
 from medoid.greedy.shortlist import Effort
 from medoid.kernels import search
-from medoid.kernels.axes import enough_axes, narrowed
 from medoid.kernels.codes import Codes, Space, scramble, spread, total
 from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import TRIAL_ROWS, fit_space, resolves, too_coarse
@@ -48,19 +46,6 @@ class Problem:
     def encode(self, space: Space, vectors: np.ndarray) -> Codes:
         """Rounding can carry a pair across a threshold, so there the codes keep their vectors."""
         return (space.encode if self.objective.smooth else space.traced)(vectors, self.threads)
-
-    def narrow(self, candidates: Codes, demand: Demand, axes: Codes) -> tuple[Codes, Demand]:
-        """For a rough search: on as few axes as will do, and scaled so that losses keep their meaning."""
-        axes, ratio = enough_axes(axes, demand.drawn(512).codes, candidates, self.threads)
-        if not len(axes):
-            return candidates, demand
-
-        def of(codes: Codes) -> Codes:
-            found, factor = narrowed(codes, axes, self.threads), np.float32(1 / math.sqrt(ratio))
-            return Codes(found.values, found.scale * factor, found.norm * (factor * factor))
-
-        sites = of(candidates)
-        return sites, replace(demand, codes=sites if demand.codes is candidates else of(demand.codes))
 
     def opening(self, vectors: np.ndarray, weight: np.ndarray | None, space: Space) -> Demand:
         """Rows with the loss that the given points leave them."""

@@ -27,19 +27,19 @@ class Router:
         self._used, self._place = np.unique(self._region, return_inverse=True)
         self._threads = threads
 
-    def home(self, codes: Codes) -> np.ndarray:
-        return self._region[search.nearest(self._placed(codes), self._frame.centres, self._threads)[0]]
+    def home(self, placed: Codes) -> np.ndarray:
+        return self._region[search.nearest(placed, self._frame.centres, self._threads)[0]]
 
-    def margin(self, rows: Codes, evidence: Evidence, room: int) -> float:
+    def margin(self, rows: Codes, evidence: Evidence, room: float) -> float:
         """How much further than its own a region may be from a row that visits it.
 
-        That gives the usual number of visits, if there is `room` for so many in all. In a search for hubs
+        That gives the usual number of visits, if there is `room` for so many a row. In a search for hubs
         most spokes must meet theirs, whatever that takes.
         """
         if len(rows) < 2:
             return 0.0
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
-        visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used), room / len(rows))
+        visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used), room)
         margin = float(np.sort(self._excess(trial), axis=None)[int(max(visits, 1) * len(trial)) - 1])
         if not evidence.radius:
             return margin
@@ -48,10 +48,10 @@ class Router:
         # Under a threshold nothing further out than the hubs' radius counts.
         return float(max(margin * evidence.objective.smooth, enough(needs)))
 
-    def visits(self, codes: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
+    def visits(self, placed: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
         """None if there are more than `room`."""
         found: list[Visits] = []
-        for block in self._blocks(codes, roles, margin):
+        for block in self._blocks(placed, roles, margin):
             found.append(block)
             if (room := room - len(block[0])) < 0:
                 return None
@@ -62,21 +62,21 @@ class Router:
     def visitors(self, sample: Sample, margin: float, region: int) -> Sample:
         """The rows that visit one region, with their roles there."""
         codes = sample.moved_to(self._frame.space, self._threads).codes
-        blocks = self._blocks(codes, sample.rows["role"], margin)
+        blocks = self._blocks(self._placed(codes), sample.rows["role"], margin)
         found = [(row[visited == region], role[visited == region]) for visited, row, role in blocks]
         rows, roles = map(np.concatenate, zip(*found, strict=True))
         sample = sample[rows]
         sample.rows["role"] = roles
         return sample
 
-    def _blocks(self, codes: Codes, roles: np.ndarray, margin: float) -> Iterator[Visits]:
+    def _blocks(self, placed: Codes, roles: np.ndarray, margin: float) -> Iterator[Visits]:
         """The visits of some rows at a time, as there may be too many to hold."""
         # A margin that is met exactly counts, as where many regions tie.
         slack = np.where(roles == Role.JUDGE, np.float32(-np.inf), np.float32(margin * (1 + 2**-10)))
-        for start in range(0, max(len(codes), 1), _BLOCK):
+        for start in range(0, max(len(placed), 1), _BLOCK):
             part = slice(start, start + _BLOCK)
             home, place, row = search.near_groups(
-                self._placed(codes[part]), self._frame.centres, self._place, 1, slack[part], self._threads
+                placed[part], self._frame.centres, self._place, 1, slack[part], self._threads
             )
             role = np.where(place == home[row], roles[part][row], np.uint8(Role.VISITOR))
             yield self._used[place], row + start, role

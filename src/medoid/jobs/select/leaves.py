@@ -15,7 +15,7 @@ from medoid.jobs import avoid, eligible
 from medoid.jobs.request import objective_of
 from medoid.jobs.select.common import Scan, costs_of, frame_of, on_partitions, problem_of, scans, sizes_of
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.kernels.codes import total
+from medoid.kernels.codes import Codes, spread, total
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
@@ -37,6 +37,7 @@ PIECES = 8
 """Of an unrouted sample, so that a merger need not hold all of one leaf's."""
 
 _NONE = np.empty(0, np.int64)
+_TRIAL_ROWS = 8192
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
 
@@ -277,11 +278,18 @@ def _routed(
     problem: Problem, frame: Frame, regions: int, share: Candidates, core: Coreset, room: int
 ) -> tuple[np.ndarray, Visits | None, float, np.ndarray]:
     """Each pick's region; the visits, if there is `room` for them; their margin; and each region's need."""
-    router, rows = Router(frame, regions, problem.threads), core.sample.rows
-    codes = core.sample.moved_to(frame.space, problem.threads).codes
-    picked = frame.space.encode(share.vectors[core.picks], problem.threads)
-    margin = router.margin(codes, core.evidence, room)
+    threads, rows = problem.threads, core.sample.rows
+    router = Router(frame, regions, threads)
+    sample = core.sample[spread(np.arange(len(rows)), _TRIAL_ROWS)].moved_to(frame.space, threads)
+
+    def placed(some: np.ndarray) -> Codes:
+        if core.placed is not None:
+            return core.placed[some]
+        return frame.placed(frame.space.encode(share.vectors[some], threads), threads)
+
+    margin = router.margin(sample.codes, core.evidence, room / max(len(rows), 1))
+    codes = placed(core.sampled)
     visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
     region, row, role = visits or (router.home(codes), slice(None), rows["role"])
     need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
-    return router.home(picked), visits, margin, np.bincount(region, need, regions).astype(float)
+    return router.home(placed(core.picks)), visits, margin, np.bincount(region, need, regions).astype(float)
