@@ -96,7 +96,8 @@ cycle, and one that passes in vain about 60 cycles, where we had guessed 20. Wha
 
 ### Cheaper products
 
-`experiments/screen_loops.cpp` times two loops that we left out at first. The second was built later: see [AVX2](#avx2).
+`experiments/screen_loops.cpp` times two loops that we left out at first. Both were built later: see [AVX2](#avx2) and
+[Levels](#levels-and-winograds-product).
 
 | seconds for 1e10 pairs, the loop alone | now | other |
 |---|---|---|
@@ -198,3 +199,72 @@ was slower than the old loop, because GCC kept the sums in memory when intrinsic
 That is a Zen 4 made to use AVX2, and includes the 16-bit projection. Near copies, uncentred rows and rows without clusters took 0.80
 to 0.91 of their time, and 1,000 picks 0.82 to 0.90. On a Zen 3, which has nothing better, with fresh data and the second look still in, the
 corpus took 0.80 and a long tail 0.74 at 768 dimensions; at 64 they took 0.96 and 1.02, within the noise. No Intel CPU was tried.
+
+## Levels, and Winograd's product
+
+The main job had to take 0.6 of its time, and scoring was its largest stage. **This round reached 0.73 to 0.90 of 0.2.0's pass, not 0.6.**
+Times are from a busy Zen 4. Two versions run at once on one core, and their ratio repeats within about 3%.
+
+The profile left little around the products. They were 1.85 of 2.76 s at 64 dimensions and 12.4 of 16.5 at 768, at the instruction's
+peak rate. Python and NumPy were 8 ms of a 2.5 s task, and preparing the picks about 3%, so nothing is shared between tasks. Picks
+are now packed on all threads.
+
+### Fewer products
+
+The ladder gave each point one width, for all picks. We simulated letting a pick stop as soon as a whole register of points has
+ruled it out, with real picks and the reaches at rank 20,000. A check is counted as 12 dimensions.
+
+| dimensions for each pair, benchmark corpus | 64 | 768 |
+|---|---|---|
+| the best width for each point, with its misses | 39.8 | 186 |
+| and for each of four classes of picks, by their length on the main axes | 37.5 | 176 |
+| 48 points of like reach stop together | 43.7 | 178 |
+| **16 points of like reach stop together** | 38.9 | 154 |
+| 16 points that also share a cell | 35.7 | 152 |
+| each pair stops alone, for free: a limit | 12.9 | 69 |
+
+Sorting by reach does nearly all that cells would. So all pairs go to a first level, which each tile adjusts from run to run, and
+the picks that are left go on in lists, one register at a time. That replaced the rungs' thresholds. What went wrong:
+
+- The first build took 1.19 of the time at 64 dimensions, though it multiplied 34 dimensions for 39.5. Storing every sum for the next
+  level is bound by the second cache. Up to 48 dimensions the few that go on now start again from nothing.
+- Taking up a listed pick costs about 11 cycles, or 44 dimensions, where we had counted 12. So the levels lie 48 dimensions apart or more,
+  and the first is wider than simulated. With 113 dimensions for all and 80 listed, 768 took 15.5 s; with 167 and 21, 13.5.
+- Sorting a whole partition by reach scattered each batch over six arrays, and cost 0.2 s of 2.8. Each batch now sorts itself.
+- Rows that are read only in part defeat the CPU's prefetcher. Fetching them eight picks ahead gained 5% at 768.
+
+Levels alone take 0.91 of the time at 768 dimensions with VNNI, and 0.97 to 1.03 at 64. They pay most with AVX2, whose registers hold 8 points.
+
+### Cheaper products
+
+Three registers in four take Winograd's product, which is 22 cycles for 32. We had guessed that its 7-bit codes would take back half of
+the gain, and they take back a third: the first level is 9% wider at 768 dimensions and 4% at 64. Clipping the narrow codes at 2.4
+standard deviations, not 3, returns up to 4% on embeddings. The full codes keep 8 bits and the plain product, since their misses cost float64.
+
+| time against 0.2.0, 200,000 points (150,000 tokens at 768) | VNNI | AVX2 |
+|---|---|---|
+| k = 50,000: corpus, 64; under `rbf`; under `coverage` | 0.85; 0.86; 0.86 | 0.89; 0.89; 0.88 |
+| long tail, 64 (not tuned on) | 0.87 | 0.90 |
+| long tail, 384 | 0.88 | 0.82 |
+| sentences, 384 | 0.77 | 0.76 |
+| tokens, 384 (not tuned on); under `rbf` | 0.78; 0.84 | 0.73; 0.74 |
+| tokens, 768 | 0.77 | 0.82 |
+| corpus, 768 | 0.80 | 0.73 |
+| 20,000 given points and 1,000 picks: corpus, 64; tokens, 384 | 0.83; 0.75 | 0.87; 0.74 |
+| k = 1,000, five data sets | 0.92 to 1.01 | 0.83 to 0.90 |
+| k = 100 | 0.89 to 0.95 | 0.80 to 0.96 |
+
+Every gain and nearest pick kept its bits, there and in 66 random cases. Small passes over clusters inside clusters, which make many
+screens of a few points each, took up to 1.3 times as long with VNNI. The AVX2 column includes the round before.
+
+| also tried | result |
+|---|---|
+| a compare with the pick's term, in place of adding it and packing signs | 1.02 |
+| narrow screens from pick 256 | 0.99 to 1.01 |
+| sorting the points again at four times the picks, not twice | 1.04 to 1.06 |
+| a ladder long enough for a long tail's far points | 1.02 to 1.08: the projection costs more |
+| a first level no narrower than the median point needs | 0.98 to 1.00 with VNNI, but 1.12 at 768 with AVX2 |
+
+By arithmetic, these cannot pay. A table of two dimensions in 7 bits loses a third of each squared distance. Signs alone prove a squared
+distance of about 0.5 between unit vectors, where 0.7 is needed. Strassen's scheme saves an eighth and costs a bit. So at 64 dimensions about 36 of
+them must be multiplied, and they are now half of the pass. With few picks, float64 and encoding the rows are most of it.

@@ -84,3 +84,43 @@ holds about 137 points, and greedy wins by finding the balls that hold more by l
 So under a threshold, the root counts the edges of 256 candidates. If their scatter would drown in the survey's sampling
 noise, the survey takes all the rows, with no scaffold and many more pairs. That gives 0.91 and 0.95, for 9 CPU
 seconds instead of 2. Half the pairs gave 0.89 and 0.93; a longer shortlist gave nothing. Clustered data is not affected.
+
+## Codes that AVX2 can multiply as bytes
+
+With AVX2 only, the search took 1.9 times as long as with VNNI on a Zen 4, and had taken nearly four times on another machine.
+Its codes were widened to 16 bits,
+because the byte instruction saturates. Whatever replaces that must give the same bits on every CPU.
+
+| codes | instructions for 8 numbers | a number's standard deviation, at 64 dimensions |
+|---|---|---|
+| up to 127, widened | 8 | 49 |
+| up to 63, summed in 32 bits after every two words | 5 | 24 |
+| **up to 90, each half of 64 numbers no longer than 181, summed in 16 bits** | 4 | 30 |
+
+Only the last was built. Two products of 90 and 180 fit 16 bits. A sum may wrap on the way, if the whole fits, and by Cauchy and Schwarz it does
+when both halves are shorter than the root of 2^15. So the bound on length gives both more precision and fewer instructions than 7 bits would.
+
+One planted test then failed. Its rows are the axes, whose rotated numbers are all 31.47 and all round to 31. Every distance shrank by 3%, so
+every pick seemed to serve every row, and 74 of 128 runs missed a topic, where 4 had. A code's scale now gives it the row's true length.
+That leaves 22 of 128: all distances tie there, and the last bit decides. The quick panel moved by at most 0.001 on the six jobs compared.
+
+## The loops around them
+
+We recorded the native calls of real tasks and replayed them, old and new in turn. The products were 36% of a leaf's native time and 45% of a merger's.
+
+| change | VNNI | AVX2 |
+|---|---|---|
+| the new codes: all calls of a leaf of the main job; of a merger | 0.98; 0.97 | 0.70; 0.68 |
+| a search by cells keeps its visitors in the lanes, as the dense one does. It had listed pairs and inserted each | 0.44 of that call | 0.46 |
+| a full pass down each lane's list of nearest sites, with no early exit | 0.97 to 1.07 | 0.85 |
+| pairs: half a tile for a small cell, and prefetches within the tile; 768 dimensions | 0.82 | 0.98 |
+| the same at 64, where the products already hid the loads | 0.99 | 0.91 to 0.98 |
+| near groups: one pass over the distances for three, and buffers on cache lines | 0.82 | 0.77 |
+| Winograd's product for six rows of a strip in eight, at 384 and 768 dimensions | 0.74 to 0.87 | |
+| lazy greedy prefetches the rows of the next candidates: taken out | 0.94 to 0.99, within the noise | |
+
+Winograd's product ([exact-scoring.md](exact-scoring.md#levels-and-winograds-product)) needs codes up to 63, on every CPU, though only AMD's
+gain. At 64 dimensions we counted a tenth of a tile, since the work after the products already fills the idle ports. So only wider codes pay that price.
+Six panel jobs of 128 to 768 dimensions moved by -0.001 to +0.003, for 0.89 of the CPU time.
+
+Packing coarse codes in C++ would save about 0.5% of a wide job, and was left. Swaps were not touched.
