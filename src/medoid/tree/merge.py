@@ -73,7 +73,8 @@ def offers(
 
     sites = np.arange(len(codes))
     if (listed := count * 3 // 2) < len(codes):
-        effort = problem.effort(max(len(codes), least_rows // 2) * TUNING.merger_pairs)
+        # Every row needs some pairs, and where visitors are many their cells alone would take them all.
+        effort = problem.effort(max(len(codes), least_rows // 2, len(demand) // 8) * TUNING.merger_pairs)
         sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
