@@ -320,7 +320,7 @@ A second reader, who had not written that code, then found these.
 | The worst represented points were missing under quotas | points of groups with no pick took the places, and were dropped later | a sentence beyond what was measured | every group had a pick |
 | "The first 248 picks already match 1,000 random points" | true of the value only | the same | no test read the page's claims |
 | Labels with gaps were refused | pandas writes them as floats | a file as users save it | the tests built Arrow integers |
-| (never released) In an upgrade, a job had 0.2.0's number for `auto` and the new algorithm's picks, so one request had two answers under one version | 0.2.0 records the number alone. We weighed a note in the changelog, and rebuilding the submission to match its digest, which fails for lists and repeated filters. Such a job is now failed as unavailable, and so is one with a user's number. **Open:** the rolling check now fails on those refusals (2 of 395 jobs), since it asks for service throughout. Next: leave such a job to an old coordinator while one lives, and try the digest before refusing | mixed releases | the release check found it |
+| (never released) In an upgrade, a job had 0.2.0's number for `auto` and the new algorithm's picks. The first cure failed every adopted job with a number, 2 of 395 | 0.2.0 records the number alone. The submission's digest tells which was asked for ([upgrading.md](upgrading.md#auto-across-two-releases)) | mixed releases | the release check found both |
 | (never released) Coordinators of 0.2.0 refused every job of a new client | it sent the new lists as null | mixed releases | only the release checks mix them; they found it |
 
 ## Versions and guards
@@ -334,3 +334,54 @@ A second reader, who had not written that code, then found these.
 | A false `Content-Encoding`, a bad frame, and a bad or huge call between processes logged tracebacks | aiohttp decompressed bodies that were then refused; decoding errors were not caught | the same | no test read the logs, or sent a node nonsense |
 | Listing 2,000 collections took 8 s; reading kept jobs and imports also made a call for each | a read inside a loop | a call for each item | tests list a handful |
 | A call that outlasted its session raised RuntimeError at shutdown, or held the process for 10 s and logged a traceback | only the etcd client had been guarded | an example fixed, not its kind | no test closed a session first |
+
+## A second pass
+
+Purges, restores and imports, read again by their author:
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| A restore carried out a refused purge, and a returning node brought back a released backup or a finished purge | A file on a node was taken as proof that the catalog had it | Inferring instead of looking | No test lost the catalog just after a refusal, or with stale files on a node |
+| A purge that a restore asked for again took rewritten rows and their kept results from later backups | One bound served two histories | A counter that means different things | The test of rewritten rows had one backup |
+| Purges exited 3 after restoring a released backup, or one by 0.2.0 | The restore could not tell that it knew all the holds | A loss that was documented instead of avoided | The tests did not purge after those restores |
+| Two machines with one host name replaced each other's rows under one prefix | The host name stood for the machine | A name that does not name the thing | The tests gave their machines different names |
+| A file that differed in one value replaced another's made IDs | It was known by samples, or by its URL | The same | The tests' files differed everywhere |
+| `AST constructor recursion depth mismatch` | NumPy's header reader and Jinja's floats use `ast`, which Python 3.11 cannot run on two threads | A library that is not safe across threads | It needs a garbage collection that switches threads within a parse |
+| A job of 3,000 bytes showed as 5,600 in `team_bytes` | What was let in just before a count was in both | Counting twice | The test waited for a count on a figure that reservations also raise, and usually read it between counts |
+| Three coordinators passed a quota by 1/32, and a count forgot writes under way | Each had its own untold 1/64, and a reservation ended at the next count | Check, then act | The test's requests were each larger than 1/64 |
+| `nodes remove` could follow an undrain, without a `Medoid-Request` header | The check and the removal were not tied | The same | Drains were raced, removals not |
+| `1 200,5` was a vector | Any mix of gaps counted | A guess from too little | No sample had such a column beside numbered ones |
+
+And then by another reader:
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| A restore dropped an unfinished purge whose list was out of reach, or that 0.2.0 began, and the rows came back without a word | A missing list was taken for a finished purge | Inferring from absence | No test restored with a file of the purge out of reach |
+| A restore fell back from a mend that lacked a file to the purged rows, on a node that had been away | Any earlier mend would do | A fallback that is less safe | The same |
+| A roll from before the backup made a finished purge again, and took rewritten rows | The latest roll within reach was taken for the latest | The same | The test of a returning node left the latest roll in reach |
+| A backup that a purge waited for restored with the purged rows | The list was kept only for backups whose files had a known owner | Two lists of doubtful backups | The tests released that backup, and never restored it |
+| A released backup restored with purged rows, from a node that was away | Nothing outlasted the purge's list | A leak that was documented instead of avoided | The test of a returning node restored the kept backup |
+| A copy, a link or joined shards doubled a folder's rows | Copies were known only by equal names | A list of names in place of a rule | The tests' copies had their original's name |
+
+Requests, upgrades and checks:
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| With 98% near copies, `auto` gave a number under which only copies were picked | copies were judged against the furthest tenth of a uniform sample, which were copies too, and at higher shares the sample held no other row | a figure taken from a sample that one pile can fill | the tests stopped at 83% copies |
+| Under `cosine` and `rbf` a large, loose pile takes every pick, with no word | every copy's score rises with each pick, so this is the objective's optimum | arbitrary picks | they compared values with greedy's, which does the same |
+| The tutorial's list for a target held 7 near copies of evaluation images, and its balanced list did not exclude that set | a filter cannot name near copies | a leak | its test looked at IDs only |
+| (never released) The fault workload drew only those targets with quotas that cannot be refused | its checker took every refusal for a violation | a test narrowed to pass | it was the test |
+| (never released) `make sanitize` ran 2 of the 17 parallel loops on one thread only | its tests were chosen by route, not by loop ([sanitizers.md](sanitizers.md)) | a check that cannot fail | nobody had planted a race |
+| After a stop and a start under a new release, running jobs waited 120 s and were refused | A stage kept the list of nodes that it began with, and none had yet joined with its algorithm | a view that is never refreshed | it needs a job in flight, and a coordinator that is up before every node. A restart within one release keeps the nodes on record |
+| Numbered columns of decimals were refused | Arrow hands decimals to NumPy as objects | a library's behaviour, assumed | decimals were tried only as attributes and in lists |
+| `attributes="label"` was read as five names | a string is a sequence | the same | `columns` had the rule, and its sibling had not |
+
+The tree. None of these was released.
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| Beside twelve piles of copies, ten picks went to second copies and none to twenty lone rows | The stand-ins missed one pile, whose rows then filled the shortlist's sample. Nothing looked again at what the picks left | a sample that one pile can fill | their piles were few, or the lone rows many |
+| The check gave a cluster's only pick to another cluster, or did not see a cluster at all | It never looked at the rows of the pick that made way, and with k = 4 it drew four rows | a guess taken as a bound | each test had one lucky seed |
+| The root took an offer for a cluster of rows that were merely nearest to it | The offer was credited with their whole loss | the same | the same |
+| A gamma of 1e50 left a row no edge to itself, and weights of 1e-300 divided by zero | One of three functions clamped gamma; a quotient overflowed | a rule written twice | a fuzzer of degenerate requests found them |
+| Memory was stated up to a quarter too low for some leaves and roots, and three times too high for scoring with many given points | Parts were left out, or counted for each finalist | an estimate that nothing compared with a measurement | they checked whole boxes at 64 dimensions |

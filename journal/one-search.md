@@ -142,7 +142,6 @@ same memory, stars of three gave 0.39 with thinning and 0.72 with fewer visits.
 ## Not done
 
 - **Wrong guess:** that the panel's CPU times, a median 0.6 of version 2's stored ones, meant a faster job. Those were stored on a busy box. The held-out half,
-  stored on quiet machines and run on a busy one, says 1.27. Taking turns on a quiet cluster gave 0.98 at 64 dimensions and 1.07 at 768. Leaves and mergers are next.
-- No task streams its input. So a search for tiny stars among many millions of rows still needs more than 3 GB, and is refused past 16 GiB.
+  stored on quiet machines and run on a busy one, says 1.27. Taking turns on a quiet cluster gave 0.98 at 64 dimensions and 1.07 at 768. [cheaper-search.md](cheaper-search.md) goes on from there.
 - A leaf scores given points before scoring does so again. Passing the first pass on would halve that.
 - k = 10 on wide blobs reaches 0.83 of 0.1.0, as version 2 did. What a pick gains there is the luck of all 400,000 rows, and the leaves have dropped five candidates in six.
