@@ -24,11 +24,10 @@ rounds. Without them the central candidates looked worthless, and they are worth
 
 ## Verdicts
 
-**Delete.** With dues by need and `sample_urn`, which [proved useful after all](#jobs-made-for-one-guard), these are `needless` in `experiments/ablation_changes.py`.
+**Delete.** With dues by need, `sample_urn` and the merger's check, which [proved useful after all](#jobs-made-for-one-guard), these are `needless` in `experiments/ablation_changes.py`.
 
 | | alone |
 |---|---|
-| the merger's own check | worst -0.003; 0.06 of the time |
 | further rounds of the check (`_CHECKS`) | -0.001 |
 | the ceilings' `stretch`, and their `_LEAST_ROWS` | 0 to +0.005; -0.002 |
 | `least_step` | -0.004 |
@@ -87,11 +86,12 @@ A guard against data that the panel lacks passes any such ablation. So for five 
 |---|---|---|---|
 | dues by need | One domain of sixteen has a thousand times the weight, and the leaves send every row | **0.42**, where no job above lost over 0.005 | keep |
 | `sample_urn` | 99.5% or more of the rows are copies of one | 0.96 to 1.00 in six jobs; 0.89 with a small sample | keep |
-| the merger's check | 56 jobs with 200 to 3,000 piles of copies among noise, and k from 0.9 to 5 times as many | 0.995 or more | delete |
+| the merger's check | 56 jobs with 200 to 3,000 piles of copies among noise, and k from 0.9 to 5 times as many | 0.995 or more. But a test by hash, with one pile of 95% of the rows, loses 2 clusters of 100 | keep |
 | `_HUB_EDGES` | 34 jobs with small stars beside dense clusters | 0.995 or more | delete |
 | `_LEAST_OFFERS` | 10 jobs with k up to 1,000, small capacities, and all the gain in one region | 1.00 or more | delete |
 
-`tests/tree/test_uneven_demand.py` holds the first two.
+`tests/tree/test_uneven_demand.py` holds the first two, and `test_tree.py` the third. After the search had changed, at 18d0ff5, we ran 58 of these jobs and eight of the panel's again.
+Without the last three the worst was 0.992, and -0.002 on the panel. The last two are gone.
 
 ## Less effort
 

@@ -16,8 +16,6 @@ from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread
 
-_HUB_EDGES = 1 << 25
-
 
 @dataclass(frozen=True)
 class Effort:
@@ -101,10 +99,10 @@ def possible_hubs(
 def sampled_graph(
     candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, radius: float = 0
 ) -> tuple[Demand, Graph]:
-    """The graph of as many rows as the effort has edges for. A search for hubs within `radius` gets more."""
+    """The graph of as many rows as the effort has edges for. For hubs, only those within `radius`."""
     codes = candidates if len(sites) == len(candidates) else candidates[sites]
     some, room = codes[spread(np.arange(len(sites)), min(max(len(sites) // 64, 251), 4093))], effort.edges
-    room, within = max(room, _HUB_EDGES * (radius > 0), len(sites)), np.float32(radius or np.inf)
+    room, within = max(room, len(sites)), np.float32(radius or np.inf)
     rows, times = demand.urn.draw(len(demand))
     while True:
         trial = demand.take(spread(rows, 509))

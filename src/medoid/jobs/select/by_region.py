@@ -22,7 +22,6 @@ from medoid.tree.finalists import finalists
 from medoid.tree.packing import Load, best_first, dues, evened, parted, sliced
 from medoid.tree.tuning import TUNING
 
-_LEAST_OFFERS = 256  # for each merger, unless k is less
 _MOST_HUBS = 3  # from one merger, for each of the k: other regions may serve its best offers' rows
 _HUB_SHARE = 0.5  # of a hub's gain, which is what an average pick has
 
@@ -97,7 +96,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
             intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop)], []
-        count = min(load.rows, max(int(offered * due) + 1, min(sizes.k, _LEAST_OFFERS)))
+        count = min(load.rows, int(offered * due) + 1)
         most = min(max(count, _MOST_HUBS * sizes.k), load.rows)
         wanted = msgspec.structs.replace(usual, places=int(sizes.k * due) + 1, count=count, most=most)
         region = Region(first, len(demand), median_low(margins)) if margins else None
