@@ -2,7 +2,8 @@
 
     python -m tests.faults.campaign FOLDER --seeds 1-8
 
-Every fourth seed overlaps its faults, every third ends with a restore, and four in eight are --wide.
+Every fourth seed overlaps its faults, every third ends with a restore, four in eight are --wide,
+two in five --shrunk, and three in seven have --extremes.
 FOLDER/seed-N keeps a run's history, logs and report. Other options go to tests.faults.run.
 """
 
@@ -79,6 +80,7 @@ def main():
     def one(seed):
         folder = args.folder.resolve() / f"seed-{seed}"
         own = options + ["--restore"] * (seed % 3 == 0) + ["--wide"] * (seed // 4 % 2)
+        own += ["--shrunk"] * (seed % 5 < 2) + ["--extremes"] * (seed % 7 < 3)
         report, ops = run_and_check(folder, seed, own, overlap=seed % 4 == 0, workers=3)
         print(f"\nseed {seed}\n{report}", flush=True)
         return report, ops

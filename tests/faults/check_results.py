@@ -46,6 +46,15 @@ def _passing(rows, request, role):
     return marks & np.isin(rows.numbers, request.get(f"{role}_ids", rows.numbers))
 
 
+def _weights(rows, request):
+    return getattr(rows, request["weight"]) if "weight" in request else np.ones(len(rows.numbers))
+
+
+def _lacks_candidates(request):
+    has_target = request.keys() & {"represent", "represent_ids"}
+    return "k" in request and has_target and not request.keys() & {"candidates", "candidates_ids"}
+
+
 def _groups(rows, request):
     column = request.get("balance", request.get("stratify"))
     return getattr(rows, column) if column else np.zeros(len(rows.numbers), int)
@@ -66,6 +75,8 @@ def _highest_cosine(points, others):
 
 def _refusal_due(rows, request, candidates):
     """Words of the refusal that the docs prescribe for these rows before any pick is made, if any."""
+    if _lacks_candidates(request):
+        return "needs --candidates"
     if "avoid" in request and not candidates.any():
         return "raise --avoid-threshold"
     group = _groups(rows, request)
@@ -78,8 +89,7 @@ def _refusal_due(rows, request, candidates):
 def check_refusal(rows, op):
     """Yields a complaint unless it is the one that is due. `rows` are None if no job was started."""
     request, reason = op["request"], op["reason"]
-    has_target = request.keys() & {"represent", "represent_ids"}
-    if "k" in request and has_target and not request.keys() & {"candidates", "candidates_ids"}:
+    if _lacks_candidates(request):
         due = "needs --candidates"
     elif rows is None or "k" not in request:
         due = None
@@ -97,7 +107,7 @@ def _may_score_nothing(rows, request, candidates):
     if "auto" in request.values():  # which covers about half of the points
         return False
     eligible, group = _passing(rows, request, "represent"), _groups(rows, request)
-    weighty = eligible & (rows.clicks > 0) if "weight" in request else eligible
+    weighty = eligible & (_weights(rows, request) > 0)
 
     def scores(sites, number):
         points, sites = (rows.vectors[marks & (group == number)] for marks in (weighty, sites))
@@ -121,7 +131,7 @@ def _dues(rows, request, eligible, candidates, is_new=True):
     """
     group, most = _groups(rows, request), min(request["k"], candidates.sum())
     given = np.isin(rows.numbers, request.get("given", [])) & is_new
-    weighty = eligible & (rows.clicks > 0) if "weight" in request and is_new else eligible
+    weighty = eligible & (_weights(rows, request) > 0) if is_new else eligible
     points, weighty, room, held = (
         np.bincount(group[x], minlength=group.max() + 1) for x in (eligible, weighty, candidates, given)
     )
@@ -190,7 +200,7 @@ def _check_figures(rows, op, eligible, given, picks):
     nearness = _nearness(rows.vectors[eligible], rows.vectors[chosen[first]], request)
     related = group[eligible, None] == group[chosen[first]]
     nearness[~related] = -np.inf
-    weights = rows.clicks[eligible] if "weight" in request else np.ones(eligible.sum())
+    weights = _weights(rows, request)[eligible]
     running = weights @ _scores(np.maximum.accumulate(nearness, axis=1), request)
     gains = np.zeros(len(chosen))
     gains[first] = np.diff(running, prepend=0.0)

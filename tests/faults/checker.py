@@ -6,6 +6,8 @@ Exit 0 means that every check ran and held. What cannot be checked is a violatio
 """
 
 import argparse
+import contextlib
+import functools
 import json
 import math
 import multiprocessing
@@ -22,13 +24,18 @@ from tests.faults import model
 from tests.faults.check_results import TOLERANCE, check_refusal, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
 from tests.faults.history import FORMAT, read_history, succeeded
+from tests.faults.routes import ROUTES
+from tests.faults.shrunk import shrunk
 from tests.faults.user import ending_of
 
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
     *("snapshot", "delete_snapshot", "export", "select", "score", "refusal", "keep", "purged", "expect"),
 )
-_NOTES = ("history", "collection", "user", "backup", "fault", "seat_change", "deliveries", "finished", "logs")
+_NOTES = (
+    *("history", "shrunk", "collection", "user", "backup", "fault"),
+    *("seat_change", "deliveries", "finished", "logs"),
+)
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
     *("merge_capacity", "candidates_ids", "represent_ids", "avoid"),
@@ -81,11 +88,12 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     for name, shape in shapes.items():
         work += _check_collection(shape, by_collection[name], report)
         _check_listings(by_collection[name], report)
+    checked = functools.partial(_check_as_run, any(op["kind"] == "shrunk" for op in ops))
     if workers > 1:
         with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
-            found = list(pool.map(_check_snapshot, work, chunksize=4))
+            found = list(pool.map(checked, work, chunksize=4))
     else:
-        found = (_check_snapshot(each, earlier) for each in work)
+        found = (checked(each, earlier) for each in work)
     report.violations += [violation for violations in found for violation in violations]
     report.violations.sort(key=lambda violation: violation.op)
     report.figures = _figures(ops, shapes)
@@ -217,7 +225,12 @@ def _question(op):
     return json.dumps([op["request"], op["algorithm"]], sort_keys=True)
 
 
-def _check_snapshot(work, earlier=None):
+def _check_as_run(is_shrunk, work, earlier=None):
+    with shrunk() if is_shrunk else contextlib.nullcontext():
+        return _check_snapshot(work, earlier)
+
+
+def _check_snapshot(work, earlier):
     shape, export, results = work
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
     if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
@@ -294,6 +307,7 @@ def _figures(ops, shapes):
         "selects by routing and rounds": dict(
             Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)
         ),
+        "selects by route": {name: sum(name in op["routes"] for op in selects) for name in ROUTES},
         "met": dict(tally(ops)),
         "selects with a retried task": sum(any(stage[2] for stage in op["stages"]) for op in selects),
         "lowest share of the planted optimum": min(planted, default=math.nan)

@@ -1,5 +1,6 @@
 """The random rows and requests of the workload's users."""
 
+import itertools
 import math
 import random
 
@@ -72,7 +73,19 @@ def _varied(request, shape):
         request["columns"] = ["version", "vector"]
     if "k" in request and rng.random() < 0.2:
         request |= {"avoid": "day < 15", "avoid_threshold": rng.choice([0.8, 0.95, 0.99])}
+    if "weight" in request and rng.random() < 0.5:
+        request["weight"] = "rare"
+    if "k" in request and shape.partitions == 8 and rng.random() < 0.08:
+        return _in_one_partition(rng, request, shape)
     return request
+
+
+def _in_one_partition(rng, request, shape):
+    """Every other row is excluded, so one leaf must send all the picks."""
+    numbers = range(2 * shape.rows)
+    others = list(itertools.compress(numbers, shape.partitions_of(numbers)))
+    objective = {name: request[name] for name in ("objective", "gamma", "threshold") if name in request}
+    return objective | draw_picking(rng, shape, 300) | {"exclude": others}
 
 
 def draw_picking(rng, shape, k):

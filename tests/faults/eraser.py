@@ -79,6 +79,18 @@ class Eraser:
 
         user.expect("a restore lacks the purged rows, and no others", list(range(PERMANENT)), numbers)
 
+    def purge_after_restore(self):
+        """The restore has undone writes, so these are left out of the history. `search` is the check."""
+        user, rows = self._workload.user(self._shape), self._shape.make(PURGED, 0)
+
+        def matched():
+            user.collection.insert(self._shape.ids(PURGED), rows.vectors, **rows.attributes())
+            self._purges = [self._begin_purge()]
+            return self._erased().matched
+
+        self._vectors.update(map(bytes, _unique(self._shape, rows)))
+        user.expect("a purge after a restore counts its rows", len(PURGED), matched)
+
     def _kept(self, job):
         result = self._user.client.job(job).wait()
         return [result.ids, result.gains, result.repeatable]
@@ -93,19 +105,22 @@ class Eraser:
 
     def _purge(self, rng):
         """The next life begins while the old files are still there."""
-        collection, message = self._user.collection, Delete(self._shape.ids(PURGED), purge=True)
         with self._operation("delete", numbers=PURGED, purge=True):
-            reply = collection._call(
-                "POST", "deletes", reply=Deleted, message=message, query=collection._once()
-            )
-            self._purges.append(reply.purges[0].purge)
+            self._purges.append(self._begin_purge())
+        info = self._erased(lambda: self._user.insert(rng.sample(range(PERMANENT), 5)))
+        self._user.expect("a purge counts its rows", len(PURGED), lambda: info.matched)
+
+    def _begin_purge(self):
+        collection, message = self._user.collection, Delete(self._shape.ids(PURGED), purge=True)
+        reply = collection._call("POST", "deletes", reply=Deleted, message=message, query=collection._once())
+        return reply.purges[0].purge
+
+    def _erased(self, meanwhile=lambda: None):
         deadline = time.monotonic() + JOB_LIMIT
-        while self._info(self._purges[-1]).state == "erasing" and time.monotonic() < deadline:
-            self._user.insert(rng.sample(range(PERMANENT), 5))
+        while (info := self._info(self._purges[-1])).state == "erasing" and time.monotonic() < deadline:
+            meanwhile()
             time.sleep(0.5)
-        self._user.expect(
-            "a purge counts its rows", len(PURGED), lambda: self._info(self._purges[-1]).matched
-        )
+        return info
 
     def _info(self, purge):
         return self._user.collection._call("GET", "purges", purge, reply=PurgeInfo)

@@ -6,9 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from medoid.rows.placement import splits_for
+from medoid.rows.placement import hash_ids, partition_of, splits_for
 
-ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": "float64"}
+ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": "float64", "rare": "float64"}
 SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
 PERMANENT = 600
 """Rows numbered below this are replaced but never deleted, so every snapshot holds them."""
@@ -36,9 +36,15 @@ class Rows:
     day: np.ndarray
     clicks: np.ndarray
 
+    @property
+    def rare(self):
+        """A weight that leaves nearly all the demand in one row of 120."""
+        return np.where(self.day < 3, 4096.0, 0.25)
+
     def attributes(self):
         source = pa.array(SOURCES[self.source], pa.string())
-        return {"version": self.versions, "source": source, "day": self.day, "clicks": self.clicks}
+        numbers = {"day": self.day, "clicks": self.clicks, "rare": self.rare}
+        return {"version": self.versions, "source": source} | numbers
 
 
 @dataclass(frozen=True)
@@ -85,6 +91,10 @@ class Shape:
         ids = np.asarray(ids, np.int64)
         return np.where(ids % 2**40 == 0, ids // 2**40 + 1000, -1)
 
+    def partitions_of(self, numbers):
+        """Before any split."""
+        return partition_of(hash_ids(pa.array(self.ids(numbers))), self.partitions)
+
     def centres(self):
         return (_uniform(np.arange(_CLUSTERS), self.dim, salt=3) - 0.5).astype(self.vector_type)
 
@@ -111,7 +121,7 @@ class Shape:
 
 
 def shapes(prefix, scale=1.0, extremes=False):
-    """`extremes` adds a collection with large segments, and one with many nearly empty partitions."""
+    """`extremes` adds collections with large segments, many nearly empty partitions, and long vectors."""
 
     def rows(count):
         return max(int(count * scale), 2 * PERMANENT)
@@ -125,6 +135,7 @@ def shapes(prefix, scale=1.0, extremes=False):
     ] + extremes * [
         Shape(f"{prefix}-wide", "vision", rows(4_000), 384, 2, traffic=4, bulk=True),
         Shape(f"{prefix}-shards", "speech", rows(1_500), 16, 150, traffic=2, id_type="string"),
+        Shape(f"{prefix}-long", "search", rows(2_500), 768, 5, traffic=3, vector_type="float16"),
     ]
 
 

@@ -57,12 +57,14 @@ class Rig:
 
     With `postal`, the requests of nodes and coordinators can be held back; see `late`.
     With `wide`, the coordinators act as they would in a large cluster; see `wide`.
+    With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
+    Each start of a node takes the next of the numbers of `cores`.
     """
 
-    def __init__(self, folder, isolated, postal=False, spare=False, wide=False):
+    def __init__(self, folder, isolated, postal=False, spare=False, wide=False, shrunk=False, cores=(1,)):
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
-        self._serials = itertools.count()
+        self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
         self.spares = []
         """etcd's, when the cluster was last asked."""
         (folder / "logs").mkdir(parents=True)
@@ -133,10 +135,14 @@ class Rig:
             "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
             "coordinator": ["--etcd", members, *labels],
             "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
-        }[seat.role] + ["--cores", 1, "--memory", "2G"] * (seat.role == "node")
+        }[seat.role]
+        if seat.role == "node":
+            own += ["--cores", next(self._cores), "--memory", "2G"]
         place = ["--credentials", self.folder / "certs" / seat.host, "--host", seat.host, "--port", seat.port]
         program = MEDOID
-        if self._wide and seat.role == "coordinator":
+        if self._shrunk and seat.role != "etcd":
+            program = [sys.executable, "-m", "tests.faults.shrunk", self.switch(seat.name)]
+        elif self._wide and seat.role == "coordinator":
             program = [sys.executable, "-m", "tests.faults.wide", self.switch(seat.name)]
         elif self._postal and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.late", self.switch(seat.name)]

@@ -27,6 +27,8 @@ from tests.faults.user import Access
 from tests.faults.workload import Workload
 
 PROBE_K = 500
+CORES = 1, 2, 1, 3, 1, 4, 2
+"""So a task that is run again, or replayed on one thread, mostly has another number of threads."""
 
 
 class Probe(threading.Thread):
@@ -113,35 +115,41 @@ def take_step(rig, workload, step, rng):
     probe.join()
 
 
-def run(
-    folder, seed, steps, isolated, search_disks=True, seconds=math.inf, restore=False, wide=False, **sizes
-):
-    kinds = {strike.kind for step in steps for strike in step.strikes}
-    with Rig(folder, isolated, postal="late" in kinds, spare="unseat" in kinds, wide=wide) as rig:
+def run(args, steps):
+    folder, seed, kinds = args.folder.resolve(), args.seed, {s.kind for step in steps for s in step.strikes}
+    modes = {"postal": "late" in kinds, "spare": "unseat" in kinds, "wide": args.wide, "shrunk": args.shrunk}
+    with Rig(folder, args.inside, cores=CORES, **modes) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
-        workload = Workload(recorder, Access(rig.urls, rig.token, rig.ca_file), seed=seed, **sizes)
+        if args.shrunk:
+            recorder.note("shrunk")
+        access = Access(rig.urls, rig.token, rig.ca_file)
+        workload = Workload(recorder, access, seed=seed, scale=args.scale, extremes=args.extremes)
         workload.prepare()
         back_up(rig, rig.seats())
         rig.wait_healthy()
         workload.start()
         rng, backups = random.Random(f"faults {seed}"), Backups(rig, workload)
-        if restore:
+        if args.restore:
             backups.start()
         with users_post(rig.switch("users"), recorder):
-            for step in itertools.takewhile(lambda _: recorder.now() < seconds, steps):
+            for step in itertools.takewhile(lambda _: recorder.now() < args.seconds, steps):
                 print(f"{recorder.now():7.1f} {step.moment}: {', '.join(map(str, step.strikes))}", flush=True)
                 take_step(rig, workload, step, rng)
-            if restore:
+            if args.restore:
                 backups.stop()
             for seat in rig.seats():
                 rig.switch(seat.name).write_text(FLUSH)
         workload.finish()
-        if search_disks:
-            workload.eraser.search([seat.disk for seat in rig.seats()])
-        if restore:
+        disks = [seat.disk for seat in rig.seats()]
+        if not args.quick and not (args.restore and seed % 2):  # else the last purges are left unfinished
+            workload.eraser.search(disks)
+        if args.restore:
             backups.restore()
+            if not args.quick:
+                workload.eraser.purge_after_restore()
+                workload.eraser.search(disks)
         found = rig.tracebacks()
         recorder.note("logs", tracebacks=len(found), first=found[:3])
 
@@ -154,11 +162,12 @@ def main():
     parser.add_argument("--seconds", type=float, default=math.inf, help="start no fault after this time")
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
-    parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring the last")
+    parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring one")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
+    parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
-    parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
+    parser.add_argument("--extremes", action="store_true", help="add long vectors and many partitions")
     parser.add_argument(
         "--quick", action="store_true", help="do not wait to search the disks for purged rows"
     )
@@ -172,19 +181,7 @@ def main():
             "unshare", network.isolated([sys.executable, "-m", __spec__.name, *sys.argv[1:], "--inside"])
         )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    steps = draw_schedule(args.seed, args.faults, kinds, args.overlap, args.hold)
-    run(
-        args.folder.resolve(),
-        args.seed,
-        steps,
-        args.inside,
-        not args.quick,
-        args.seconds,
-        args.restore,
-        args.wide,
-        scale=args.scale,
-        extremes=args.extremes,
-    )
+    run(args, draw_schedule(args.seed, args.faults, kinds, args.overlap, args.hold))
 
 
 if __name__ == "__main__":

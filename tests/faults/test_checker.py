@@ -1,5 +1,6 @@
 """The checker passes a correct cluster, catches planted bugs, and never passes by skipping."""
 
+import contextlib
 import random
 
 import msgspec
@@ -9,8 +10,12 @@ import medoid
 from tests.faults import model
 from tests.faults.check_results import check_refusal, check_result, in_process
 from tests.faults.checker import check
+from tests.faults.draws import draw_request
 from tests.faults.history import Recorder, read_history
+from tests.faults.routes import ROUTES, routes_of
+from tests.faults.shrunk import shrunk
 from tests.faults.toy import Toy
+from tests.faults.wide import lowered
 from tests.faults.workload import Workload
 
 
@@ -183,6 +188,8 @@ def test_an_answer_in_place_of_a_refusal_a_pick_too_near_or_a_wrong_count_of_cop
 
     assert not complaints({})
     assert "a refusal is due" in complaints({"candidates": "@rest"})
+    bare = op | {"request": FOR_WEB}
+    assert "needs --candidates" in " ".join(text for _, text in check_result(shape, rows, bare))
     assert "of them among" in complaints({"avoid": "day < 15", "avoid_threshold": 0.99})
     assert "near copies" in complaints({}, near_copies=29)
 
@@ -225,3 +232,18 @@ def test_a_quota_or_a_target_that_is_not_honoured_is_caught(option, value, compl
 
     assert not complaints(request | {option: value})
     assert complaint in complaints(request)
+
+
+def test_the_workload_s_requests_take_every_route():
+    rng, (images, pages, *_), left = random.Random(0), model.shapes("any", 0.6), set(ROUTES)
+    with shrunk(), lowered():
+        runs = {
+            each: in_process(each, each.make(range(each.rows), 1), each.partitions)
+            for each in (images, pages)
+        }
+        for shape in [images, pages] * 100:
+            with contextlib.suppress(medoid.BadRequest):
+                left -= set(routes_of(runs[shape](draw_request(rng, shape)).trace))
+            if not left:
+                break
+    assert not left

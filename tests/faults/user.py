@@ -17,6 +17,7 @@ from medoid.client.streams import download
 from medoid.client.transport import path_of
 from tests.faults.draws import draw_request
 from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
+from tests.faults.routes import routes_of
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
 _RESULT_FIELDS = (
@@ -266,6 +267,7 @@ def _record_result(reply, job, progress=None):
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
     reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
+    reply["routes"] = routes_of(result.trace)
 
 
 def ending_of(call, *arguments):

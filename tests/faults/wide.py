@@ -1,24 +1,31 @@
 """`python -m tests.faults.wide SWITCH ARGUMENTS...` is `tests.faults.late`, as if the cluster were large.
 
-A coordinator starts twins, sets boxes aside and has neighbours pull only among many boxes and for large
-tasks. No fault run is that large, so this lowers the thresholds. None of them may change a result.
+A coordinator starts twins, sets boxes aside, relays outputs and uses the long lane only among many boxes or
+for large tasks. No fault run is that large, so this lowers the thresholds. None may change a result.
 """
 
+import contextlib
 from unittest import mock
 
 from tests.faults import late
 
 THRESHOLDS = {
-    "coordinator.jobs.placement.MANY_BOXES": 4,
-    "coordinator.jobs.driver.MANY_BOXES": 4,
+    "coordinator.jobs.placement._MANY_BOXES": 4,
     "coordinator.jobs.driver._TWIN_FROM": 0,
     "coordinator.jobs.driver._RELAY_FROM": 4,
-    "coordinator.jobs.execution._HELPED_THREADS": 1,
-    "coordinator.jobs.execution._HELPED_MEMORY": 0,
-    "node.tasks.inbox._HELPED_FROM": 2,
+    "coordinator.jobs.execution._QUICK_PAIRS": 50_000,
+    "coordinator.jobs.execution._BRIEF": 0.01,
 }
 
+
+@contextlib.contextmanager
+def lowered():
+    with contextlib.ExitStack() as stack:
+        for name, value in THRESHOLDS.items():
+            stack.enter_context(mock.patch(f"medoid.{name}", value))
+        yield
+
+
 if __name__ == "__main__":
-    for name, value in THRESHOLDS.items():
-        mock.patch(f"medoid.{name}", value).start()
-    late.main()
+    with lowered():
+        late.main()

@@ -211,7 +211,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
     parser.add_argument("--pace", type=float, default=1.0, help="divides the users' rests")
-    parser.add_argument("--extremes", action="store_true", help="add large segments and many partitions")
+    parser.add_argument("--extremes", action="store_true", help="add long vectors and many partitions")
     parser.add_argument("--late", type=Path, help="a file; while it says 'hold', users' requests come late")
     args = parser.parse_args()
     recorder, ended = Recorder(args.history), threading.Event()

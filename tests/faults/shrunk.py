@@ -1,0 +1,42 @@
+"""`python -m tests.faults.shrunk SWITCH ARGUMENTS...` is `tests.faults.wide`, as if the data were large too.
+
+Some routes are taken only by millions of rows. With these numbers a few thousand take them. Subsets do
+change, so the checker replays such a run with the same numbers.
+"""
+
+import contextlib
+from unittest import mock
+
+from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs import avoid
+from medoid.tree.costs import Costs
+from medoid.tree.tuning import TUNING
+from tests.faults import late, wide
+from tests.support.tuning import tuned
+
+
+@contextlib.contextmanager
+def shrunk():
+    with (
+        tuned(
+            TUNING,
+            whole_rows=1500,
+            flat_rows=5000,
+            candidates_per_pick=(4, 6),
+            least_candidates=400,
+            rows_per_pick=(15, 80),
+            small_rows=3000,
+            rows=(2000, 16_000),
+            judge_rows=1024,
+        ),
+        tuned(GREEDY, exact_pairs=1 << 16, least_pairs=1 << 22, least_rows=4096),
+        mock.patch.object(Costs, "room", lambda _, picks: max(1500, 2 * picks)),
+        mock.patch.object(Costs, "most_visits", lambda _, rows, *__: rows % 2 * 10**9),
+        mock.patch.object(avoid, "is_dear", lambda _, inputs, rows: bool(inputs.avoided) and rows > 2000),
+    ):
+        yield
+
+
+if __name__ == "__main__":
+    with shrunk(), wide.lowered():
+        late.main()
