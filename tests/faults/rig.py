@@ -59,12 +59,15 @@ class Rig:
     With `wide`, the coordinators act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
-    Each start of a node takes the next of the numbers of `cores`.
+    Each start of a node takes the next of the numbers of `cores`, and of the `kernels`.
     """
 
-    def __init__(self, folder, isolated, postal=False, spare=False, wide=False, shrunk=False, cores=(1,)):
+    def __init__(
+        self, folder, isolated, postal=False, spare=False, wide=False, shrunk=False, cores=(1,), kernels=("",)
+    ):
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
+        self._kernels = itertools.cycle(kernels)
         self.spares = []
         """etcd's, when the cluster was last asked."""
         (folder / "logs").mkdir(parents=True)
@@ -122,9 +125,10 @@ class Rig:
         for seat in seats:
             if seat.process is None or seat.process.poll() is not None:
                 with (self.folder / "logs" / f"{seat.name}.log").open("a") as log:
-                    seat.process = subprocess.Popen(
-                        self._command(seat), stdout=log, stderr=log, env=clean_env()
+                    env = clean_env() | (
+                        {"MEDOID_KERNEL": next(self._kernels)} if seat.role == "node" else {}
                     )
+                    seat.process = subprocess.Popen(self._command(seat), stdout=log, stderr=log, env=env)
 
     def _command(self, seat):
         members, coordinators = (

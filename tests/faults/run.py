@@ -15,6 +15,7 @@ import threading
 import time
 from pathlib import Path
 
+from medoid.kernels._native import KERNELS
 from tests.faults import network
 from tests.faults.backups import Backups
 from tests.faults.draws import tight_capacity
@@ -118,7 +119,7 @@ def take_step(rig, workload, step, rng):
 def run(args, steps):
     folder, seed, kinds = args.folder.resolve(), args.seed, {s.kind for step in steps for s in step.strikes}
     modes = {"postal": "late" in kinds, "spare": "unseat" in kinds, "wide": args.wide, "shrunk": args.shrunk}
-    with Rig(folder, args.inside, cores=CORES, **modes) as rig:
+    with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
