@@ -112,7 +112,7 @@ def test_the_least_gain_is_exact_within_three_rounds(monkeypatch, routing, merge
     plain_job, whole = points.select(60, **options), points.select(60, min_gain=1e-9, **options)
     assert plain_job.rounds == (3 if merge_capacity else 2)
     # One root runs plain greedy here, which the tree's swaps can beat by a little.
-    is_as_good = merge_capacity and root_memory and whole.value >= 0.995 * plain_job.value
+    is_as_good = merge_capacity and root_memory and whole.value >= 0.9995 * plain_job.value
     assert whole.ids == plain_job.ids or is_as_good
     assert points.select(60, min_gain=min(whole.gains), **options).ids == whole.ids
     for least in np.quantile(whole.gains, [0.1, 0.5, 0.9]):

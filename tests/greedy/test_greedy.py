@@ -154,12 +154,17 @@ def medium():
 
 
 @pytest.mark.parametrize("objective", OBJECTIVES)
-def test_the_search_closes_the_gap(medium, objective):
+def test_the_search_closes_the_gap_with_half_of_its_effort(medium, objective):
     reference = exact(medium, objective, 1000)
+    half = {
+        name: getattr(TUNING, name) // 2 for name in ("shortlist_pairs", "settling_pairs", "rows_per_pick")
+    }
     for k in (10, 100, 1000):
         low, high = (value(medium, index, objective) for index in (np.arange(k), reference[:k]))
-        reached = value(medium, pick(medium, objective, k), objective)
-        assert (reached - low) / (high - low) > 0.97
+        with tuned(TUNING, **half, least_pairs=1 << 16, shortlist_per_pick=3):
+            cut = pick(medium, objective, k)
+        for picks in cut, pick(medium, objective, k):
+            assert (value(medium, picks, objective) - low) / (high - low) > 0.97
 
 
 @pytest.mark.parametrize("spokes", [20, 100])
@@ -287,10 +292,12 @@ def test_ordinary_data_gets_int8_codes(objective):
     assert fit_space(embed(vectors[np.arange(20_000) % 50], True), objective, 2000).centre is not None
 
 
-def test_the_search_finds_the_lucky_balls_in_even_data():
+@pytest.mark.parametrize("pairs", [TUNING.least_pairs, 1 << 26], ids=["all pairs", "half of them"])
+def test_the_search_finds_the_lucky_balls_in_even_data(pairs):
     vectors, objective, k = unit(np.random.default_rng(3).standard_normal((12_000, 16))), Coverage(0.62), 10
     low, high = (value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k)))
-    reached = value(vectors, pick(vectors, objective, k), objective)
+    with tuned(TUNING, least_pairs=pairs):
+        reached = value(vectors, pick(vectors, objective, k), objective)
     assert (reached - low) / (high - low) > 0.95
 
 

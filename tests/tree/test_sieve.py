@@ -45,6 +45,20 @@ def test_small_stars_are_found_with_room_for_a_seventh_of_the_rows(monkeypatch, 
     assert share >= 0.85
 
 
+@pytest.mark.parametrize(
+    ("room", "fields"),
+    [
+        (20_000, {"star": 500, "decoys": 200, "decoy_size": 200}),
+        (20_000, {"star": 500, "decoys": 200, "decoy_size": 200, "routing": "hash"}),
+        (90_000, {"star": 8}),
+    ],
+    ids=str,
+)
+def test_large_hubs_or_a_little_less_room_cost_nearly_nothing(monkeypatch, room, fields):
+    with_little_room(monkeypatch.setattr, room)
+    assert Trap(replace(RECIPE, rows=100_000, k=100, partitions=20, **fields)).run(threads=2)[0] >= 0.95
+
+
 def test_one_leafs_picks_in_one_region_are_shared_out_if_they_are_too_many(monkeypatch):
     with_little_room(monkeypatch.setattr, 4000)
     taken, check = [], Intake.check

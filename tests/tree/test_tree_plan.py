@@ -22,7 +22,7 @@ from medoid.tree.tuning import TUNING
 
 
 def job_of(rows, dim=64, **request):
-    schema = Schema(dim=dim, vector_type="float32" if dim == 64 else "float16", attributes={"day": "int64"})
+    schema = Schema(dim=dim, attributes={"day": "int64"})
     return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)
 
 
