@@ -81,9 +81,11 @@ class Eraser:
 
     def purge_after_restore(self):
         """The restore has undone writes, so these are left out of the history. `search` is the check."""
-        user, rows = self._workload.user(self._shape), self._shape.make(PURGED, 0)
+        user, rows = self._user, self._shape.make(PURGED, 0)
 
         def matched():
+            with contextlib.suppress(medoid.Conflict):  # its ticket is from before the restore
+                user.collection.delete(self._shape.ids(PURGED))
             user.collection.insert(self._shape.ids(PURGED), rows.vectors, **rows.attributes())
             self._purges = [self._begin_purge()]
             return self._erased().matched

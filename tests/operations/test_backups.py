@@ -303,3 +303,19 @@ def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(
     kept.delete([-1], purge=True)
     kept.drop()
     eventually(lambda: not own(), timeout=180, what="garbage collection")
+
+
+def test_a_client_from_before_a_restore_has_one_write_refused_and_goes_on(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    inserter, deleter = (
+        fill(cluster.client(), "kept", rows=100, partitions=1),
+        cluster.client().collection("kept"),
+    )
+    cluster.run("catalog", "backup", tmp_path / "backup.json")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup.json")
+    for write in lambda: inserter.insert([-1, -2], np.ones((2, DIM))), lambda: deleter.delete([0]):
+        with pytest.raises(Conflict, match="no longer known"):
+            write()
+        write()
+    assert inserter.snapshot().rows == 101

@@ -42,7 +42,7 @@ from medoid.client.options import (
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
-from medoid.errors import BadRequest, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
@@ -273,7 +273,11 @@ class Collection:
 
     def _call(self, method: str, *parts: str, **options: Any) -> Any:
         options["headers"] = self._headers | options.get("headers", {})
-        return self._transport.call(method, path_of("collections", self.name, *parts), **options)
+        try:
+            return self._transport.call(method, path_of("collections", self.name, *parts), **options)
+        except Conflict:
+            self._ticket = self._ticket[0], -math.inf  # a restore ends every ticket, however new
+            raise
 
 
 def _last_of_each_id(rows: pa.Table) -> pa.Table:

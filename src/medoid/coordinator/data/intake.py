@@ -246,8 +246,8 @@ class Intake:
                 raise no_such_import(collection, write.import_id)
         elif write.ticket is not None and write.ticket < self._clock.time.horizon:
             raise Conflict(
-                f"the write's ticket is over {self._window:g} s old, so it is no longer known whether an "
-                "earlier attempt took effect; this one did not"
+                f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "
+                "longer known whether an earlier attempt took effect; this one did not"
             )
 
 
