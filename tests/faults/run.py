@@ -126,7 +126,9 @@ def run(args, steps):
         if args.shrunk:
             recorder.note("shrunk")
         access = Access(rig.urls, rig.token, rig.ca_file)
-        workload = Workload(recorder, access, seed=seed, scale=args.scale, extremes=args.extremes)
+        workload = Workload(
+            recorder, access, seed=seed, scale=args.scale, pace=args.pace, extremes=args.extremes
+        )
         workload.prepare()
         back_up(rig, rig.seats())
         rig.wait_healthy()
@@ -168,6 +170,7 @@ def main():
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
     parser.add_argument("--scale", type=float, default=1.0, help="multiplies the collections' sizes")
+    parser.add_argument("--pace", type=float, default=1.0, help="divides the users' rests")
     parser.add_argument("--extremes", action="store_true", help="add long vectors and many partitions")
     parser.add_argument(
         "--quick", action="store_true", help="do not wait to search the disks for purged rows"
