@@ -44,7 +44,7 @@ On 80,000 rows of a long tail, as a share of one machine's gain:
 | without the rivals | 0.979 |
 | and from all k picks | 0.988, or 0.994 with the finer frame |
 
-So ceilings now come from up to 12,500 picks. The worst long tail of the panel went from 0.967 to 0.996, with well under half the mergers' time.
+So ceilings now come from up to 12,500 picks, and at most a sixth of the share: with a third, near copies lost 0.02. The worst long tail of the panel went from 0.967 to 0.996, with well under half the mergers' time.
 
 ## What else was tried
 
@@ -58,6 +58,7 @@ So ceilings now come from up to 12,500 picks. The worst long tail of the panel w
 | The same for the first 10; or half the judges | 0.71 to 0.96; 0.90 | no |
 | No swaps at a root with over 2M rows, in place of a limit on edges | -0.002 for half its time. That limit had cost a job with k = 2,500 0.016 | kept |
 | One narrowing for a leaf's search and routing, not three | an eighth of a wide leaf | kept |
+| Four times the least effort under `coverage`, for even data in 16 dimensions | within its noise of 0.05, for twice the time | no |
 | Half the edges at k = 100 | -0.01 for a third of the leaves' time | no |
 | Cells of the frame: twice the root of the rows | replaces two numbers; [+0.005](ablation.md) | kept |
 

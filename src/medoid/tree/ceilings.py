@@ -27,7 +27,8 @@ def ceilings(
     opening: Demand, rough: Codes, rows: np.ndarray, picks: np.ndarray, k: int, depth: float, threads: int
 ) -> np.ndarray:
     """`picks` are rows of `opening`, best first, and `rough` has codes of all that are cheaper to search."""
-    picks, codes = picks[: min(k + 64, _MOST_PICKS)], opening.codes
+    # Past a sixth of the share, picks begin to be copies of each other.
+    picks, codes = picks[: min(min(k, len(opening) // 6) + 64, _MOST_PICKS)], opening.codes
     if len(picks) <= _RANKS or not len(rows) or not opening.objective.smooth:
         return opening.loss[rows]
 
