@@ -59,6 +59,7 @@ So ceilings now come from up to 12,500 picks, and at most a sixth of the share: 
 | No swaps at a root with over 2M rows, in place of a limit on edges | -0.002 for half its time. That limit had cost a job with k = 2,500 0.016 | kept |
 | One narrowing for a leaf's search and routing, not three | an eighth of a wide leaf | kept |
 | Four times the least effort under `coverage`, for even data in 16 dimensions | within its noise of 0.05, for twice the time | no |
+| Half the pairs in a leaf's search among given points | -0.007 with 20,000 given; the job falls from 2.3 to 1.7 times the plain one | kept |
 | Half the edges at k = 100 | -0.01 for a third of the leaves' time | no |
 | Cells of the frame: twice the root of the rows | replaces two numbers; [+0.005](ablation.md) | kept |
 

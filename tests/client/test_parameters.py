@@ -106,7 +106,7 @@ def test_the_least_gain_stops_where_greedy_would(least):
     [("hash", None, 1 << 30), ("hash", 400, 1 << 30), ("region", 200, 1 << 30), ("hash", 400, 0)],
 )
 def test_the_least_gain_is_exact_within_three_rounds(monkeypatch, routing, merge_capacity, root_memory):
-    monkeypatch.setattr(route, "USUAL_MEMORY", root_memory)
+    monkeypatch.setattr(route, "_ROOT_MEMORY", root_memory)
     points = medoid.Points(NORMAL, attributes={"n": np.arange(900) % 3}, partitions=12)
     options = {"routing": routing, "merge_capacity": merge_capacity, "columns": ["n"], "given": [5]}
     plain_job, whole = points.select(60, **options), points.select(60, min_gain=1e-9, **options)

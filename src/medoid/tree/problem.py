@@ -15,7 +15,7 @@ from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import TRIAL_ROWS, fit_space, resolves, too_coarse
 
 _BLOCK = 1 << 14
-_GIVEN_PAIRS = 8192  # for each row, and an eighth of the given points
+_GIVEN_PAIRS = 4096  # for each row, and an eighth of the given points
 _HIDDEN_SHARE = 0.05  # of what random picks earn: outliers may hold so much
 
 

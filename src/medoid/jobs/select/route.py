@@ -18,6 +18,8 @@ from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
 
+_ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
+
 
 class Route(Enum):
     DIRECT, BY_REGION, BY_HASH, FOR_TARGET = range(4)
@@ -41,11 +43,12 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     if picks < candidates and totals.total("heavy") > enough * totals.total("left"):
         return Route.FOR_TARGET, "most of the demand lies in a few rows, too few for each leaf to judge by"
     reason = str(totals.evidence)
-    if totals.all("has_coreset") and direct.cost(job, totals)[0] <= USUAL_MEMORY:
-        is_small = picks + totals.count("sampled") <= TUNING.flat_rows
-        is_enough = picks <= sizes.capacity and (is_small or not sizes.by_region or sizes.most_mergers < 2)
-        # A least gain needs the mergers' round to score again.
-        if is_enough or job.request.min_gain:
+    if totals.all("has_coreset"):
+        memory, sampled = direct.cost(job, totals)[0], totals.count("sampled")
+        is_best = picks + sampled <= TUNING.flat_rows or not sizes.by_region or sizes.most_mergers < 2
+        is_enough = is_best and picks <= sizes.capacity and memory <= USUAL_MEMORY
+        # A least gain needs the mergers' round to score again, or its list may end early.
+        if is_enough or (job.request.min_gain and memory <= _ROOT_MEMORY):
             return Route.DIRECT, f"{reason}; one task can take the picks of all {candidates:,} rows"
     return Route.BY_REGION if sizes.by_region else Route.BY_HASH, reason
 
