@@ -63,6 +63,18 @@ So ceilings now come from up to 12,500 picks, and at most a sixth of the share: 
 | Half the edges at k = 100 | -0.01 for a third of the leaves' time | no |
 | Cells of the frame: twice the root of the rows | replaces two numbers; [+0.005](ablation.md) | kept |
 
+## Central rows
+
+For a small k, a leaf could run greedy on only the rows nearest to the centres of some cells (`experiments/central_rows.patch`). Gain, and the leaves' CPU time, against today's:
+
+| cells, and the part kept | corpus, k = 100 | sentences, 100 | many topics, 300 | corpus, 1,000 | long tail 384, 4,000 | blobs, 10 |
+|---|---|---|---|---|---|---|
+| 256, an eighth | 1.019, 0.64 | 1.010, 0.96 | 0.987, 0.68 | 0.968, 0.63 | 0.931, 0.79 | 0.75, 0.97 |
+| 512, a sixteenth | 1.013, 0.70 | 1.003, 1.07 | 0.997, 0.66 | 0.965, 0.70 | 0.947, 0.80 | 0.80, 1.06 |
+| 1,024, an eighth | 1.012, 0.80 | 1.018, 1.26 | 0.998, 0.77 | 0.986, 0.77 | 0.959, 0.96 | 0.91, 1.41 |
+
+It saves a third of a short leaf up to k = 300. But it would be one more route, it saves nothing on long vectors, and it makes the panel's worst job worse. Not kept.
+
 ## Wrong guesses
 
 - That pairs are the cost. A quarter of them leaves two thirds of the time: visits, edges and fresh memory are the rest.
