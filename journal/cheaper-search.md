@@ -82,7 +82,23 @@ It saves a third of a short leaf up to k = 300. But it would be one more route, 
   came back within the hour, for a small test of piles or a long tail. The later rounds turned out to follow the wrong rows, and were [mended](faults-found.md#a-second-pass).
 - A sudden loss of 0.03 was hunted in the ceilings. It was a frame that we had cached before the codes changed their range.
 
+## Whole jobs
+
+On a quiet box of 32 cores with AVX2 only, 6.4M x 64, as a share of 0.2.0's time in turns with it:
+
+| k | 100 | 1,000 | 2,500 | 10,000 | 50,000 |
+|---|---|---|---|---|---|
+| with the new kernels, before these changes (6c149f8) | 0.98 | 0.74 | 0.57 | 0.74 | 0.79 |
+| after them (b6bbfff) | 1.18 | 0.85 | 0.64 | 0.80 | 0.71 |
+
+At 768 dimensions they gave 0.52 at k = 5,000 and 0.59 at 1,000 (9d8699f), and 0.73 on a long tail at k = 50,000 (aac1081).
+
+**So they pay for a large k and for long vectors, and cost a tenth elsewhere.** We had timed only the first two while we worked. Two likely causes, neither yet tried:
+
+- A merger's shortlist now gets 750 pairs for each row (a3d1e22). That gained 0.004 at k = 50,000, but at k = 2,500 it is twelve times the effort.
+- A leaf that cuts its candidates and searches again finds more edges in both passes, and visits 39 small cells a row in the second.
+
 ## What is left
 
-A leaf of the main job still takes about four fifths of its old time with VNNI. A third of it goes to its 4.8M edges, and halving those costs more than the main job has to spare.
-Cells that are stored with a partition would save the stand-ins' and the graph's searches for them, a quarter of the leaf, but not on a first job.
+On 1,000 cores with VNNI the leaves take 0.93 of 0.2.0's CPU time, and the root is slower: it pulls 54M edges, and its greedy takes 2 CPU s. The ceilings set that number.
+A third of a leaf goes to its 4.8M edges, and halving those costs more than the main job has to spare. A wide leaf keeps under half of its threads busy.
