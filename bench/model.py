@@ -2,82 +2,72 @@
 
     python -m bench.model [--plot docs/scaling.png]
 
-bench/runs/scale.jsonl has the runs: lines of `bench.scale job`, with the cluster's shape added. Each stage's
-time is a sum of terms, whose coefficients are fitted on the runs marked "fit". The others test it.
+bench/runs/scale.jsonl has the runs: lines of `bench.scale job`, with the cluster's shape added. A stage's CPU
+time and its bytes are fitted to the job's size, and then its seconds to those two. Runs that are not marked
+"fit" test the model.
 """
 
 import argparse
 import json
-import math
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 from scipy.optimize import nnls
 
-from medoid.tree.costs import Costs
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.tree.tuning import TUNING
 
 RUNS = Path(__file__).with_name("runs") / "scale.jsonl"
 STAGES = ("leaf", "merge", "root", "score")
+K = 50_000
 PLANNED = {
-    "points": 2_000_000_000,
+    "points": 2 * 10**9,
     "dim": 768,
     "itemsize": 2,
-    "k": 50_000,
     "partitions": 10_000,
     "machines": 800,
+    "cores": 6_400,
 }
-ROW_BYTES = 32  # beside the vector
 
 
-def terms(run: dict) -> dict[str, list[float]]:
-    """What each stage's time should be proportional to."""
-    rows, dim, k = run["points"] / run["cores"], run["dim"], run["k"]
-    vector = dim * run["itemsize"]
-    root_rows = min(8 * k, 400_000) + min(64 * k, 1_000_000)
-    return {
-        "leaf": [1, rows * (vector + ROW_BYTES)],
-        "merge": [
-            rows,
-            rows * dim,
-            run["machines"],
-        ],  # greedy, arithmetic and bytes, and a request to each machine
-        "root": [root_rows, root_rows * dim, run["machines"]],
-        "score": [
-            rows * k * dim,
-            rows * k,
-            k * vector * math.log(run["machines"] + 1),
-        ],  # screen, checks, relay
-    }
+def measured(run: dict, stage: str) -> tuple[float, float, float]:
+    """Seconds, CPU seconds and bytes. Scoring's seconds include adding up its sums."""
+    seconds = sum(each[2] for name, each in run["stages"].items() if name.startswith(stage))
+    return seconds, run["stages"][stage][3], run["stages"][stage][5] * 1e6
 
 
-def traffic(run: dict) -> dict[str, float]:
-    """Bytes that each stage's tasks pull."""
-    vector = run["dim"] * run["itemsize"]
-    return {
-        "merge": run["points"] * (vector + ROW_BYTES),
-        "score": run["partitions"] * run["k"] * (vector + 8),
-    }
+def sizes(run: dict, stage: str) -> list[float]:
+    """What a stage's work should be a sum of. Past the leaves it follows k, and not the rows."""
+    rows, dim = run["points"], run["dim"]
+    picks = K * min(run["partitions"], TUNING.candidates_per_pick[1])
+    return {"merge": [1, dim, picks * dim], "root": [1, dim]}.get(stage, [rows, rows * dim])
 
 
-def fit(runs: list[dict]) -> dict[str, np.ndarray]:
+def fitted(runs: list[dict], terms: Callable, target: Callable) -> Callable[[dict], float]:
     """Least relative error, with no negative coefficient."""
-    coefficients = {}
-    for stage in STAGES:
-        matrix = np.array([np.divide(terms(run)[stage], run["stages"][stage][2]) for run in runs])
-        scale = matrix.max(0)
-        coefficients[stage] = nnls(matrix / scale, np.ones(len(runs)))[0] / scale
-    return coefficients
+    matrix = np.array([np.divide(terms(run), target(run)) for run in runs])
+    scale = matrix.max(0).clip(1e-30)
+    coefficients = nnls(matrix / scale, np.ones(len(runs)))[0] / scale
+    return lambda run: float(coefficients @ terms(run))
 
 
-def predict(coefficients: dict[str, np.ndarray], run: dict) -> dict[str, float]:
-    return {stage: float(coefficients[stage] @ terms(run)[stage]) for stage in STAGES}
+class StageModel:
+    def __init__(self, stage: str, runs: list[dict]) -> None:
+        self._stage = stage
+        self.cpu = fitted(runs, lambda run: sizes(run, stage), lambda run: measured(run, stage)[1])
+        self.moved = {
+            "leaf": lambda run: 0.0,
+            "score": lambda run: run["partitions"] * K * (run["dim"] * run["itemsize"] + 8),
+        }.get(stage) or fitted(runs, lambda run: sizes(run, stage), lambda run: measured(run, stage)[2])
+        self.seconds = fitted(runs, self._loads, lambda run: measured(run, stage)[0])
 
-
-def memory_of(run: dict) -> float:
-    """The bytes that one merger needs, by the planner's own estimate. It takes a 256th of the picks and
-    visits.
-    """
-    return Costs(run["dim"], 0).picking(run["k"], 5 * run["k"], 0.5)[0]
+    def _loads(self, run: dict) -> list[float]:
+        """A core's CPU seconds, and the bytes that enter a machine."""
+        tasks = {"merge": TUNING.regions[1], "root": 1}.get(self._stage, run["partitions"])
+        machines = min(tasks, run["machines"])
+        copies = tasks if self._stage == "score" else machines  # the picks enter each machine once
+        return [self.cpu(run) / (machines * run["cores"] / run["machines"]), self.moved(run) / copies, 1]
 
 
 def plot(runs: list[dict], path: Path) -> None:
@@ -115,27 +105,26 @@ def main() -> None:
     parser.add_argument("--plot", type=Path)
     options = parser.parse_args()
     runs = [json.loads(line) for line in RUNS.read_text().splitlines()]
-    runs = [run for run in runs if run.get("algorithm", 1) == 1 and "where" not in run]  # what is modelled
-    coefficients = fit([run for run in runs if run.get("fit")])
-    print("points      dim  k       cores  fitted   then the run and the model: seconds, GB merged, GB peak")
-    for run in runs:
-        if run["k"] >= 10_000:  # below that the leaves summarise, which the model leaves out
-            moved, peak = run["stages"]["merge"][5] / 1e3, run["stages"]["merge"][4] / 1e3
-            print(
-                f"{run['points']:<11} {run['dim']:<4} {run['k']:<7} {run['cores']:<6} {run['fit']!s:<7}"
-                f"{run['seconds']:>13.1f} {sum(predict(coefficients, run).values()):>6.1f}"
-                f"{moved:>16.1f} {traffic(run)['merge'] / 1e9:>6.1f}"
-                f"{peak:>15.1f} {memory_of(run) / 1e9:>6.1f}"
-            )
-    for cores in 8, 32:
-        planned = PLANNED | {"cores": cores * PLANNED["machines"]}
-        seconds = predict(coefficients, planned)
-        stages = ", ".join(f"{stage} {value:.0f}" for stage, value in seconds.items())
-        print(f"PREDICTION, 2B x 768 on 800 x {cores} cores: {sum(seconds.values()):.0f} s ({stages})")
-    print({stage: f"{size / 1e12:.2f} TB" for stage, size in traffic(PLANNED).items()}, end=", ")
-    print(f"a merger {memory_of(PLANNED) / 1e9:.1f} GB")
+    runs = [run for run in runs if "where" not in run and "fault" not in run]
+    today = [run for run in runs if run.get("algorithm") == ALGORITHM_VERSION and run["k"] == K]
+    models = {stage: StageModel(stage, [run for run in today if run["fit"]]) for stage in STAGES}
+    print("points      dim  cores  fitted   the run and the model: seconds, CPU seconds, GB merged")
+    for run in today:
+        real = np.sum([measured(run, stage) for stage in STAGES], axis=0)
+        print(
+            f"{run['points']:<11} {run['dim']:<4} {run['cores']:<6} {run['fit']!s:<7}"
+            f"{real[0]:>7.1f} {sum(each.seconds(run) for each in models.values()):>6.1f}"
+            f"{real[1]:>9.0f} {sum(each.cpu(run) for each in models.values()):>6.0f}"
+            f"{measured(run, 'merge')[2] / 1e9:>8.1f} {models['merge'].moved(run) / 1e9:>6.1f}"
+        )
+    print(f"2B x 768 on 800 machines of 8 cores: {sum(m.seconds(PLANNED) for m in models.values()):.0f} s")
+    for stage, model in models.items():
+        print(
+            f"  {stage}: {model.seconds(PLANNED):.1f} s, {model.cpu(PLANNED):.0f} CPU s, "
+            f"{model.moved(PLANNED) / 1e9:.1f} GB"
+        )
     if options.plot:
-        plot(runs, options.plot)
+        plot([run for run in runs if run.get("algorithm", 1) == 1], options.plot)
 
 
 if __name__ == "__main__":
