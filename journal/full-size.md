@@ -1,7 +1,7 @@
 # From 100 nodes to 1,000
 
 Each bottleneck on the way to 200M points, in the order met. The machines were 8-core AMD EPYC virtual machines with VNNI,
-8 nodes on each, with TLS. Their traffic goes through tunnels that use the same cores. The current figures are in
+8 nodes on each, with TLS. Their traffic goes through tunnels that use the same cores. Later runs are in [slow-cores-and-bursts.md](slow-cores-and-bursts.md), and the current figures in
 [docs/performance.md](../docs/performance.md).
 
 ## First profile: the root, not the scoring

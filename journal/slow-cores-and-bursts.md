@@ -72,6 +72,18 @@ We had been sure that strict turns among teams were a cause, since the busiest t
 **The price.** Small jobs that never let up now slow a large one sevenfold (`bench.sharing`: 199 s against 27), where it was under twofold.
 An earlier page refused that trade. We took it because a burst ends, and people wait for small jobs.
 
+## What 1,000 cores then showed
+
+[performance.md](../docs/performance.md) has the figures. 0.2.0 ran beside it with its paces and its 110 to 150 extra attempts a job, and was no slower in any stage.
+
+- The deletions cost little, and gained nothing. Scoring took as long. Leaves took 0.3 s longer, though their median was 0.1 s shorter: among 125 machines the slowest
+  does take twice the median, which 16 had not shown. The root pulled 230 MB/s, against 260 with its neighbours' help.
+- A stage still takes about 1.8 times its median task. We know of no cure within three holders.
+- Scoring's tasks took 2.3 s, where the same machines' kind took 1.6 s in the earlier run. Only runs in turns can be compared.
+- The burst's slowest small jobs were not behind large ones. They were behind each other, at 600 to 900 CPU s for each unfiltered one, or had a root of 10 to 26 CPU s that shared its
+  box with ten other tasks. Counting a root as one core is right for the box and poor for that job. Both need cheaper small jobs more than another order.
+- The import of 100M x 768 ran into the time limit that we had set, at 99M rows, and there was no time left for 0.2.0 at that size.
+
 ## A fresh snapshot
 
 A frame of 8,192 cells is fitted to 524,288 rows. Four searches of all those rows took 3.4 of its 5.6 CPU s.
