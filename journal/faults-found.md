@@ -385,3 +385,12 @@ The tree. None of these was released.
 | The root took an offer for a cluster of rows that were merely nearest to it | The offer was credited with their whole loss | the same | the same |
 | A gamma of 1e50 left a row no edge to itself, and weights of 1e-300 divided by zero | One of three functions clamped gamma; a quotient overflowed | a rule written twice | a fuzzer of degenerate requests found them |
 | Memory was stated up to a quarter too low for some leaves and roots, and three times too high for scoring with many given points | Parts were left out, or counted for each finalist | an estimate that nothing compared with a measurement | they checked whole boxes at 64 dimensions |
+
+Running tasks:
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| In a burst, a job on a few thousand rows waited 40 s for its leaves | Large jobs' leaves and searches for hubs ran in the quick lane, roots claimed cores that they did not use, and the long lane kept all the cores | An estimate that nothing checked | The board's tests were handed each task's lane, and the benchmark had one large job, with no search for hubs |
+| Some mergers pulled for 3 to 5 s, where the median took 1.4 | 120 transfers into one machine lost packets, and TCP backed off | A limit for each task, where the resource is the machine's | Loopback loses no packets |
+| Paces and early extra attempts gained nothing on 16 machines | They judged whole boxes, and single cores differ as much | A mechanism that was never timed | The simulation's boxes were slow as a whole |
+| A frame's tasks stated up to 4.3 GB | The estimate kept a table of all pairs of cells that the fit no longer makes | An estimate that outlived its code | No test planned a frame of 8,192 cells at 256 dimensions |
