@@ -98,6 +98,11 @@ At 768 dimensions they gave 0.52 at k = 5,000 and 0.59 at 1,000 (9d8699f), and 0
 - A merger's shortlist now gets 750 pairs for each row (a3d1e22). That gained 0.004 at k = 50,000, but at k = 2,500 it is twelve times the effort.
 - A leaf that cuts its candidates and searches again finds more edges in both passes, and visits 39 small cells a row in the second.
 
+In one process, k = 1,000 takes 1.46 of 0.2.0's time at 200,000 x 64, 1.24 at 100,000 x 768 and 0.70 at 1M x 384. The first two go to one root. Its pairs were not cut
+when `pairs_per_edge` was, so it lists more edges than before.
+
+The sixth of a share for ceilings (a6dd155) mended near copies, and cost a held-out job of 250 partitions 0.013. A count of picks is a poor sign of copies; their gains would be a better one.
+
 ## What is left
 
 On 1,000 cores with VNNI the leaves take 0.93 of 0.2.0's CPU time, and the root is slower: it pulls 54M edges, and its greedy takes 2 CPU s. The ceilings set that number.

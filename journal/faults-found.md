@@ -394,3 +394,4 @@ Running tasks:
 | Some mergers pulled for 3 to 5 s, where the median took 1.4 | 120 transfers into one machine lost packets, and TCP backed off | A limit for each task, where the resource is the machine's | Loopback loses no packets |
 | Paces and early extra attempts gained nothing on 16 machines | They judged whole boxes, and single cores differ as much | A mechanism that was never timed | The simulation's boxes were slow as a whole |
 | A frame's tasks stated up to 4.3 GB | The estimate kept a table of all pairs of cells that the fit no longer makes | An estimate that outlived its code | No test planned a frame of 8,192 cells at 256 dimensions |
+| After a restore, a running client's writes were all refused for six minutes | A restore ends every ticket, and the client renewed its own only by age or after a success | A cache that no failure empties | A fault run found it, once its writers outlasted a restore |
