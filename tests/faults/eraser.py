@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 import time
 
+import numpy as np
+
 import medoid
 from medoid.api.collections import Delete, Deleted
 from medoid.api.purges import PurgeInfo
@@ -135,9 +137,18 @@ class Eraser:
         found = []
         for path in (path for folder in folders for path in folder.glob("**/files/*")):
             with contextlib.suppress(FileNotFoundError):
-                content = path.read_bytes()
-                found += [str(path)] * any(vector in content for vector in self._vectors)
+                found += [str(path)] * holds_any(path.read_bytes(), self._vectors)
         return found
+
+
+def holds_any(content, vectors):
+    """A long run has hundreds of vectors and gigabytes of files, so their first words narrow the search."""
+    words = {vector: int.from_bytes(vector[:4], "little") for vector in vectors}
+    is_start = np.zeros(1 << 24, bool)
+    is_start[[word >> 8 for word in words.values()]] = True
+    everywhere = np.ndarray(max(len(content) - 3, 0), "<u4", content, strides=1)
+    seen = set(everywhere[is_start[everywhere >> 8]].tolist())
+    return any(vector in content for vector, word in words.items() if word in seen)
 
 
 def _unique(shape, rows):

@@ -11,6 +11,7 @@ from tests.faults import model
 from tests.faults.check_results import check_refusal, check_result, in_process
 from tests.faults.checker import check
 from tests.faults.draws import draw_request
+from tests.faults.eraser import holds_any
 from tests.faults.history import Recorder, read_history
 from tests.faults.routes import ROUTES, routes_of
 from tests.faults.shrunk import shrunk
@@ -247,3 +248,11 @@ def test_the_workload_s_requests_take_every_route():
             if not left:
                 break
     assert not left
+
+
+@pytest.mark.parametrize("before", range(5))
+def test_a_purged_vector_is_found_at_any_place_in_a_file(before):
+    first, second = map(bytes, model.reused_shape("any").centres()[:2])
+    assert holds_any(bytes(before) + first, {first, second})
+    assert not holds_any(bytes(before) + first[:-1], {first, second})
+    assert not holds_any(bytes(before), {first})
