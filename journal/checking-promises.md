@@ -11,7 +11,7 @@ faults or none, so they miss the races that nobody thought of.
 | Promise | In `tests/faults` | Elsewhere, or what is left |
 |---|---|---|
 | 1. An acknowledged write is durable, and in every later snapshot | Yes: `check_rows`, and a fingerprint of each export | One box cannot lose unsynced writes |
-| 2. The same snapshot and request give the same subset | Yes: snapshots read again, jobs recomputed, every job replayed in process | Other CPUs: `tests/cluster/test_promises.py` |
+| 2. The same snapshot and request give the same subset | Yes: snapshots read again, jobs recomputed, every job replayed in process | Nodes have 1 to 4 threads and each native kernel. Other CPUs: `tests/cluster/test_promises.py` |
 | 3. At most k distinct IDs of the snapshot, and an exact value | Yes: recomputed in float64, with gains, columns, weights and given points | |
 | 4. No answer with data missing | Yes: `points` and `represents` recounted; `test_missing_data.py` | |
 | 5. Half of greedy on planted instances | Weakly: tight clusters in 2,000 rows | Stars and decoys: `tests/tree/test_planted*.py`, without faults |
@@ -29,6 +29,8 @@ faults or none, so they miss the races that nobody thought of.
 | Splits keep old snapshots, and keep partitions under `split_at` | Yes: one collection grows a hundredfold | The size is checked on the last snapshot only |
 | `--balance`, `--stratify`, `--candidates`, `--represent`, `--min-gain`, `auto` | Yes: each group's share and every value are recomputed | Where a least gain stops, and what `auto` chooses, rest on the replay |
 | A purge retires snapshots and results, spares other snapshots, and clears the disks | Yes; the nodes' files are searched for the vectors | IDs, attributes and backups: `tests/data/test_purge.py` |
+| `--avoid`, `near_copies`, and refusals | Yes: recomputed from the rows. A refusal must be due, and one that is due must be made | The limit on rows to avoid: `tests/client/test_avoid.py` |
+| A restore goes by the roll: purged rows stay out, and later purges reach the kept backups | Yes: any of the three kept backups is restored, a purge follows, and the disks are searched | Files out of reach, and a purge stopped at each step: `tests/data/test_purge_restores.py` |
 | A kept job outlives expiry and a restore | Partly: it stays listed, holds its snapshot and reads the same, and a deleted one stays gone | Expiry and restores: `tests/cluster/test_kept_jobs.py` |
 | Assignments name each point's nearest pick | Yes, for kept jobs | The similarities are not compared |
 | A cancelled job has ended for good | Yes | |
@@ -43,8 +45,9 @@ faults or none, so they miss the races that nobody thought of.
 | Stored data opens in later releases | No: every process runs one commit | `tests/golden/`; `tests/release` upgrades under this workload |
 | An export holds its snapshot's rows and digest | Yes, also when interrupted | |
 | A traceback in a log is a fault | Yes | |
-| Twins and helped pulls change no result | Twins: `--wide` lowers their thresholds | Helped pulls need several nodes to a box, which only real machines have |
-| A job that cannot fit is refused, not answered badly | No | `tests/cluster/test_memory.py`, `tests/tree/test_ration.py` |
+| Twins, lanes and second threads change no result | Yes: `--wide` lowers their thresholds | That small jobs go first: `tests/node/test_lanes.py`, `bench.sharing` |
+| A task that reads in pieces gives the same subset | Yes: `--shrunk` | Its memory: `tests/tree/test_tree_plan.py` |
+| A job that cannot fit is refused, not answered badly | No | `tests/cluster/test_memory.py`, `tests/tree/test_sieve.py` |
 
 The largest gaps are expiry, an upgrade a machine at a time, and promise 5 at size: none meets random faults.
 
@@ -69,6 +72,20 @@ every order (300 seeded histories). It can miss a delete of unknown outcome that
 
 Every job is also replayed in process. Without that, an unstable tie is seen only if that very request is repeated and
 the tie falls the other way. The replay shares medoid's code, so it supports promise 2 only.
+
+## Reaching every route
+
+The workload's collections have at most 120,000 rows, and its nodes had one core each. Nothing said which routes its jobs took. Counted from
+the traces of 245 of its requests, none read in pieces or ran its leaves again, and 3 had their demand in a few rows.
+
+| Option | Verdict |
+|---|---|
+| Collections of millions of rows | The checker makes every snapshot's rows again and replays every job, so a run would hold a few dozen jobs |
+| Only `merge_capacity`, as before | Reaches the mergers, but no task ever lacks room |
+| Lower the tree's numbers in the cluster and in the replay (`--shrunk`) | Chosen, for two seeds in five. The others keep the numbers that users have |
+
+Two kinds of request were added: a weight that is heavy in one row of 120, and a list that excludes all but one partition. Each report now counts its
+routes, and a test without a cluster requires that the workload's requests take all twelve.
 
 ## Cutting the network
 
@@ -101,6 +118,8 @@ use the real disk.
 - The first check of assignments failed on right answers. Two given points may be exact copies, and no document says which of them wins the tie.
 - Twins start only among 16 boxes, and the rig has 8, so no fault run had met one. More boxes would not have been enough, since a twin also
   needs a task of half a second. Lowering the thresholds costs nothing.
+- `--wide` patches thresholds by name. They were renamed, and every such run died at its start, while `make test` passed. It now applies them too.
+- Every check after a restore used a new client. The first that used an old one found that its writes were refused for six minutes.
 
 ## Tests that were replaced after 2782ab9
 
@@ -118,6 +137,46 @@ Each was read against the one before by someone who had written neither.
 | Repeated answers are compared within one algorithm version | Right: two versions may differ, and each is replayed by its own release |
 | The traps' crowd, and their floor | The same instances, under new parameters |
 | Six tests with short lifetimes or a sleep | The same assertions; only the set-up no longer races |
+
+## Tests that were replaced after a847f56
+
+| Test | Verdict |
+|---|---|
+| `test_ration.py` became `test_sieve.py` | Stricter on small stars: 0.85 and never refused, for 0.55 or a refusal. Its three cases at 0.95 were lost, and are back |
+| `test_tree_plan.py`: wide vectors became float16 | Looser, and needless. Float32 is back |
+| Helped pulls, paces, and a box's places for tasks | Right: the mechanisms are gone, and the new rules are tested as exactly |
+| The largest codes | Right: the encoder now bounds them, and the test takes that bound in every position |
+| The tutorial, adopted jobs, the advice on memory, stored purges | Stricter |
+| The search closes the gap | It ran at full effort, and at half in 0.2.0. Both run now; the worst gives 0.99 |
+| The least gain's root against the plain job | 0.2.0 asked for as much, then 0.995. It is 0.9999, and 0.9995 is asked |
+| Lucky balls in even data | Still looser. With every effort cut, as in 0.2.0's test, the search closes 0.51 of the gap, not 0.95. With half of the pairs it closes 0.99, which is now tested |
+
+The last is a real loss. On 60,000 unit normals of 16 numbers, under `coverage` at 0.62 with k = 10, two seeds gain 0.90 and 0.83 of what 0.2.0 gains over
+random picks, for an eighth of its CPU time. At 12,000 and 200,000 rows (threshold 0.75 there) they gain 1.00 to 1.08.
+
+## The campaign on 0.3.0
+
+At aac1081, each with `python -m tests.faults.campaign FOLDER --faults 2000` and these options. The box was shared, with a load of 50 to 70 on 32 cores.
+Short holds and a slower pace buy more faults for each core. Single faults come once in 13 s, which is too slow for 1,000.
+
+| Options | The seed adds | Faults | Operations | Selections | Violations |
+|---|---|---|---|---|---|
+| `--seeds 11004 --seconds 1100 --hold 1 --pace 0.4` | overlap, restore, wide, extremes | 368 | 20,236 | 2,089 | 0 |
+| `--seeds 11008 --seconds 920 --hold 2 --pace 0.4` | overlap | 353 | 16,653 | 1,759 | 0 |
+| `--seeds 11016 --seconds 1100 --hold 1 --pace 0.4` | overlap, restore, shrunk | 411 | 20,534 | 2,112 | 0 |
+| `--seeds 11025 --seconds 920 --pace 0.5` | restore, shrunk, extremes | 72 | 20,554 | 1,924 | 0 |
+
+- Faults: kill 296, deaf 98, restart 95, cut 80, cannot_call 79, late 79, mute 79, cut_link 72, cannot_be_called 70, pause 64, full_disk 62, unseat 26,
+  flip_offline 22, flip 21, old_disk 21, replace_node 20, wipe 20.
+- Routes: all rows 1,874, quotas 1,732, a target at once 947, by region 913, by hash 766, a target at the leaves 616, core-sets 606, little demand 64.
+  Of these, 1,221 searched for hubs, 643 read in pieces, 215 sent core-sets of groups and 31 ran their leaves again. 479 retried a task.
+- Also 1,433 scores, 202 refusals that were due, 1,388 requests with `--avoid`, 207 splits, 245 backups, 24 changes of etcd's seats and 2,405 late requests of users.
+
+Only the last run held its faults for up to 12 s, and only it required that no patient user is refused. The search of 2 GB of files for 650 purged vectors took
+seven minutes, one vector at a time. It now makes one pass.
+
+Before it, seven short runs on earlier commits met 186 faults, and found the one bug of the client after a restore.
+Release 0.2.0's campaigns (f321d83, 23e78b4) met 1,855 faults. Their four violations were [one bug](faults-found.md#files-written-during-a-restore-belonged-to-no-catalog).
 
 ## Real machines
 
