@@ -6,7 +6,7 @@ from functools import cache
 
 import pytest
 
-from medoid.coordinator.jobs.placement import Roster
+from medoid.coordinator.jobs.placement import Fleet
 from medoid.errors import Unavailable
 from tests.support.simulation import Simulation, make_nodes, plain_run, tree_plan
 
@@ -93,8 +93,8 @@ def test_a_partition_that_comes_back_only_delays_the_job():
 def test_a_stage_takes_in_nodes_that_are_upgraded_after_it_began():
     (stages, expected), nodes = planned(40), make_nodes(12, per_box=4)
     simulation = Simulation(nodes, stages, 0)
-    simulation.roster = Roster({})
-    simulation.at(10, setattr, simulation, "roster", Roster(nodes))
+    simulation.fleet = Fleet({})
+    simulation.at(10, setattr, simulation, "fleet", Fleet(nodes))
     assert simulation.run() == expected
 
 

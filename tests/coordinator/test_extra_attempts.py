@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.coordinator.jobs.driver import Driver
-from medoid.coordinator.jobs.placement import Roster
+from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Busy, TooLarge
 from medoid.jobs.tasks import Pull, Stage, Task
@@ -23,7 +23,7 @@ class Job:
     def __init__(self, *stages, nodes=None, second=2):
         self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
         world = World(
-            lambda: Roster(self.nodes),
+            lambda: Fleet(self.nodes),
             lambda name: name not in self.down,
             lambda p: [f"n{(p + copy) % len(self.nodes)}" for copy in (0, second)],
         )

@@ -27,7 +27,7 @@ LARGE = pa.table({"x": range(400_000)})
 
 
 class Network:
-    """Nodes in this process. The first letter of a node's URL is its site."""
+    """Nodes in this process. The first letter of a node's URL is its crew."""
 
     def __init__(self, folder):
         self._folder, self._handlers = folder, {}
@@ -80,7 +80,7 @@ def network(tmp_path):
     return Network(tmp_path)
 
 
-def sites_of(*slices):
+def crews_of(*slices):
     return {each: ord(each.holder[0]) for each in slices}
 
 
@@ -94,7 +94,7 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(networ
     assert await here.broadcast.obtain(wanted, "a0", ["a0"]) == (TABLE, "a0")
     whole, bucket = Slice("k", "a0"), Slice("k", "a0", (0, 1))
     for node in here, network.add("a1"):
-        assert await node.exchange.of_site(Slices("j", [whole, bucket])) == {whole: TABLE}
+        assert await node.exchange.of_crew(Slices("j", [whole, bucket])) == {whole: TABLE}
     assert here.cache.get("k", "j") is None
 
 
@@ -110,13 +110,13 @@ async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_l
 
 
 @pytest.mark.parametrize(("table", "memory"), [(TABLE, 1 << 30), (LARGE, 1 << 30), (LARGE, 1_000)])
-async def test_a_task_pulls_once_from_each_other_site(network, table, memory):
-    nodes = [network.add(f"{site}{i}", memory) for i, site in enumerate("aabbbc")]
+async def test_a_task_pulls_once_from_each_other_crew(network, table, memory):
+    nodes = [network.add(f"{crew}{i}", memory) for i, crew in enumerate("aabbbc")]
     for i, node in enumerate(nodes):
         node.put(f"k{i}", Output(table, offsets=[0, i, len(table)]))
     wanted = [Slice(f"k{i}", node.url, (1, 2)) for i, node in enumerate(nodes)]
     lost, inbox = Slice("lost", "b3", (1, 2)), nodes[0].inbox()
-    assert await inbox.fill("j", sites_of(*wanted, lost)) == [lost]
+    assert await inbox.fill("j", crews_of(*wanted, lost)) == [lost]
     assert [inbox[each] for each in wanted] == [table.slice(i) for i in range(len(nodes))]
     assert sorted(url[0] for caller, url, _ in network.calls if caller == "a0" and url[0] != "a") == [
         "b",
@@ -125,11 +125,11 @@ async def test_a_task_pulls_once_from_each_other_site(network, table, memory):
 
 
 async def test_a_task_with_one_core_has_few_pulls_open_at_once(network):
-    inbox, holders = network.add("a0").inbox(), [network.add(site) for site in "bcdefghijk"]
+    inbox, holders = network.add("a0").inbox(), [network.add(crew) for crew in "bcdefghijk"]
     for node in holders:
         node.put(node.url, Output(TABLE))
     network.paused = {node.url for node in holders}
-    wanted = sites_of(*(Slice(node.url, node.url) for node in holders))
+    wanted = crews_of(*(Slice(node.url, node.url) for node in holders))
     assert (len(await inbox.fill("j", wanted)), len(network.calls)) == (10, 4)
     network.resumed.set()
     assert await inbox.fill("j", wanted) == []
@@ -138,7 +138,7 @@ async def test_a_task_with_one_core_has_few_pulls_open_at_once(network):
 async def test_neighbours_read_a_large_output_from_its_holders_memory(network):
     reader, holder = network.add("a0"), network.add("a1")
     loan = holder.put("k", Output(LARGE)).lend().reply
-    assert await reader.exchange.of_site(Slices("j", [whole := Slice("k", "a1")])) == {whole: LARGE}
+    assert await reader.exchange.of_crew(Slices("j", [whole := Slice("k", "a1")])) == {whole: LARGE}
     assert network.sent["a1"] == 0
 
     holder.cache.release("j")
@@ -148,11 +148,11 @@ async def test_neighbours_read_a_large_output_from_its_holders_memory(network):
         Encoded.borrowed(stale, None)
 
 
-async def test_a_silent_site_is_reported_once_and_its_slices_still_count_if_they_come(network):
+async def test_a_silent_crew_is_reported_once_and_its_slices_still_count_if_they_come(network):
     inbox = network.add("a0").inbox()
     for url in "b0", "c0":
         network.add(url).put(url, Output(TABLE))
-    wanted = sites_of(Slice("b0", "b0"), late := Slice("c0", "c0"))
+    wanted = crews_of(Slice("b0", "b0"), late := Slice("c0", "c0"))
     network.paused.add("c0")
     assert await inbox.fill("j", wanted) == [late]
     asyncio.get_running_loop().call_later(0.2, network.resumed.set)
@@ -162,7 +162,7 @@ async def test_a_silent_site_is_reported_once_and_its_slices_still_count_if_they
 
 @pytest.mark.parametrize("dead", [(), ("B0", "C0")])
 async def test_a_shared_table_enters_each_box_once_and_no_node_sends_much_of_it(network, dead):
-    keepers = [network.add(f"{site}0") for site in "ABCDEFGHIJKLMNOPQRSTUVWX"]
+    keepers = [network.add(f"{crew}0") for crew in "ABCDEFGHIJKLMNOPQRSTUVWX"]
     relays = [keeper.url for keeper in keepers]
     kept = network.add("z0").put("k", Output(LARGE))
     network.dead.update(dead)
@@ -181,7 +181,7 @@ async def test_a_shared_table_enters_each_box_once_and_no_node_sends_much_of_it(
 
 
 async def test_pieces_of_other_bytes_are_never_put_together(network):
-    keepers = [network.add(f"{site}0") for site in "ABCDEF"]
+    keepers = [network.add(f"{crew}0") for crew in "ABCDEF"]
     wanted = shared(Encoded.of(Output(LARGE)), "z0")
     network.add("z0").put("k", Output(pa.table({"x": range(1, 400_001)})))
     with pytest.raises(NotFound):

@@ -11,7 +11,7 @@ import random
 from collections import defaultdict
 
 from medoid.coordinator.jobs.driver import Driver
-from medoid.coordinator.jobs.placement import Roster
+from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Unavailable
 from medoid.jobs.tasks import Pull, Stage, Task
@@ -71,7 +71,7 @@ def make_nodes(count, per_box):
 class Simulation:
     def __init__(self, nodes, stages, seed):
         self.nodes, self.stages, self.random = nodes, stages, random.Random(seed)
-        self.roster = Roster(nodes)
+        self.fleet = Fleet(nodes)
         self.now = 0.0
         self.outputs = defaultdict(dict)
         self.silent = {}  # node -> since when
@@ -133,7 +133,7 @@ class Simulation:
         def is_up(name):
             return self.now - self.silent.get(name, self.now) < DETECTION
 
-        return Driver(plan, World(lambda: self.roster, is_up, self.holders), "seed")
+        return Driver(plan, World(lambda: self.fleet, is_up, self.holders), "seed")
 
     def _start(self, attempt):
         name, task = attempt.node.name, attempt.task

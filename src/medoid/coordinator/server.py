@@ -44,7 +44,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),
-            executor.sites.run(),
+            executor.crews.run(),
             collect_seldom(),
             data.background(),
             steward.run(),

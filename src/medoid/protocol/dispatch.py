@@ -19,7 +19,7 @@ _numbers = itertools.count()
 
 
 @dataclass(eq=False, slots=True)
-class Ticket:
+class Slip:
     """One attempt. `tell` hears of its end once, unless it is cancelled first."""
 
     order: Order
@@ -45,17 +45,17 @@ class Dispatcher:
                 link.cancel()
             await asyncio.gather(*links, return_exceptions=True)
 
-    def start(self, via: str, tickets: list[Ticket]) -> None:
-        """Start tasks of one order and one beat, through a node of their site."""
-        link, first = self.connect(via), tickets[0]
-        link.add(tickets)
-        link.line.send(Run(first.order, {ticket.number: ticket.start for ticket in tickets}, first.beat))
+    def start(self, via: str, slips: list[Slip]) -> None:
+        """Start tasks of one order and one beat, through a node of their crew."""
+        link, first = self.connect(via), slips[0]
+        link.add(slips)
+        link.line.send(Run(first.order, {slip.number: slip.start for slip in slips}, first.beat))
 
-    def cancel(self, ticket: Ticket) -> None:
-        if link := ticket.link:
-            link.remove(ticket)
+    def cancel(self, slip: Slip) -> None:
+        if link := slip.link:
+            link.remove(slip)
             link.expect()
-            link.line.send(Cancel(ticket.number))
+            link.line.send(Cancel(slip.number))
 
     def release(self, via: str, job: str, nodes: Iterable[str]) -> None:
         self.connect(via).line.send(Release(job, list(nodes)))
@@ -68,38 +68,38 @@ class Dispatcher:
     def _broken(self, link: "_Link", error: Error) -> None:
         """Tasks on other nodes may be running still, and those nodes are now asked themselves."""
         del self._links[link.url]
-        for ticket in list(link.tickets.values()):
-            link.remove(ticket)
-            if ticket.start.node != link.url and self._peers.is_up(ticket.start.node):
-                self.start(ticket.start.node, [ticket])
+        for slip in list(link.slips.values()):
+            link.remove(slip)
+            if slip.start.node != link.url and self._peers.is_up(slip.start.node):
+                self.start(slip.start.node, [slip])
             else:
-                ticket.tell(Failed(error.status, str(error)))
+                slip.tell(Failed(error.status, str(error)))
 
 
 class _Link:
     def __init__(self, peers: Peers, url: str, broken: Callable[["_Link", Error], None]) -> None:
         self.url = url
         self.line = Line(tuple[int, News])
-        self.tickets: dict[int, Ticket] = {}
+        self.slips: dict[int, Slip] = {}
         self._peers = peers
         self._broken = broken
         self._deadline: asyncio.Timeout | None = None
         self.task = asyncio.create_task(self._run())
 
-    def add(self, tickets: list[Ticket]) -> None:
-        for ticket in tickets:
-            ticket.number, ticket.link = next(_numbers), self
-            self.tickets[ticket.number] = ticket
+    def add(self, slips: list[Slip]) -> None:
+        for slip in slips:
+            slip.number, slip.link = next(_numbers), self
+            self.slips[slip.number] = slip
         self.expect()
 
-    def remove(self, ticket: Ticket) -> None:
-        ticket.link = None
-        del self.tickets[ticket.number]
+    def remove(self, slip: Slip) -> None:
+        slip.link = None
+        del self.slips[slip.number]
 
     def expect(self) -> None:
-        """Call it when the tickets have changed. An idle line is silent, and that is no sign of trouble."""
-        if self._deadline and self.tickets:
-            beat = min(ticket.beat for ticket in self.tickets.values())
+        """Call it when the slips have changed. An idle line is silent, and that is no sign of trouble."""
+        if self._deadline and self.slips:
+            beat = min(slip.beat for slip in self.slips.values())
             self._peers.expect(self.url, self._deadline, beat * PING_AFTER / BEAT)
         elif self._deadline:
             self._peers.stop_expecting(self.url, self._deadline)
@@ -107,10 +107,10 @@ class _Link:
     def _take(self, messages: list[tuple[int, News]]) -> None:
         self._peers.heard(self.url)
         for number, news in messages:
-            if ticket := self.tickets.get(number):
+            if slip := self.slips.get(number):
                 if not isinstance(news, Copied):
-                    self.remove(ticket)
-                ticket.tell(news)
+                    self.remove(slip)
+                slip.tell(news)
         if messages:
             self.expect()
 
@@ -124,11 +124,11 @@ class _Link:
                     self._deadline = deadline
                     self.expect()
                     await self.line.carry(socket, self._take)
-                    if self.tickets:
+                    if self.slips:
                         raise ConnectionResetError("it hung up")
             except Unavailable as unreachable:
                 error = unreachable
-            except Exception as fault:  # or its tickets would be awaited for ever
+            except Exception as fault:  # or its slips would be awaited for ever
                 log.exception("the line to %s failed", self.url)
                 error = Error(f"internal error: {fault!r}")
             self._deadline = None

@@ -8,8 +8,8 @@ import msgspec
 from medoid.net.wire import Rpc
 
 
-def site_of(box: str, machine: str) -> int:
-    """A *site* is the nodes that share both memory and fate. On real hardware that is a machine's."""
+def crew_of(box: str, machine: str) -> int:
+    """A *crew* is the nodes that share both memory and fate. On real hardware that is a machine's."""
     return zlib.crc32(f"{box} {machine}".encode())
 
 
@@ -28,8 +28,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """Set by an operator: the node gets no new files, and its copies move away."""
 
     @cached_property
-    def site(self) -> int:
-        return site_of(self.box, self.machine)
+    def crew(self) -> int:
+        return crew_of(self.box, self.machine)
 
 
 class Join(NodeInfo, frozen=True, kw_only=True):

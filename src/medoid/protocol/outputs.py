@@ -21,7 +21,7 @@ class Slice(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Slices(msgspec.Struct, frozen=True):
-    """From the node that is asked, and from others on its site."""
+    """From the node that is asked, and from others on its crew."""
 
     job: str
     wanted: list[Slice]

@@ -1,6 +1,6 @@
 """What travels on a line to a node: orders to run tasks, and news of how they went.
 
-A driver sends one order to each site, to any of its nodes, which passes the tasks on to its neighbours.
+A driver sends one order to each crew, to any of its nodes, which passes the tasks on to its neighbours.
 """
 
 import zlib
@@ -28,8 +28,8 @@ class Source(msgspec.Struct, frozen=True):
 
     holders: list[str]
     """For each source task, the URL of the node that holds its output."""
-    sites: list[int]
-    """The site of each of those."""
+    crews: list[int] = msgspec.field(name="sites")
+    """The crew of each of those, under the name that 0.2.0 reads during an upgrade."""
     shared: bool = False
     """Many tasks need this one output whole, so it comes by way of the order's relays."""
     encoded: Bytes | None = None
@@ -46,7 +46,7 @@ class Source(msgspec.Struct, frozen=True):
 
 
 class Order(msgspec.Struct, frozen=True, kw_only=True):
-    """What the tasks of one stage on one site have in common."""
+    """What the tasks of one stage on one crew have in common."""
 
     job: str
     team: str
@@ -81,13 +81,13 @@ class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Run(msgspec.Struct, frozen=True, tag=True):
     order: Order
     starts: dict[int, Start]
-    """By ticket: a number that the sender uses once."""
+    """By slip: a number that the sender uses once."""
     beat: float
     """The longest silence while any of them is open."""
 
 
 class Cancel(msgspec.Struct, frozen=True, tag=True):
-    ticket: int
+    slip: int = msgspec.field(name="ticket")
 
 
 class Release(msgspec.Struct, frozen=True, tag=True):

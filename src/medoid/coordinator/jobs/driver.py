@@ -42,7 +42,7 @@ class Driver:
         self._plan = plan
         self._world = world
         self._seed = seed
-        self._roster = world.roster()
+        self._fleet = world.fleet()
         self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
         self._wanted = Wanted()
@@ -132,10 +132,10 @@ class Driver:
         """
         if not self._wanted and not self._plan_ended:
             self._advance(now)
-        if self._roster is not (roster := self._world.roster()):
-            self._roster = roster
+        if self._fleet is not (fleet := self._world.fleet()):
+            self._fleet = fleet
             for stage in self._stages.values():
-                stage.placement.admit(roster, max(slot.task.memory for slot in stage.slots))
+                stage.placement.admit(fleet, max(slot.task.memory for slot in stage.slots))
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + _REVIEW_EVERY
@@ -173,13 +173,13 @@ class Driver:
         if planned is None:
             self._plan_ended = True
             return
-        roster = self._world.roster().with_room(planned)
+        fleet = self._world.fleet().with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
         seed = planned.name if is_adding_up(planned) else self._seed
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             trace=StageTrace.of(planned),
-            placement=Placement(roster, self._world.is_up, seed, len(planned.tasks)),
+            placement=Placement(fleet, self._world.is_up, seed, len(planned.tasks)),
             started=now,
             shared={
                 pull
@@ -282,13 +282,13 @@ class Driver:
         return attempt
 
     def _for(self, node: NodeInfo, stage: StageRun, pull: Pull, source: Source) -> Source:
-        """A whole output comes by relay if many need it, and else from a copy on the node's site, if any."""
+        """A whole output comes by relay if many need it, and else from a copy on the node's crew, if any."""
         if pull.buckets is not None or len(source.holders) != 1:
             return source
         slot = self._stages[pull.stage].slots[pull.tasks[0]]
         if pull in stage.shared:
-            return Source(source.holders, source.sites, shared=True, encoded=slot.encoded)
-        return self._locations.on_site(slot, node.site) or source
+            return Source(source.holders, source.crews, shared=True, encoded=slot.encoded)
+        return self._locations.on_crew(slot, node.crew) or source
 
     def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""

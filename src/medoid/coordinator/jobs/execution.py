@@ -15,8 +15,8 @@ import msgspec
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
-from medoid.coordinator.jobs.sites import Sites
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
 from medoid.jobs import framing
@@ -24,7 +24,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.lines import BEAT
 from medoid.net.loops import every, running
-from medoid.protocol.dispatch import Ticket
+from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
@@ -42,7 +42,7 @@ _FRAMES_HEAD_START = 60.0  # seconds; a job that waits for a frame will queue ag
 _STEP_EVERY = 0.1
 _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
 _FEW = 16
-"""So many sites are watched closely. If more read partitions, they may be quieter until few are left:
+"""So many crews are watched closely. If more read partitions, they may be quieter until few are left:
 help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
 _SLOWEST_BEAT = 2.0
 _PACKED_FROM = 64  # holders
@@ -78,23 +78,23 @@ class Work:
 class Execution:
     """One job on the nodes. Leaving the context stops its tasks and frees their outputs."""
 
-    def __init__(self, context: Context, data: Data, sites: Sites, work: Work) -> None:
+    def __init__(self, context: Context, data: Data, crews: Crews, work: Work) -> None:
         self._peers = context.peers
         self._data = data
-        self._sites = sites
+        self._crews = crews
         self._work = work
         self._plan = msgspec.Raw(msgspec.msgpack.encode(work.job))
         self._began = time.monotonic() - _FRAMES_HEAD_START * (work.job.kind in framing.KINDS)
         self._partitions: list[PartitionRef] = []
         self._files: dict[str, FileRef] = {}
-        self._tickets: dict[Attempt, Ticket] = {}
+        self._slips: dict[Attempt, Slip] = {}
         self._checks: set[asyncio.Task[None]] = set()
         self._ended: list[tuple[Attempt, Done | Lost | Error, float]] = []
         self._waking: asyncio.TimerHandle | None = None
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
-        world = World(sites.roster, sites.answers, lambda index: self._partitions[index].holders)
+        world = World(crews.fleet, crews.answers, lambda index: self._partitions[index].holders)
         self.driver = Driver(partial(next_stage, work.job), world, work.digest)
 
     async def __aenter__(self) -> Self:
@@ -102,14 +102,14 @@ class Execution:
         return self
 
     async def __aexit__(self, *_: Any) -> None:
-        for ticket in self._tickets.values():
-            self._sites.cancel(ticket)
+        for slip in self._slips.values():
+            self._crews.cancel(slip)
         for check in self._checks:
             check.cancel()
         self.driver.close()
         if not self.keep_outputs:  # the result goes out first
             asyncio.get_running_loop().call_later(
-                0.1, self._sites.release, self._work.id, self._used.values()
+                0.1, self._crews.release, self._work.id, self._used.values()
             )
 
     async def outputs(self) -> AsyncIterator[Output]:
@@ -138,12 +138,12 @@ class Execution:
                 for event in ended:
                     self.driver.ended(*event)
                 orders = defaultdict[tuple[str, int], list[Attempt]](list)
-                for command in self.driver.step(now, self._sites.silent()):
+                for command in self.driver.step(now, self._crews.silent()):
                     if isinstance(command, Attempt):
-                        orders[command.stage, command.node.site].append(command)
-                    elif ticket := self._tickets.pop(command.attempt, None):
-                        self._doubt(ticket)  # it lost a race, and the next stage should know why
-                        self._sites.cancel(ticket)
+                        orders[command.stage, command.node.crew].append(command)
+                    elif slip := self._slips.pop(command.attempt, None):
+                        self._doubt(slip)  # it lost a race, and the next stage should know why
+                        self._crews.cancel(slip)
                 beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
                 for attempts in orders.values():
                     self._start(attempts, BEAT if attempts[0].task.partition is None else beat, packed)
@@ -155,16 +155,16 @@ class Execution:
         while True:
             await asyncio.sleep(_STEP_EVERY)
             self._wake.set()
-            if len(self._tickets) <= 2 * _FEW:
-                for ticket in self._tickets.values():
-                    self._doubt(ticket)
+            if len(self._slips) <= 2 * _FEW:
+                for slip in self._slips.values():
+                    self._doubt(slip)
 
-    def _doubt(self, ticket: Ticket) -> None:
-        if ticket.link:
-            self._peers.doubt(ticket.link.url)
+    def _doubt(self, slip: Slip) -> None:
+        if slip.link:
+            self._peers.doubt(slip.link.url)
 
     def _start(self, attempts: list[Attempt], beat: float, packed: dict[int, bytes]) -> None:
-        """They are of one stage, and on one site. `packed` has the long sources that they may share."""
+        """They are of one stage, and on one crew. `packed` has the long sources that they may share."""
 
         def pack(source: Source) -> Source | bytes:
             if len(source.holders) >= _PACKED_FROM and id(source) not in packed:
@@ -173,7 +173,7 @@ class Execution:
 
         work, first = self._work, attempts[0]
         spent = sum(stage.cpu_seconds for stage in self.driver.trace)
-        quick = first.box_seconds <= work.quick_seconds(self._sites.roster().cores, spent)
+        quick = first.box_seconds <= work.quick_seconds(self._crews.fleet().cores, spent)
         order = Order(
             job=work.id,
             team=work.team,
@@ -194,14 +194,14 @@ class Execution:
             start = Start(
                 node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
             )
-            self._tickets[attempt] = Ticket(order, start, partial(self._hear, attempt), beat)
+            self._slips[attempt] = Slip(order, start, partial(self._hear, attempt), beat)
             self._used[node.url] = node
-        self._sites.start(first.node.site, [self._tickets[attempt] for attempt in attempts])
+        self._crews.start(first.node.crew, [self._slips[attempt] for attempt in attempts])
 
     def _hear(self, attempt: Attempt, news: News) -> None:
         if isinstance(news, Copied):
             return self.driver.copied(*news.output)
-        del self._tickets[attempt]
+        del self._slips[attempt]
         if isinstance(news, Done):
             return self._end(attempt, news)
         self._checks.add(check := asyncio.create_task(self._look_into(attempt, news)))
@@ -209,7 +209,7 @@ class Execution:
 
     def _end(self, attempt: Attempt, outcome: Done | Lost | Error) -> None:
         self._ended.append((attempt, outcome, time.monotonic()))
-        if len(self._tickets) <= 4 * _FEW or not isinstance(outcome, Done):
+        if len(self._slips) <= 4 * _FEW or not isinstance(outcome, Done):
             self._wake.set()
         elif not self._waking:
             self._waking = asyncio.get_running_loop().call_later(_STEP_AFTER, self._wake.set)

@@ -15,9 +15,9 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.admission import Admission
+from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
-from medoid.coordinator.jobs.sites import Sites
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Job, Kind, Output
 from medoid.rows.describe import Description
@@ -30,7 +30,7 @@ class Executor:
         self._context = context
         self._data = data
         self._admission = Admission()
-        self.sites = Sites(context)
+        self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM)).of
 
     @contextlib.asynccontextmanager
@@ -38,7 +38,7 @@ class Executor:
         """Wait for this coordinator to have room, then set the work up."""
         async with (
             self._admission.place(work.team, len(work.job.rows), work.big),
-            Execution(self._context, self._data, self.sites, work) as execution,
+            Execution(self._context, self._data, self.crews, work) as execution,
         ):
             yield execution
 

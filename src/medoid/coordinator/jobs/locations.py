@@ -12,7 +12,7 @@ class Locations:
         self._world = world
 
     def node_at(self, url: str) -> NodeInfo | None:
-        return self._world.roster().by_url.get(url)
+        return self._world.fleet().by_url.get(url)
 
     def live(self, url: str) -> NodeInfo | None:
         node = self.node_at(url)
@@ -26,9 +26,9 @@ class Locations:
                 nodes.append(node)
             else:
                 lost.append(slot)
-        return Source([node.url for node in nodes], [node.site for node in nodes]), lost
+        return Source([node.url for node in nodes], [node.crew for node in nodes]), lost
 
-    def on_site(self, slot: Slot, site: int) -> Source | None:
-        """A copy of the whole output that a node of this site can read from memory."""
-        near = (node for url in slot.holders if (node := self.live(url)) and node.site == site)
-        return Source([holder.url], [site]) if (holder := next(near, None)) else None
+    def on_crew(self, slot: Slot, crew: int) -> Source | None:
+        """A copy of the whole output that a node of this crew can read from memory."""
+        near = (node for url in slot.holders if (node := self.live(url)) and node.crew == crew)
+        return Source([holder.url], [crew]) if (holder := next(near, None)) else None

@@ -14,20 +14,20 @@ _MANY_BOXES = 16  # from this many on, a stage can spare a few
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 
 
-class Roster:
+class Fleet:
     """Nodes, sorted once for all the stages that are placed on them."""
 
     def __init__(self, nodes: Mapping[str, NodeInfo]) -> None:
         self.nodes = nodes
         self.by_url = {node.url: node for node in nodes.values()}
         self._least_memory = min((node.memory for node in nodes.values() if node.memory), default=0)
-        sites = defaultdict[int, list[NodeInfo]](list)
+        crews = defaultdict[int, list[NodeInfo]](list)
         for _, node in sorted(nodes.items()):
-            sites[node.site].append(node)
-        self.sites = list(sites.values())
+            crews[node.crew].append(node)
+        self.crews = list(crews.values())
         self.cores = sum({node.box: node.cores for node in nodes.values()}.values()) or 1
 
-    def with_room(self, stage: Stage) -> "Roster":
+    def with_room(self, stage: Stage) -> "Fleet":
         """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
         need, nodes = max(task.memory for task in stage.tasks), self.nodes
         if not self._least_memory or fits(need, self._least_memory):
@@ -35,36 +35,36 @@ class Roster:
         roomy = {name: node for name, node in nodes.items() if not node.memory or fits(need, node.memory)}
         if not roomy:
             raise never_fits(stage.name, need, max(node.memory for node in nodes.values()))
-        return Roster(roomy)
+        return Fleet(roomy)
 
 
 class Placement:
     """Spreads one stage's tasks over the boxes. The same seed makes the same choices, so that a coordinator
     that adopts a job asks the nodes that already hold its outputs."""
 
-    def __init__(self, roster: Roster, is_up: Callable[[str], bool], seed: str, tasks: int) -> None:
-        self._nodes = roster.nodes
+    def __init__(self, fleet: Fleet, is_up: Callable[[str], bool], seed: str, tasks: int) -> None:
+        self._nodes = fleet.nodes
         self._is_up = is_up
-        self._sites = defaultdict[str, list[list[NodeInfo]]](list)
-        for site in random.Random(seed).sample(roster.sites, len(roster.sites)):
-            self._sites[site[0].box].append(site)
+        self._crews = defaultdict[str, list[list[NodeInfo]]](list)
+        for crew in random.Random(seed).sample(fleet.crews, len(fleet.crews)):
+            self._crews[crew[0].box].append(crew)
         self._turns: dict[str, deque[NodeInfo]] = {}
-        self._loads = dict.fromkeys(self._sites, 0.0)
-        self.is_wide = len(self._sites) >= _MANY_BOXES
-        self._preferred = list(self._sites)
+        self._loads = dict.fromkeys(self._crews, 0.0)
+        self.is_wide = len(self._crews) >= _MANY_BOXES
+        self._preferred = list(self._crews)
         if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]
         self._keepers: dict[str, NodeInfo] = {}
         self.relays: list[str] = []
         """A node of each box that has any."""
 
-    def admit(self, roster: Roster, memory: int) -> None:
+    def admit(self, fleet: Fleet, memory: int) -> None:
         """Take in the nodes that have joined, or been upgraded, since the stage began."""
-        new = [node for name, node in roster.nodes.items() if name not in self._nodes]
+        new = [node for name, node in fleet.nodes.items() if name not in self._nodes]
         new = [node for node in new if not node.memory or fits(memory, node.memory)]
         self._nodes = {**self._nodes, **{node.name: node for node in new}}
         for node in new:
-            self._sites[node.box].append([node])
+            self._crews[node.box].append([node])
             self._loads.setdefault(node.box, 0.0)
             self._turns.pop(node.box, None)
 
@@ -123,8 +123,8 @@ class Placement:
     def _next_on(self, box: str, usable: Callable[[NodeInfo], bool]) -> NodeInfo | None:
         """A box's nodes take turns. One that is draining is the last resort."""
         if box not in self._turns:
-            # A site's first nodes come first in every job, so their connections to the other sites are open.
-            ranks = itertools.zip_longest(*self._sites[box])
+            # A crew's first nodes come first in every job, so their connections to the other crews are open.
+            ranks = itertools.zip_longest(*self._crews[box])
             self._turns[box] = deque(node for rank in ranks for node in rank if node)
         nodes = self._turns[box]
         for _ in range(len(nodes)):

@@ -279,7 +279,7 @@ class Jobs:
 
     async def _check_memory(self, record: JobRecord, job: Job) -> None:
         try:
-            self._executor.sites.roster().with_room(largest_sure_stage(job))
+            self._executor.crews.fleet().with_room(largest_sure_stage(job))
         except TooLarge:
             if record.recompute or not await self.catalog.answered(record.digest):  # that would need none
                 raise

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
 from medoid.api.jobs import StageTrace
-from medoid.coordinator.jobs.placement import Placement, Roster
+from medoid.coordinator.jobs.placement import Fleet, Placement
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Bytes, Done, Source
@@ -16,7 +16,7 @@ from medoid.protocol.tasks import Bytes, Done, Source
 class World:
     """The cluster as the driver sees it."""
 
-    roster: Callable[[], Roster]
+    fleet: Callable[[], Fleet]
     """The nodes that run the job's algorithm."""
     is_up: Callable[[str], bool]
     holders: Callable[[int], Sequence[str]]

@@ -9,7 +9,7 @@ from functools import partial
 from medoid.errors import Error
 from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
-from medoid.protocol.dispatch import Dispatcher, Ticket
+from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.tasks import (
     Cancel,
     Command,
@@ -35,7 +35,7 @@ class Desk:
         self._runner = runner
         self._dispatcher = dispatcher
         self._open: dict[int, tuple[float, Callable[[], object]]] = {}
-        """Of each ticket that has not ended: its beat, and how to cancel it."""
+        """Of each slip that has not ended: its beat, and how to cancel it."""
         self._line = Line(Command, lambda: min((beat for beat, _ in self._open.values()), default=None))
 
     async def serve(self, socket: Socket) -> None:
@@ -64,8 +64,8 @@ class Desk:
     def _start(self, order: Order, start: Start, tell: Callable[[News], None]) -> Callable[[], object]:
         if start.node == self._url:
             return asyncio.create_task(self._run(order, start, tell)).cancel
-        self._dispatcher.start(start.node, [ticket := Ticket(order, start, tell)])
-        return partial(self._dispatcher.cancel, ticket)
+        self._dispatcher.start(start.node, [slip := Slip(order, start, tell)])
+        return partial(self._dispatcher.cancel, slip)
 
     async def _run(self, order: Order, start: Start, tell: Callable[[News], None]) -> None:
         try:

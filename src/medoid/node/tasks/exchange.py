@@ -1,4 +1,4 @@
-"""Slices of outputs. Any node answers for its whole site, by reading its neighbours' memory."""
+"""Slices of outputs. Any node answers for its whole crew, by reading its neighbours' memory."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ class Exchange:
         self._turns = asyncio.Semaphore(_LOANS_AT_ONCE)
 
     async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[list[int]]:
-        found = await self.of_site(slices)
+        found = await self.of_crew(slices)
         parts: list[Bytes] = [encode_table(found[each]) if each in found else b"" for each in slices.wanted]
         return WithBulk([len(part) for part in parts], lay_out(parts))
 
@@ -40,8 +40,8 @@ class Exchange:
         held = self._cache.whole(key, job)
         return held.lend() if isinstance(held, Encoded) else None
 
-    async def of_site(self, slices: Slices) -> dict[Slice, pa.Table]:
-        """Those that are to be had, of slices whose holders are on this node's site."""
+    async def of_crew(self, slices: Slices) -> dict[Slice, pa.Table]:
+        """Those that are to be had, of slices whose holders are on this node's crew."""
         found, loans = {}, {}
         for each in slices.wanted:
             if each.holder != self._url:
@@ -61,7 +61,7 @@ class Exchange:
         return found
 
     async def through(self, url: str, slices: Slices) -> dict[Slice, pa.Table]:
-        """The same, of another node's site."""
+        """The same, of another node's crew."""
         parts = await pull_slices(self._peers, url, slices)
         return {each: decode_table(part) for each, part in parts.items()}
 

@@ -1,4 +1,4 @@
-"""The slices that one task pulls: one call to each site."""
+"""The slices that one task pulls: one call to each crew."""
 
 import asyncio
 import random
@@ -19,10 +19,10 @@ _LOOK_EVERY = 0.05
 class Inbox:
     """It outlasts a try that finds some slices lost or late, so that the next pulls only what it lacks."""
 
-    def __init__(self, url: str, site: int, peers: Peers, exchange: Exchange, cores: int) -> None:
+    def __init__(self, url: str, crew: int, peers: Peers, exchange: Exchange, cores: int) -> None:
         """`cores` is the task's part of its box."""
         self._url = url
-        self._site = site
+        self._crew = crew
         self._peers = peers
         self._exchange = exchange
         self._turns = asyncio.Semaphore(_PULLS_A_CORE * cores)
@@ -38,20 +38,20 @@ class Inbox:
         for _, pull in self._pulls.values():
             pull.cancel()
 
-    async def fill(self, job: str, sites: Mapping[Slice, int]) -> list[Slice]:
-        """Pull slices from their sites, and return those that did not come.
+    async def fill(self, job: str, crews: Mapping[Slice, int]) -> list[Slice]:
+        """Pull slices from their crews, and return those that did not come.
 
-        The first time that only silent sites are left it returns, with their calls still under way: the
+        The first time that only silent crews are left it returns, with their calls still under way: the
         driver may know better, and if it does not, nothing is lost.
         """
-        lacking = self._lacking(list(sites))
-        by_site = defaultdict[int, list[Slice]](list)
+        lacking = self._lacking(list(crews))
+        by_crew = defaultdict[int, list[Slice]](list)
         for each in lacking:
             if each not in self._pulls or self._pulls[each][1].done():
-                by_site[sites[each]].append(each)
-        # If every merger went through the sites in one order, they would all wait on the same few.
-        for site, wanted in random.sample(list(by_site.items()), len(by_site)):
-            asked = self._url if site == self._site else self._gateway(wanted)
+                by_crew[crews[each]].append(each)
+        # If every merger went through the crews in one order, they would all wait on the same few.
+        for crew, wanted in random.sample(list(by_crew.items()), len(by_crew)):
+            asked = self._url if crew == self._crew else self._gateway(wanted)
             pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
 
@@ -78,7 +78,7 @@ class Inbox:
     async def _pull(self, asked: str, slices: Slices) -> None:
         async with self._turns:
             if asked == self._url:
-                found = await self._exchange.of_site(slices)
+                found = await self._exchange.of_crew(slices)
             else:
                 found = await self._exchange.through(asked, slices)
         self._tables.update({(each.key, each.buckets): table for each, table in found.items()})

@@ -35,7 +35,7 @@ from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.protocol import outputs
 from medoid.protocol.memory import fits, never_fits
-from medoid.protocol.nodes import site_of
+from medoid.protocol.nodes import crew_of
 from medoid.protocol.outputs import Shared, Slice
 from medoid.protocol.tasks import (
     Bytes,
@@ -60,7 +60,7 @@ _UNCLAIMED_SECONDS = 30  # for which an output, or a task's inputs, wait for a c
 class Runner:
     def __init__(self, config: NodeConfig, peers: Peers, files: Files, board: Board) -> None:
         self._config = config
-        self._site = site_of(config.box, config.machine)
+        self._crew = crew_of(config.box, config.machine)
         self._peers = peers
         self._shares = Gathered(files.share)
         board.before_shrinking = self._shares.forget
@@ -68,7 +68,7 @@ class Runner:
         self._cache = Cache(board, config.data_dir)
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
-        self._new_inbox = partial(Inbox, config.url, self._site, peers, self._exchange)
+        self._new_inbox = partial(Inbox, config.url, self._crew, peers, self._exchange)
         self._flights = SingleFlight[Done | Lost]()
         self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
@@ -128,17 +128,17 @@ class Runner:
         if order.stage == "root":  # all other machines wait for it
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
-        slices, sites, shared, later = [], dict[Slice, int](), {}, {}
+        slices, crews, shared, later = [], dict[Slice, int](), {}, {}
         for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
             keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
             slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
             if pull.in_pieces:
                 later[pull] = Pieces(
-                    order.job, slices[-1], source.sites, partial(self._new_inbox, start.threads)
+                    order.job, slices[-1], source.crews, partial(self._new_inbox, start.threads)
                 )
                 continue
             if not source.shared:
-                sites.update(zip(slices[-1], source.sites, strict=True))
+                crews.update(zip(slices[-1], source.crews, strict=True))
                 continue
             (whole,) = slices[-1]
             wanted = Shared(job=order.job, key=whole.key, holder=whole.holder, encoded=source.encoded)
@@ -155,15 +155,15 @@ class Runner:
             threads = max(threads, 2)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            need = Need(task.memory, 0 if sites else threads, order.team, order.quick, order.due)
+            need = Need(task.memory, 0 if crews else threads, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
-            if sites:
+            if crews:
                 pulling -= time.monotonic()
                 try:
-                    inbox = await self._pulled(key, order.job, sites, start.threads)
+                    inbox = await self._pulled(key, order.job, crews, start.threads)
                 except Unpulled as lacking:
                     return _lost(task, slices, lacking.slices)
-                shared |= {each: inbox[each] for each in sites}
+                shared |= {each: inbox[each] for each in crews}
                 pulling += time.monotonic()
                 await turn.take_cores(threads)
             started = time.monotonic()
@@ -203,11 +203,11 @@ class Runner:
         except NotFound as error:  # its copies have moved; the driver will look them up again
             raise Unavailable(str(error)) from None
 
-    async def _pulled(self, key: str, job: str, sites: dict[Slice, int], cores: int) -> Inbox:
+    async def _pulled(self, key: str, job: str, crews: dict[Slice, int], cores: int) -> Inbox:
         """Raises Unpulled, and then keeps what did come for the task's next attempt here."""
         inbox = self._take_inbox(key) if key in self._inboxes else self._new_inbox(cores)
         try:
-            lacking = await inbox.fill(job, sites)
+            lacking = await inbox.fill(job, crews)
         except BaseException:
             inbox.close()
             raise

@@ -1,46 +1,46 @@
-"""A coordinator's way to the nodes that run its jobs: one line to each site."""
+"""A coordinator's way to the nodes that run its jobs: one line to each crew."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
 
 from medoid.coordinator.context import Context
-from medoid.coordinator.jobs.placement import Roster
+from medoid.coordinator.jobs.placement import Fleet
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
-from medoid.protocol.dispatch import Dispatcher, Ticket
+from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.nodes import NodeInfo
 
 
-class Sites:
+class Crews:
     def __init__(self, context: Context) -> None:
         self._members = context.members
         self._peers = context.peers
         self._own = context.config.url
         self._dispatcher = Dispatcher(context.peers)
         self._known: dict[str, NodeInfo] | None = None
-        self._roster = Roster({})
-        self._by_site: dict[int, list[str]] = {}
+        self._fleet = Fleet({})
+        self._by_crew: dict[int, list[str]] = {}
         self.cancel = self._dispatcher.cancel
 
     async def run(self) -> None:
         await asyncio.gather(self._dispatcher.run(), every(1, self._connect))
 
-    def roster(self) -> Roster:
+    def fleet(self) -> Fleet:
         """The nodes that run this algorithm."""
         if self._known is not self._members.nodes:
             self._known = self._members.nodes
             nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
-            self._roster = Roster(nodes)
-            self._by_site = defaultdict(list)
-            # Each coordinator goes through another node of a site.
+            self._fleet = Fleet(nodes)
+            self._by_crew = defaultdict(list)
+            # Each coordinator goes through another node of a crew.
             for node in sorted(nodes.values(), key=lambda node: hash((self._own, node.url))):
-                self._by_site[node.site].append(node.url)
-        return self._roster
+                self._by_crew[node.crew].append(node.url)
+        return self._fleet
 
     def silent(self) -> set[str]:
         """The nodes that have just gone quiet, if all are on one machine. More than that looks like load."""
-        nodes = [node for url in self._peers.silent if (node := self._roster.by_url.get(url))]
+        nodes = [node for url in self._peers.silent if (node := self._fleet.by_url.get(url))]
         return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
 
     def answers(self, name: str) -> bool:
@@ -48,21 +48,21 @@ class Sites:
             return False
         return node.url not in self._peers.silent or name not in self.silent()
 
-    def start(self, site: int, tickets: list[Ticket]) -> None:
-        self._dispatcher.start(self._gateway(site) or tickets[0].start.node, tickets)
+    def start(self, crew: int, slips: list[Slip]) -> None:
+        self._dispatcher.start(self._gateway(crew) or slips[0].start.node, slips)
 
     def release(self, job: str, nodes: Iterable[NodeInfo]) -> None:
         urls = defaultdict[int, list[str]](list)
         for node in nodes:
-            urls[node.site].append(node.url)
-        for site, of_site in urls.items():
-            self._dispatcher.release(self._gateway(site) or of_site[0], job, of_site)
+            urls[node.crew].append(node.url)
+        for crew, of_crew in urls.items():
+            self._dispatcher.release(self._gateway(crew) or of_crew[0], job, of_crew)
 
-    def _gateway(self, site: int) -> str | None:
-        return next(filter(self._peers.answers, self._by_site.get(site, ())), None)
+    def _gateway(self, crew: int) -> str | None:
+        return next(filter(self._peers.answers, self._by_crew.get(crew, ())), None)
 
     async def _connect(self) -> None:
         """Before any job needs it."""
-        self.roster()
-        for url in filter(None, map(self._gateway, self._by_site)):
+        self.fleet()
+        for url in filter(None, map(self._gateway, self._by_crew)):
             self._dispatcher.connect(url)
