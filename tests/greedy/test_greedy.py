@@ -314,3 +314,13 @@ def test_a_gamma_past_float32_still_lets_a_row_serve_itself():
     rows, weight = np.random.default_rng(0).normal(size=(300, 3)), np.r_[1e6, np.ones(299)]
     request = {"objective": "rbf", "gamma": 1e50, "weight": "w", "merge_capacity": 40}
     assert medoid.select(rows, 3, attributes={"w": weight}, partitions=1, **request).value == 1e6 + 2
+
+
+def test_swaps_keep_picks_whose_one_row_lies_in_another_cell():
+    rng, k, objective = np.random.default_rng(0), 3000, Coverage(0.7)
+    rows, noise = (unit(rng.standard_normal((count, 64))) for count in (k, 4 * k))
+    across = unit(noise[:k] - rows * (noise[:k] * rows).sum(1, keepdims=True))
+    vectors, space = np.r_[0.75 * rows + 0.66 * across, noise], Space(True, None)
+    demand, effort = Demand.of(objective, space.encode(rows)), Effort(k * k * 2.2, 0, 1)
+    picks = by_swaps(space.encode(vectors), np.arange(5 * k), demand, np.arange(k), k, effort, Hubs())
+    assert sorted(picks) == list(range(k))

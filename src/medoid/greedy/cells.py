@@ -1,7 +1,7 @@
 """Cells of a set of sites, so that a search for near pairs can leave most pairs out."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -77,6 +77,16 @@ class Search:
         slack, cells = limit * np.float32(2 * stretch), np.arange(len(centres))
         visits = search.near_groups(points, centres, cells, float(stretch), slack, threads)
         return Search(points, threads, centres, visits)
+
+    def meeting(self, sites: Codes, site: np.ndarray) -> "Search":
+        """In which each point is sure to meet that one of the sites."""
+        if self.centres is None:
+            return self
+        home, visited, visitor = self.visits
+        cell = search.nearest(sites, self.centres, self.threads)[0][site]
+        lacking = np.delete(np.arange(len(site), dtype=np.int32), visitor[visited == cell[visitor]])
+        order = (visitor := np.append(visitor, lacking)).argsort(kind="stable")
+        return replace(self, visits=(home, np.append(visited, cell[lacking])[order], visitor[order]))
 
     def probes(self, sites: Codes) -> Probes | None:
         if self.centres is None or len(sites) * len(self.points) < 2 * TUNING.cell_size * len(self.visits[1]):

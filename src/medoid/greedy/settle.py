@@ -58,10 +58,12 @@ def _below_ceilings(
     """The rows, with their ceilings among the `rough` picks as floors, and the pool's edges up to those."""
     sites = candidates[rough]
     search = Search.of(demand.codes, sites, effort.pairs / 4, effort.threads)
-    capped = demand.capped(search.top(sites, TUNING.depth)[1][:, -1])
+    nearest, distance = search.top(sites, TUNING.depth)
+    capped = demand.capped(distance[:, -1])
+    # A pick whose edges are missed looks worthless, and would be swapped away.
     search = Search.within(
         demand.codes, capped.limit, candidates[pool], effort.pairs, effort.threads, hubs.radius
-    )
+    ).meeting(sites, nearest[:, 0])
     room = min(4 * TUNING.depth * (len(pool) // len(rough) + 1) * len(demand), _MOST_EDGES) + len(pool)
     capped, graph = edges_within(candidates, pool, capped, np.arange(len(demand)), room, search, hubs)
     return replace(demand, weight=capped.weight, floor=capped.loss), graph
