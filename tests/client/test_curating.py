@@ -9,8 +9,8 @@ import pytest
 import medoid
 from bench.corpus import Corpus
 from bench.planted import plant
-from medoid.jobs import census, least_gain
-from medoid.tree import apportion, flat
+from medoid.jobs import census, plan, sweep
+from medoid.tree import apportion, costs, flat
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
 
@@ -193,10 +193,27 @@ def test_planted_instances_reach_half(family, options):
     assert result.rounds == 3 and result.value >= 0.5 * data.optimum
 
 
-def test_a_target_too_thin_for_the_leaves_is_refused(monkeypatch):
+@pytest.mark.parametrize("quotas", [{}, {"stratify": "label"}])
+def test_a_target_too_thin_for_the_leaves_is_refused(monkeypatch, quotas):
     monkeypatch.setattr(flat.Flat, "shared", lambda self, for_hubs: 100)
     with pytest.raises(medoid.Error, match="may hide much better ones"):
-        select(5, candidates="row >= 150", objective="coverage", threshold=0.99, **TIGHT)
+        select(5, candidates="row >= 150", objective="coverage", threshold=0.99, **TIGHT, **quotas)
+
+
+@pytest.mark.parametrize("options", [{"balance": "many"}, {"balance": "two", "represent": "many < 3"}])
+def test_groups_are_cut_to_the_room_that_a_task_has(monkeypatch, options):
+    row, stages, check = np.arange(60_000), [], plan.check_memory
+    points = medoid.Points(Corpus(60_000)[:], attributes={"many": row % 100, "two": row % 2}, partitions=12)
+    options = options | {"candidates": "@rest"} if "represent" in options else options
+    usual = points.select(200, **options)
+    monkeypatch.setattr(plan, "check_memory", lambda stage: (stages.append(stage), check(stage)))
+    monkeypatch.setattr(costs, "USUAL_MEMORY", 230_000_000)
+    monkeypatch.setattr(flat.Flat, "room", 10_000)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1)
+    result = points.select(200, **options)
+    (root,) = (stage for stage in stages if stage.name == "root")
+    assert max(task.memory for task in root.tasks) <= costs.USUAL_MEMORY
+    assert result.value - usual.random_value_estimate >= 0.97 * (usual.value - usual.random_value_estimate)
 
 
 @pytest.mark.parametrize("options", REQUESTS)
@@ -223,15 +240,15 @@ def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity
             Definition(result.request, extras.get("given", ()), extras.get("exclude", ())).check(result)
 
 
-@pytest.mark.parametrize("options", [REQUESTS[1], TARGET])
-def test_a_least_gain_ends_the_list_if_no_task_can_know_the_gains(monkeypatch, options):
-    monkeypatch.setattr(flat.Flat, "most_exact", 150)
-    monkeypatch.setattr(flat.Flat, "most_sampled", 150)
-    options = options | EXTRAS | TIGHT | {"partitions": 2}
-    whole = select(30, min_gain=1e-9, **options)
+@pytest.mark.parametrize("options", REQUESTS[1:])
+def test_a_least_gain_is_exact_when_the_root_has_room_for_few_points(monkeypatch, options):
+    monkeypatch.setattr(flat.Flat, "room", 150)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1)
+    options = options | EXTRAS | TIGHT
+    whole = select(30, **options)
     result = select(30, min_gain=(least := np.median(whole.gains)), **options)
-    assert least_gain.is_prefix(result.finalist) and result.rounds == 3 and min(result.gains) >= least
-    assert len(result.ids) >= np.argmax(np.array(whole.gains) < least) * 7 // least_gain.STEP
+    assert result.ids == np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
+    assert result.rounds == 3 and min(result.gains) >= least
     Definition(result.request, EXTRAS["given"], EXTRAS["exclude"]).check(result)
 
 
@@ -275,7 +292,11 @@ def test_a_plain_request_has_no_new_field():
 
 
 @pytest.mark.parametrize(
-    "options", [REQUESTS[1] | TIGHT, TARGET | TIGHT, REQUESTS[5], REQUESTS[0] | {"min_gain": 2}]
+    "options",
+    [
+        *(REQUESTS[1] | TIGHT, TARGET | TIGHT, REQUESTS[5], REQUESTS[0] | {"min_gain": 2}),
+        *(each | TIGHT | {"min_gain": 2} for each in ({}, TARGET, REQUESTS[1], REQUESTS[5])),
+    ],
 )
 def test_every_interface_gives_the_same(cluster, client, name, tmp_path, options):
     rows = write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES)

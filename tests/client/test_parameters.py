@@ -8,11 +8,13 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.jobs import least_gain
+from bench.generators.shapes import Duplicates
+from bench.generators.topics import LongTail
+from bench.oracles.greedy import greedy
 from medoid.jobs.request import Request, resolve
-from medoid.jobs.select import route
 from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
 from tests.support import plain
+from tests.support.room import with_little_room
 
 NORMAL = np.random.default_rng(0).normal(size=(900, 24)).astype(np.float32)
 SIZES = [300, 200, 100, 50, 20, 8, 4, 1, 1]
@@ -101,29 +103,18 @@ def test_the_least_gain_stops_where_greedy_would(least):
     assert_exact(result, CLUSTERED, options["given"])
 
 
-@pytest.mark.parametrize(
-    ("routing", "merge_capacity", "root_memory"),
-    [("hash", None, 1 << 30), ("hash", 400, 1 << 30), ("region", 200, 1 << 30), ("hash", 400, 0)],
-)
-def test_the_least_gain_is_exact_within_three_rounds(monkeypatch, routing, merge_capacity, root_memory):
-    monkeypatch.setattr(route, "_ROOT_MEMORY", root_memory)
+@pytest.mark.parametrize(("routing", "merge_capacity"), [("hash", None), ("hash", 400), ("region", 200)])
+def test_the_least_gain_is_exact_within_three_rounds(routing, merge_capacity):
     points = medoid.Points(NORMAL, attributes={"n": np.arange(900) % 3}, partitions=12)
     options = {"routing": routing, "merge_capacity": merge_capacity, "columns": ["n"], "given": [5]}
     plain_job, whole = points.select(60, **options), points.select(60, min_gain=1e-9, **options)
     assert plain_job.rounds == (3 if merge_capacity else 2)
-    # One root runs plain greedy here, which the tree's swaps can beat by a little.
-    is_as_good = merge_capacity and root_memory and whole.value >= 0.9995 * plain_job.value
-    assert whole.ids == plain_job.ids or is_as_good
+    assert whole.ids == plain_job.ids
     assert points.select(60, min_gain=min(whole.gains), **options).ids == whole.ids
     for least in np.quantile(whole.gains, [0.1, 0.5, 0.9]):
         result = points.select(60, min_gain=least, **options)
         enough = np.array(whole.gains) >= least
-        if root_memory:
-            assert result.ids == np.array(whole.ids)[enough].tolist()
-        else:
-            assert result.value >= whole.given_value + sum(
-                whole.gains[: enough.argmin() * 7 // least_gain.STEP]
-            )
+        assert result.ids == np.array(whole.ids)[enough].tolist()
         assert min(result.gains) >= least
         assert max(stage.round for stage in result.trace) == result.rounds == 3
         assert result.columns == {"n": [row % 3 for row in result.ids]}
@@ -132,6 +123,27 @@ def test_the_least_gain_is_exact_within_three_rounds(monkeypatch, routing, merge
     del options["given"]
     nothing = points.select(60, min_gain=1e6, **options)
     assert (nothing.ids, nothing.value, nothing.points) == ([], 0, 900)
+
+
+@pytest.mark.parametrize("routing", ["region", "hash"])
+@pytest.mark.parametrize(
+    ("data", "objective", "least"),
+    [
+        (LongTail, {}, 2),
+        (LongTail, {"objective": "coverage", "threshold": 0.7}, 3),
+        (Duplicates, {"objective": "coverage", "threshold": 0.95}, 1),
+    ],
+)
+def test_a_tree_with_little_room_stops_about_where_greedy_would(monkeypatch, data, objective, least, routing):
+    with_little_room(monkeypatch.setattr, 12_000)
+    points = medoid.Points(vectors := data(6000, 32, 3)[:], partitions=6, threads=2)
+    gains = np.array(points.score(greedy(vectors, vectors, 1000, **objective), **objective).gains)
+    gains = gains[gains >= least]
+    result = points.select(1000, min_gain=least, merge_capacity=4000, routing=routing, **objective)
+    assert "the root runs them itself" in " ".join(stage.reason for stage in result.trace)
+    assert min(result.gains) >= least and result.rounds == 3 and not result.warnings
+    assert len(gains) < 900 and len(result.ids) == pytest.approx(len(gains), rel=0.07)
+    assert result.value >= 0.98 * gains.sum()
 
 
 @pytest.mark.parametrize("there", [[0, 7], []])

@@ -31,8 +31,9 @@ Pieces.__getitem__ = held
 """
 
 
-@pytest.mark.parametrize("routing", ["region", "hash"])
-def test_pieces_give_the_same_subset_though_a_node_dies_between_them(tmp_path, monkeypatch, routing):
+@pytest.mark.parametrize(("routing", "least"), [("region", None), ("hash", None), ("region", 10)])
+def test_pieces_give_the_same_subset_though_a_node_dies_between_them(tmp_path, monkeypatch, routing, least):
+    options = OPTIONS | {"routing": routing, "min_gain": least}
     room = Path(with_little_room.__code__.co_filename)
     (tmp_path / "sitecustomize.py").write_text(SETUP.format(room=str(room)))
     (tmp_path / "held").touch()
@@ -42,7 +43,7 @@ def test_pieces_give_the_same_subset_though_a_node_dies_between_them(tmp_path, m
         collection = cluster.client().create_collection("points", dim=64, partitions=12)
         for ids, vectors, _ in DATA.batches(50_000):
             collection.insert(ids, vectors)
-        job = collection.submit(20, routing=routing, **OPTIONS)
+        job = collection.submit(20, **options)
         waiting = {int(file.name[8:]) for file in eventually(lambda: list(tmp_path.glob("waiting-*")))}
         cluster.kill(
             next(slot.name for slot in cluster.slots("node") if cluster.pid(slot.name) != min(waiting))
@@ -51,7 +52,8 @@ def test_pieces_give_the_same_subset_though_a_node_dies_between_them(tmp_path, m
         result = job.result()
 
     stages = {stage.name: stage for stage in result.trace}
-    assert "in pieces" in stages["merge"].reason
-    assert stages["leaf"].retries and stages["merge"].bytes_moved > 8 * 12_000 * 64 * 4
+    merging = stages["root" if least else "merge"]
+    assert "in pieces" in merging.reason
+    assert stages["leaf"].retries and merging.bytes_moved > 8 * 12_000 * 64 * 4
     with_little_room(monkeypatch.setattr, 6000, is_routed=False)
-    assert result.ids == medoid.select(DATA[:], 20, partitions=12, threads=2, routing=routing, **OPTIONS).ids
+    assert result.ids == medoid.select(DATA[:], 20, partitions=12, threads=2, **options).ids

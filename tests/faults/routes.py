@@ -8,6 +8,7 @@ ROUTES = subsets.ROUTES | {  # words that only such a trace has
     "hubs": "hubs are searched for",
     "in-pieces": "in pieces",
     "core-sets-of-groups": "a core-set of [1-9]",
+    "folded": "the root runs them itself",
     "leaves-again": "leaf.again:",
 }
 

@@ -35,6 +35,9 @@ CASES = {
     "groups-least-gain": {"k": 100, "balance": "shelf", "min_gain": 60},
     "lists": {"k": 30, "candidates_ids": range(1, _ROWS, 7), "represent_ids": range(0, _ROWS, 20)},
     "least-gain": {"k": 60, "where": "shelf < 2", "min_gain": 25},
+    "least-gain-in-a-tree": {"k": 100, "merge_capacity": 2000, "min_gain": 40},
+    "large-groups-and-a-target": {"k": 20, "balance": "uneven", "merge_capacity": 500, "min_gain": 8}
+    | _TARGET,
     "auto-gamma": {"k": 30, "where": "shelf = 0", "objective": "rbf", "gamma": "auto", "given": _GIVEN},
     "auto-threshold": {"k": 400, "balance": "many", "objective": "coverage", "threshold": "auto"},
     "auto-for-a-target": {"k": 20, "where": "shelf < 2", "objective": "rbf", "gamma": "auto"} | _TARGET,

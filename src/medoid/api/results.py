@@ -14,7 +14,6 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest
-from medoid.jobs.least_gain import is_prefix
 from medoid.jobs.request import PARAMETERS, has_target, quota_column, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
@@ -132,8 +131,6 @@ def _warnings(result: Result) -> Iterator[str]:
             "most picks are near copies of another pick, while other rows have none near them. To give each "
             "pile of copies one pick, use --objective coverage --threshold auto"
         )
-    if is_prefix(result.finalist):
-        yield "--min-gain ended the list before its first pick that gains less; later ones may gain enough"
     chosen, name = picks + result.given_points, PARAMETERS.get(request.objective)
     if idle := result.gains.count(0):
         yield (

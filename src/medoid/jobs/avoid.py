@@ -72,6 +72,8 @@ def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
 def screen_of(
     job: Job, inputs: Inputs, vectors: Callable[[np.ndarray], np.ndarray], is_open: np.ndarray
 ) -> Screen:
+    if not job.request.avoid:
+        return Screen.of(is_open)
     cosine = job.request.avoid_threshold
     assert inputs.avoided is not None and isinstance(cosine, float)
     avoided = to_matrix(inputs.avoided[VECTOR])

@@ -1,19 +1,23 @@
 """The plan and the tasks of a select with `balance` or `stratify`. Each group is a selection of its own.
 
 census ... census.end   fixes each group's quota
-leaf                    a core-set of each large group, and every row of the others
+leaf                    a core-set of each large group, or a sample of its target, and every row of the others
 root                    several tasks, each of which picks for some of the groups
+
+A leaf has a bucket for each task of the root. For a target or a least gain it also has one for each large
+group, with all its rows, which that task reads in pieces.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import chain
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.errors import Error
-from medoid.jobs import avoid, census, eligible, least_gain, lookup, parameter, strata
+from medoid.errors import Error, TooLarge
+from medoid.jobs import avoid, census, eligible, least_gain, lookup, parameter, strata, target_in_groups
 from medoid.jobs.avoid_in_groups import passing_picks
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
@@ -22,7 +26,6 @@ from medoid.jobs.score import Round
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
-    flat_sizes,
     frame_of,
     given_pulls,
     on_partitions,
@@ -30,7 +33,7 @@ from medoid.jobs.select.common import (
     scans,
 )
 from medoid.jobs.strata import GROUP, RANK
-from medoid.jobs.sweep import share_bytes
+from medoid.jobs.sweep import piece_rows, pieces
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
@@ -38,6 +41,7 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
 from medoid.tree import few, root, target, wire
 from medoid.tree.coreset import Candidates
+from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
 from medoid.tree.problem import Problem
@@ -60,7 +64,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         picks=found.picks,
         finalists=1 + (thins and parameter.is_default(job.request)),
         number=3,
-        thinned=thins and not found.sampled,
+        thinned=thins,
         points=found.points,
         left_out=found.left_out,
     )
@@ -71,13 +75,13 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if stage := census.next_stage(job, reports):
         return stage
     found, costs = census.taken(reports), costs_of(job)
-    frame = ("frame",) if found.sampled else ()
+    frame = ("frame",) if found.large and not has_target(job.request) else ()
     if "leaf" not in reports:
-        needs = (costs.leaf(n, found.picks) if found.sampled else costs.sending(n) for n in job.rows)
+        needs = (costs.leaf(n, found.picks) if found.large else costs.sending(n) for n in job.rows)
         tasks = on_partitions(job, needs, (census.OUTPUT,), len(found.seconds), frame)
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
-            f"{found.sampled:,} of them, and its rows of the others"
+            f"{len(found.large):,} of them, and its rows of the others"
         )
         return Stage(name="leaf", round=2, tasks=tasks, reason=reason)
 
@@ -85,18 +89,35 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     picks, rows = (
         np.sum([getattr(each, name) for each in sent], axis=0).tolist() for name in ("picks", "rows")
     )
-    tasks = tuple(
-        Task(
-            index=index,
-            pulls=(Pull("leaf", (0, len(sent)), (index, index + 1)), census.OUTPUT, *given_pulls(job)),
-            attachments=frame,
-            memory=costs.picking(picks[index], rows[index], 1.5)[0] + share_bytes(job, picks[index]),
-            seconds=seconds,
+    large: list[list[tuple[int, int, int]]] = [[] for _ in picks]
+    for bucket, (index, size, largest) in enumerate(found.large * _reads_pieces(job), len(picks)):
+        large[index].append((bucket, size, largest))
+
+    def task(index: int) -> Task:
+        buckets, sizes, largest = np.array(large[index], int).reshape(-1, 3).T.tolist()
+        pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.OUTPUT
+        later = (Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True) for each in buckets)
+        cost = census.root_memory(job, picks[index], rows[index]), found.seconds[index]
+        if buckets and has_target(job.request):
+            cost = cost[0] + costs.leaf(max(piece_rows(job), *largest), 0)[0] // 2, cost[1]
+        if buckets and job.request.min_gain:
+            cost = least_gain.cost(job, cost, found.picks // len(picks), sum(sizes), max(largest))
+        pulls_in_all = (*pulls, *later, *given_pulls(job))
+        return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
+
+    tasks = tuple(map(task, range(len(picks))))
+    if found.large and max(each.memory for each in tasks) > TASK_MEMORY:
+        raise TooLarge(
+            f"one task would have to take {max(picks):,} candidates, as picks reach too little of a large "
+            "group for its leaves to drop any. Let each pick reach further, as with a lower threshold or "
+            "gamma, or auto; or run a job for each large group, with --where"
         )
-        for index, seconds in enumerate(found.seconds)
-    )
     reason = "each task picks for some of the groups, and for all of each"
     return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
+
+
+def _reads_pieces(job: Job) -> bool:
+    return bool(job.request.min_gain) or has_target(job.request)
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -124,7 +145,15 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     demand = picks.copy()
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
         own = np.flatnonzero(number == place)
-        budget = flat_sizes(job, group.picks, group.rows, group.largest).budget()
+        if _reads_pieces(job):
+            buckets.append({_WHOLE: rows.take(own)})
+        if has_target(job.request):
+            sampled = target_in_groups.sample(job, problem, group, rows.take(own))
+            buckets[group.task][str(place)] = sampled
+            picks[group.task] += -(-group.sizes(job).pool // len(job.rows))
+            demand[group.task] += len(sampled)
+            continue
+        budget = group.sizes(job).budget()
         assert budget is not None
         candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
         leaf = (
@@ -142,11 +171,11 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
     )
     report = _Sent(task.partition, len(share), picks, demand)
-    return Output(table, msgspec.msgpack.encode(report), np.arange(tasks + 1))
+    return Output(table, msgspec.msgpack.encode(report), np.arange(len(buckets) + 1))
 
 
 def _root(job: Job, task: Task, inputs: Inputs) -> Output:
-    buckets = [unpack(decode_table(table["parts"][0].as_buffer())) for table in inputs.pulled[0]]
+    buckets = _buckets_in(pa.concat_tables(inputs.pulled[0]))
     (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
     number, quota = whole["number"].to_numpy(), groups["picks"].to_numpy()
@@ -165,11 +194,24 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     table = table.append_column(RANK[0], [turn if job.request.balance else turn / (held + quota[of_picks])])
     parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
     if job.request.min_gain:
-        points = pa.table({VECTOR: whole[VECTOR], GROUP: groups[GROUP].take(number)})
-        parts = least_gain.thinned(
-            job, inputs, parts, points, whole["weight"].to_numpy(), sizes[of_picks] > 0
-        )
+        large = own[~groups["is_whole"].to_numpy()[own]]
+        rows = chain([whole], *(_pieces_of(job, inputs, place) for place in large.tolist()))
+        points = (each.append_column(GROUP, groups[GROUP].take(each["number"])) for each in rows)
+        parts = least_gain.thinned(job, inputs, parts, points)
     return Output(pack(parts))
+
+
+def _buckets_in(table: pa.Table) -> list[Parts]:
+    return [unpack(decode_table(each.as_buffer())) for each in table["parts"]]
+
+
+def _pieces_of(job: Job, inputs: Inputs, place: int) -> Iterator[pa.Table]:
+    """All the rows of that large group."""
+    (groups,) = inputs.pulled[1]
+    task, is_whole = groups["task"].to_numpy(), groups["is_whole"].to_numpy()
+    earlier = int(((task == task[place]) & ~is_whole)[:place].sum())
+    for piece in pieces(job, inputs.pulled[2 + earlier], groups["largest"][place].as_py()):
+        yield pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
 
 
 def _avoiding(
@@ -208,7 +250,12 @@ def _picks(
     members = strata.members(places[number], len(rest))
     for (place, group, problem), some in zip(_groups(job, inputs, groups, rest), members, strict=True):
         if not group.is_whole:
-            picks = _of_coresets(job, inputs, problem, pa.concat_tables(each[str(place)] for each in buckets))
+            received = pa.concat_tables(each[str(place)] for each in buckets)
+            if has_target(job.request):
+                later = _pieces_of(job, inputs, place)
+                picks = target_in_groups.picks(job, inputs, problem, group, received, later)
+            else:
+                picks = _of_coresets(job, inputs, problem, received)
         elif has_target(job.request):
             points = some[weight[some] > 0]
             demand = target.Target(rows.vectors[points], weight[points])

@@ -12,13 +12,13 @@ from medoid.jobs import avoid, eligible, strata
 from medoid.jobs.avoid_in_groups import check_for_quotas
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of, quota_column
-from medoid.jobs.select.common import flat_sizes
+from medoid.jobs.select.common import costs_of, flat_sizes
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import scramble
-from medoid.tree import apportion, few
-from medoid.tree.costs import Costs
+from medoid.tree import apportion, costs, few
+from medoid.tree.flat import Flat
 
 MAX_GROUPS = 100_000
 
@@ -28,7 +28,7 @@ _MOST_SINGLES = (
 )
 _TASK_SECONDS = 0.4  # with less, tasks that share a process mostly wait for the interpreter's lock
 _USUAL_TASKS = 32  # every partition pulls from each, so there are more only if memory calls for them
-_TASK_NUMBERS = 1 << 28
+_FILL = 0.9  # of a task's memory: leaves round their parts up, and add judges
 
 
 class Group(NamedTuple):
@@ -36,13 +36,19 @@ class Group(NamedTuple):
 
     picks: int
     given: int
+    candidates: int
+    weighty: int
+    """Points with some weight."""
     rows: int
     """Candidates, and points that are not given."""
     largest: int
     """The most of them in one share."""
     is_whole: bool
-    """Whether the leaves send all its rows."""
+    """Whether the leaves send all its rows at once."""
     task: int
+
+    def sizes(self, job: Job) -> Flat:
+        return flat_sizes(job, self.picks, self.rows, self.largest)
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -56,8 +62,8 @@ class Census(msgspec.Struct, frozen=True):
     """Groups that get picks."""
     left_out: int
     """Groups with neither a pick nor a given point."""
-    sampled: int
-    """Groups that travel as core-sets."""
+    large: list[tuple[int, int, int]]
+    """For each group that does not go whole: its task, its rows, and the most in one share."""
     seconds: list[float]
     """For each task of the root."""
 
@@ -164,26 +170,29 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     picks, left_out = _quotas(job, counts)
     served = counts.append_column("picks", pa.array(picks)).filter(picks > 0)
 
-    is_whole, sent, seconds, costs = [], 0, np.empty(len(served)), Costs(dim, 0)
-    sizes = zip(*(served[name].to_pylist() for name in ("picks", "rows", "largest")), strict=True)
-    for number, (k, rows, largest) in enumerate(sizes):
+    is_whole, sent, seconds = (
+        np.empty(len(served), bool),
+        np.empty((len(served), 2), int),
+        np.empty(len(served)),
+    )
+    sizes = zip(*(served[name].to_pylist() for name in ("picks", "rows", "largest", "weighty")), strict=True)
+    for number, (k, rows, largest, weighty) in enumerate(sizes):
         flat = flat_sizes(job, k, rows, largest)
-        # A leaf has not seen a group's target, so it cannot drop any of the group's candidates. And a least
-        # gain needs the exact gains, which only all of the rows give.
-        is_wanted_whole = has_target(job.request) or (job.request.min_gain and 2 * rows <= flat.most_exact)
-        quota = None if is_wanted_whole else flat.budget()
-        pool, demand = (rows, rows) if quota is None else (quota.picks * flat.leaves, flat.sampled)
-        is_whole.append(quota is None)
-        sent, seconds[number] = sent + max(pool, demand), costs.picking(pool, demand, effort=1.5)[1] + 0.001
+        if (budget := flat.budget()) is None:
+            pool = demand = searched = rows
+        elif has_target(job.request):
+            pool, demand, searched = flat.pool, min(weighty, flat.room), rows
+        else:
+            pool = searched = budget.picks * flat.leaves
+            demand = flat.sampled
+        is_whole[number], sent[number] = budget is None, (pool, demand)
+        seconds[number] = costs_of(job).picking(searched, demand, effort=1.5)[1] + 0.001
     counts_of = served["rows"].to_numpy(), served["picks"].to_numpy()
     is_quick = few.suits(objective_of(job.request), *counts_of, has_target(job.request))
-    seconds = np.where(is_quick & np.array(is_whole, bool), few.seconds(*counts_of, dim), seconds)
+    seconds = np.where(is_quick & is_whole, few.seconds(*counts_of, dim), seconds)
 
-    wanted = max(
-        min(int(seconds.cumsum()[-1:].sum() / _TASK_SECONDS), _USUAL_TASKS), sent * dim // _TASK_NUMBERS
-    )
-    tasks = max(min(wanted, len(served)), 1)
-    task_of = apportion.dealt(seconds, tasks)
+    task_of = _dealt(job, seconds, sent)
+    tasks, large = int(task_of.max(initial=0)) + 1, served.filter(~is_whole)
     served = served.append_column("is_whole", pa.array(is_whole, pa.bool_())).append_column("task", [task_of])
     report = Census(
         points=int(counts["points"].to_numpy().sum()),
@@ -192,10 +201,31 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         groups=len(counts),
         served=len(served),
         left_out=left_out,
-        sampled=is_whole.count(False),
+        large=list(
+            zip(
+                task_of[~is_whole].tolist(),
+                *(large[name].to_pylist() for name in ("rows", "largest")),
+                strict=True,
+            )
+        ),
         seconds=np.bincount(task_of, seconds, tasks).tolist(),
     )
     return Output(served.select([GROUP, *Group._fields]).combine_chunks(), msgspec.msgpack.encode(report))
+
+
+def root_memory(job: Job, picks: int, rows: int) -> int:
+    return costs_of(job).picking(picks, rows, 1.5)[0] + share_bytes(job, picks)
+
+
+def _dealt(job: Job, seconds: np.ndarray, sent: np.ndarray) -> np.ndarray:
+    """Each group's task: by time or, if a task would have no room for what is `sent`, by memory."""
+    tasks = max(min(int(seconds.cumsum()[-1:].sum() / _TASK_SECONDS), _USUAL_TASKS, len(seconds)), 1)
+    task_of, empty = apportion.dealt(seconds, tasks), root_memory(job, 0, 0)
+    memory = sent @ [root_memory(job, 1, 0) - empty, root_memory(job, 0, 1) - empty]
+    room = max(int(_FILL * costs.USUAL_MEMORY) - empty, costs.USUAL_MEMORY // 3, memory.max(initial=0))
+    while np.bincount(task_of, memory, 1).max() > room:
+        task_of = apportion.dealt(memory, tasks := max(tasks + tasks // 8 + 1, -(-int(memory.sum()) // room)))
+    return task_of
 
 
 SWEEP = Sweep("census", _scan, _finish, _combine)

@@ -3,7 +3,7 @@
 Every task here first pulls packed parts: "given", if the job has any, and one part for each finalist, each
 with IDs and stored vectors in rank order.
 
-A `min_gain` may add finalists, or a second scoring: see `least_gain`.
+A `min_gain` may add a second scoring: see `least_gain`.
 """
 
 import math
@@ -24,8 +24,6 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour
 from medoid.rows.attributes import as_list
 from medoid.rows.schema import ID, VECTOR, to_matrix
-
-_MOST_ROUNDS = 3
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -80,8 +78,7 @@ def _next_stage(
 
     @cache  # partitions are nearly equal, so there are few sizes
     def cost(rows: int) -> tuple[int, float]:
-        passes = round.finalists + 2 * _scores_prefixes(job, round)
-        seconds = passes * cover_seconds(int(rows * share_counted), centres, dim)
+        seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
         return _memory(job, rows, centres, others), seconds + rows * 3e-8 + 0.001
 
     def scan_task(partition: int) -> Task:
@@ -96,12 +93,11 @@ def _next_stage(
             seconds=seconds,
         )
 
-    lists_summed = round.finalists + least_gain.STEP * _scores_prefixes(job, round)
     last_task = Task(
         index=0,
         pulls=pulls,
         params=params,
-        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * lists_summed,
+        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * round.finalists,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
@@ -156,14 +152,6 @@ def _after(given: pa.Table, picks: pa.Table) -> pa.Table:
     return pa.concat_tables([given, picks]) if len(given) else picks
 
 
-def _first(finalists: Parts) -> str:
-    return next(name for name in finalists if name != least_gain.UNTHINNED)
-
-
-def _scores_prefixes(job: Job, round: Round) -> bool:
-    return bool(job.request.min_gain) and round.number >= _MOST_ROUNDS and not round.thinned
-
-
 def _tries_default(job: Job, round: Round) -> bool:
     return job.kind == "select" and parameter.is_default(job.request) and not round.is_second
 
@@ -183,13 +171,11 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     reply["sums.$lists"] = pa.table({name: [eligible.listed(inputs, name).sum()] for name in ID_LISTS[1:]})
     objective, columns = objective_of(job.request), attribute_columns(job.request, job.schema)
 
-    def note(name: str, result: Cover) -> None:
-        reply[f"sums.{name}"] = _sums(result, len(given))
-        reply[f"examples.{name}"] = examples.of_share(share, keep, result, len(given), columns)
-
     for place, (name, picks) in enumerate(finalists.items()):
         chosen = _after(given, picks)
-        note(name, whole := strata.cover(objective, points, chosen, weights, inputs.threads))
+        whole = strata.cover(objective, points, chosen, weights, inputs.threads)
+        reply[f"sums.{name}"] = _sums(whole, len(given))
+        reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.represent:
             reply[f"sums.$copies.{name}"] = _copies(job, points, picks, whole, inputs.threads)
         if place == 0 and _tries_default(job, round):
@@ -199,11 +185,6 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
             reply["sums.$default"] = pa.table(
                 {"covered": [covered], "own": [own], "first_gain": [first_gain]}
             )
-        if name == _first(finalists) and _scores_prefixes(job, round):
-            for length, part in least_gain.covers(
-                objective, points, chosen, len(given), whole, inputs.threads
-            ):
-                note(least_gain.name_of(name, length), part)
     for column in _grouped(job):
         reply[f"groups.{column}"] = groups.of_share(share[column], keep)
     if columns:
@@ -252,8 +233,8 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs.pulled[:-1])
-    drawn, first = estimates.Sample.of(replies), _first(finalists)
-    unthinned = finalists.pop(least_gain.UNTHINNED, finalists[first])
+    drawn = estimates.Sample.of(replies)
+    unthinned = finalists.pop(least_gain.UNTHINNED, next(iter(finalists.values())))
     if _tries_default(job, round):
         (tried,) = replies["sums.$default"].to_pylist()
         parameter.check_default(
@@ -266,17 +247,10 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
         )
 
-    def gains_enough(name: str) -> np.ndarray:
-        return replies[f"sums.{name}"]["gain"].to_numpy()[1:] >= (request.min_gain or 0)
-
-    if _scores_prefixes(job, round):
-        longest = finalists[first]
-        finalists |= {least_gain.name_of(first, n): longest[:n] for n in least_gain.lengths(len(longest))}
-        finalists = {name: picks for name, picks in finalists.items() if gains_enough(name).all()}
     values = {name: math.fsum(replies[f"sums.{name}"]["gain"].to_numpy().tolist()) for name in finalists}
     winner = max(values, key=values.__getitem__)  # the first, in a tie
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
-    if request.min_gain and not round.thinned and not (enough := gains_enough(winner)).all():
+    if not round.thinned and not (enough := sums["gain"].to_numpy()[1:] >= (request.min_gain or 0)).all():
         again = msgspec.structs.replace(
             round, picks=int(enough.sum()), finalists=1, number=round.number + 1, thinned=True, is_second=True
         )
@@ -301,7 +275,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         random_value, share = value, 1.0
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]
-    copies = replies.get(f"sums.$copies.{winner}", replies.get(f"sums.$copies.{first}"))  # or a prefix of it
+    copies = replies.get(f"sums.$copies.{winner}")
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -309,7 +283,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
-        near_copies=None if copies is None else int(np.count_nonzero(copies["shares"][: len(picks)])),
+        near_copies=None if copies is None else int(np.count_nonzero(copies["shares"])),
         value=value,
         given_value=given_value,
         rounds=round.number,

@@ -4,7 +4,7 @@ The stages are NAME, then NAME.1, NAME.2 and so on while there are many replies,
 lists the partitions that it stands for, and the last task refuses to answer unless all are there, once.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -16,6 +16,7 @@ from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 
 FAN_IN = 32
+PIECE_BYTES = 1 << 26
 _SCANNED = "$scanned"
 
 
@@ -26,6 +27,16 @@ def concatenate(replies: Sequence[Parts]) -> Parts:
 def share_bytes(job: Job, rows: int) -> int:
     """The size of so many rows' IDs, hashes and vectors."""
     return rows * (job.schema.dim * np.dtype(job.schema.vector_type).itemsize + 64)
+
+
+def piece_rows(job: Job) -> int:
+    return PIECE_BYTES // share_bytes(job, 1)
+
+
+def pieces(job: Job, pull: Sequence[pa.Table], largest: int) -> Iterator[pa.Table]:
+    """Of a pull whose sources send at most the `largest` number of rows: `piece_rows`, or one source's."""
+    step = max(piece_rows(job) // max(largest, 1), 1)
+    return (pa.concat_tables(pull[start : start + step]) for start in range(0, len(pull), step))
 
 
 @dataclass(frozen=True)

@@ -32,21 +32,16 @@ class Flat:
         """The candidates that the root takes. No capacity keeps a leaf from sending its own k picks."""
         usual = max(TUNING.whole_rows, _POOL_PER_PICK * self.k)
         wanted = max(self.capacity, min(usual, 2 * self.leaves * self.k))
-        return max(min(wanted, self._room // 2), 2 * self.k)
+        return max(min(wanted, self.room // 2), 2 * self.k)
 
     @property
     def sampled(self) -> int:
         """The demand that the root takes, unless hubs call for more."""
-        return min(self._sizes.rows, self._room)
+        return min(self._sizes.rows, self.room)
 
     @property
     def most_sampled(self) -> int:
         return TUNING.whole_numbers // max(self.dim, 64)
-
-    @property
-    def most_exact(self) -> int:
-        """The demand that the root takes for a least gain. With all of it, it knows the exact gains."""
-        return self._room
 
     def shared(self, for_hubs: int) -> int:
         """The rows of a target that every leaf receives."""
@@ -58,7 +53,7 @@ class Flat:
         wanted = min(max(self.leaves, _POOL_PER_PICK) * self.k + TUNING.least_candidates // 4, self.pool)
         # Two leaves may count as one, and must not send twice what the root has room for.
         return min(
-            self._each(wanted), max(self._room // 2, 2 * self.k) * self.largest // max(self.rows, 1) + 1
+            self._each(wanted), max(self.room // 2, 2 * self.k) * self.largest // max(self.rows, 1) + 1
         )
 
     def budget(self) -> LeafBudget | None:
@@ -70,7 +65,7 @@ class Flat:
         return msgspec.structs.replace(usual, picks=picks, rows=rows)
 
     @property
-    def _room(self) -> int:
+    def room(self) -> int:
         """The rows that a root can hold in 3 GB, beside half as many candidates."""
         return TUNING.whole_numbers // (self.dim + 48)
 

@@ -6,7 +6,7 @@ import numpy as np
 from medoid.jobs.select import mergers
 from medoid.jobs.select.common import for_scoring, frame_of, joined, problem_of, task_of
 from medoid.jobs.select.intake import Intake
-from medoid.jobs.select.leaves import Leaves, Part
+from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.tree import root, wire
@@ -65,5 +65,5 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
 def _sample(leaves: Leaves, picks: int) -> tuple[Intake, list[Pull]]:
     """All of it, for a task with so many picks."""
     if (intake := Intake(picks, leaves.count("sampled"))).fits(leaves):
-        return intake, [leaves.pull(Part.UNROUTED, Part.ROUTED - 1)]
+        return intake, [leaves.sample]
     return intake.in_pieces(leaves, [], 0)

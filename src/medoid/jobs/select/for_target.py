@@ -34,7 +34,7 @@ from medoid.jobs.select.common import (
     task_of,
 )
 from medoid.jobs.select.leaves import Leaves, Part, check_intake, stand_in_count
-from medoid.jobs.sweep import share_bytes
+from medoid.jobs.sweep import pieces, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree import target, wire
@@ -77,26 +77,34 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
     given: float
     seen_rows: int | None
     """The sample for which the leaves dropped candidates, if it was not the whole target."""
+    largest: int
+    """The most points that count in one share."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
-        problem, demand = problem_of(job, inputs), _target_in(job, inputs)
+        problem, demand = problem_of(job, inputs), _target_in(job, joined(inputs.pulled[:1]))
         candidates = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema)
         check_intake(self.intake, len(candidates), len(demand))
         sets, evidence = target.choose(problem, candidates, demand, self.given)
-        if self.seen_rows and evidence.rows(TUNING.evidence) > self.seen_rows:
-            raise TooLarge(
-                f"the picks reach only {evidence.earned:.2g} of the target, so the {self.seen_rows:,} rows "
-                "of it that a leaf can take may hide much better ones. Narrow the target or the "
-                "candidates, or let each pick reach further"
-            )
+        if self.seen_rows:
+            check_seen(evidence, self.seen_rows)
         parts = {name: picks.to_table() for name, picks in sets.items()}
         if self.round.thinned:
-            points = pa.table({VECTOR: from_matrix(demand.vectors)})
-            parts = least_gain.thinned(job, inputs, parts, points, demand.weight)
+            points = (_target_in(job, piece) for piece in pieces(job, inputs.pulled[2], self.largest))
+            parts = least_gain.thinned(job, inputs, parts, map(as_table, points))
         round = msgspec.structs.replace(
             self.round, picks=min(problem.k, len(candidates)), finalists=len(parts)
         )
         return Output(pack(parts), msgspec.msgpack.encode(round))
+
+
+def check_seen(evidence: Evidence, rows: int) -> None:
+    """For picks among candidates that were judged on only so many rows of the target."""
+    if evidence.rows(TUNING.evidence) > rows:
+        raise TooLarge(
+            f"the picks reach only {evidence.earned:.2g} of the target, so the {rows:,} rows of it that a "
+            f"task can take may hide much better ones. Narrow the target to {rows:,} rows, or let each pick "
+            "reach further, as with a lower threshold or gamma, or auto"
+        )
 
 
 @dataclass(frozen=True)
@@ -109,7 +117,9 @@ class _Plan:
     sampled: int
     is_exact: bool
     """Whether the sample is all of the demand."""
+    points: list[int]
     candidates: list[int]
+    """For each share."""
     evidence: Evidence
     round: Round
 
@@ -119,7 +129,7 @@ class _Plan:
         shared = min(sizes.shared(self.evidence.rows(GREEDY.rows_per_hub)), self.sampled)
         if _SHARED.stage not in reports:
             reason += "; one task thins the sample for the leaves"
-            return self._alone(_SHARED.stage, 1, self.stand_ins, shared, job.request.k, reason)
+            return self._alone(_SHARED.stage, 1, [self.stand_ins], shared, job.request.k, reason)
         if name not in reports:
             demand = costs.picking(0, shared, 0)[0]
             needs = [
@@ -136,19 +146,26 @@ class _Plan:
         picks = sum(msgspec.msgpack.decode(report, type=int) for report in reports[name])
         has_seen_all = picks == candidates or (self.is_exact and shared == self.sampled)
         reason = f"the leaves' picks of {candidates:,} candidates, judged on the first sample of the demand"
-        return self.root(3, Pull(name, (0, len(job.rows))), picks, None if has_seen_all else shared, reason)
+        return self.root(
+            3, Pull(name, (0, len(job.rows)), (0, 1)), picks, None if has_seen_all else shared, reason
+        )
 
     def root(self, rounds: int, pull: Pull, picks: int, seen_rows: int | None, reason: str) -> Stage:
-        thins = bool(self.job.request.min_gain) and rounds == 3 and self.is_exact
+        thins = bool(self.job.request.min_gain) and rounds == 3
         round = msgspec.structs.replace(self.round, number=rounds, thinned=thins)
-        order = RootOrder(round, (picks, self.sampled), self.evidence.given, seen_rows)
-        return self._alone("root", rounds, pull, order, picks, reason)
+        order = RootOrder(round, (picks, self.sampled), self.evidence.given, seen_rows, max(self.points))
+        points = [Pull(pull.stage, pull.tasks, (1, 2), in_pieces=True)] * thins
+        return self._alone("root", rounds, [pull, *points], order, picks, reason)
 
-    def _alone(self, name: str, round: int, pull: Pull, order: object, picks: int, reason: str) -> Stage:
+    def _alone(
+        self, name: str, round: int, pulls: list[Pull], order: object, picks: int, reason: str
+    ) -> Stage:
         memory, seconds = costs_of(self.job).picking(picks, self.sampled, effort=2)
         # As pulled and joined, and as drawn for the leaves.
         cost = memory + (2 if name == "root" else 3) * share_bytes(self.job, self.sampled), seconds
-        task = task_of(self.job, 0, [self.sample, pull], order, cost, is_framed=False)
+        if pulls[-1].in_pieces:
+            cost = least_gain.cost(self.job, cost, self.job.request.k, sum(self.points), max(self.points))
+        task = task_of(self.job, 0, [self.sample, *pulls], order, cost, is_framed=False)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
 
 
@@ -159,6 +176,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         stand_ins=leaves.pull(Part.STAND_INS),
         sampled=leaves.count("heavy_rows"),
         is_exact=leaves.all("has_all_heavy"),
+        points=[leaf.candidates for leaf in leaves.reports],
         candidates=[leaf.candidates for leaf in leaves.reports],
         evidence=leaves.evidence,
         round=Round(candidates=leaves.count("candidates"), picks=0),
@@ -192,6 +210,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         stand_ins=Pull("target", (0, count), (1, 2)),
         sampled=sampled,
         is_exact=sampled == open_points,
+        points=[each.open for each in seen],
         candidates=[each.candidates for each in seen],
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
@@ -230,8 +249,6 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     )
     evidence = Evidence.of(problem.objective, problem.k, weighed, left, earned)
     wanted = min(max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub)), sizes.most_sampled)
-    if job.request.min_gain and len(whole) * leaves <= sizes.most_exact:
-        wanted = sizes.most_exact
     drawn, times = whole.draw(problem, -(-wanted // leaves), 5)
 
     none, places = Sample.none(job.schema.dim), places if is_sent else places[places < stand_ins]
@@ -258,11 +275,11 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:
-    whole, count = _target_in(job, inputs), msgspec.msgpack.decode(task.params, type=int)
+    whole, count = _target_in(job, joined(inputs.pulled[:1])), msgspec.msgpack.decode(task.params, type=int)
     shared = whole.take(*whole.draw(problem_of(job, inputs), count, 7))
     stand_ins = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema).vectors
     parts = {
-        "target": pa.table({VECTOR: from_matrix(shared.vectors), "weight": shared.weight}),
+        "target": as_table(shared),
         "stand-ins": pa.table({VECTOR: from_matrix(stand_ins)}),
     }
     return Output(pack(parts))
@@ -279,10 +296,22 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     wanted = order.picks, len(job.rows), evidence, screen
     picks = target.leaf_picks(problem, rows.vectors, shared, stand_ins, *wanted)
     picks = np.union1d(picks, screen.passing(np.arange(min(stand_in_count(job), len(rows)))))
-    table = wire.Packer(rows, None, Sample.none(job.schema.dim), 8).bucket(picks)
-    return Output(table, msgspec.msgpack.encode(len(picks)))
+    counts = eligible.weighty(job, inputs) & ~eligible.given(inputs) & bool(job.request.min_gain)
+    points, weight = (
+        Candidates.of(eligible.points(inputs.share, counts)),
+        eligible.weights(job, inputs.share, counts),
+    )
+    none = Sample.none(job.schema.dim)
+    buckets = (
+        wire.Packer(rows, None, none, 8).bucket(picks),
+        wire.Packer(points, None, none, 8).bucket(None, np.ones(len(points)) if weight is None else weight),
+    )
+    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(len(picks)), np.arange(3))
 
 
-def _target_in(job: Job, inputs: Inputs) -> Target:
-    table = joined(inputs.pulled[:1])
+def _target_in(job: Job, table: pa.Table) -> Target:
     return Target(wire.candidates_in(table, job.schema).vectors, wire.weights_in(table))
+
+
+def as_table(rows: Target) -> pa.Table:
+    return pa.table({VECTOR: from_matrix(rows.vectors), "weight": rows.weight})

@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.jobs.select.common import joined
-from medoid.jobs.select.leaves import PIECES, Leaves, Part, check_intake
+from medoid.jobs.select.leaves import PIECES, Leaves, check_intake
 from medoid.jobs.tasks import Pull
 from medoid.tree import sieve, wire
 from medoid.tree.coreset import Candidates, Role, Sample
@@ -35,11 +35,7 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
 
     def in_pieces(self, leaves: Leaves, routed: list[Pull], largest: int) -> tuple[Self, list[Pull]]:
         """Of the unrouted rows, and of pulls that take at most the `largest` number from any one leaf."""
-        pulls = routed + [
-            leaves.pull(part, part + 1)
-            for part in range(Part.UNROUTED, Part.ROUTED, 2)
-            if leaves.unrouted_rows
-        ]
+        pulls = routed + leaves.unrouted
         largest = max(largest, leaves.most_unrouted // PIECES + 1)
         room = leaves.costs.room(self._held)
         intake = replace(self, pulls=len(pulls), step=room // (2 * sieve.BATCHES * largest) + 1, room=room)

@@ -155,6 +155,18 @@ class Leaves:
         return Pull(self.stage, leaves or (0, len(self.reports)), (Part.ROUTED + first, Part.ROUTED + stop))
 
     @property
+    def sample(self) -> Pull:
+        """All of the unrouted rows."""
+        return self.pull(Part.UNROUTED, Part.ROUTED - 1)
+
+    @property
+    def unrouted(self) -> list[Pull]:
+        """The same, a piece each."""
+        return [
+            self.pull(part, part + 1) for part in range(Part.UNROUTED, Part.ROUTED, 2) if self.unrouted_rows
+        ]
+
+    @property
     def finalist(self) -> Pull:
         """The first leaf's own answer."""
         return Pull(self.stage, (0, 1), (int(Part.FINALIST), int(Part.FINALIST) + 1))
@@ -197,7 +209,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, screen)
     sampled, roles = len(core.sample), core.sample.rows["role"]
     heaviest = float(core.sample.rows["weight"].max(initial=0))
-    has_coreset = by_hash or bool(job.request.min_gain) or order.buckets < 2
+    has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     stake, few = core.opening.at_stake, 2 * min(HEAVY_ROWS // leaves, len(share) // 128) + 4
     is_uneven = weights is not None or problem.given is not None

@@ -4,6 +4,8 @@ direct      one root takes every row, or every leaf's core-set
 by_region   mergers take a region each, and send the root their best offers with their edges
 by_hash     mergers take random picks, and all of them and the root take the whole sample
 for_target  a sample of the demand goes to every leaf
+
+For a least gain, the mergers are `folded` into their root.
 """
 
 from enum import Enum
@@ -11,14 +13,12 @@ from enum import Enum
 import msgspec
 
 from medoid.jobs.request import has_target
-from medoid.jobs.select import by_hash, by_region, direct, for_target, leaves, mergers
+from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
 from medoid.jobs.select.common import costs_of, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
-
-_ROOT_MEMORY = 12 << 30  # for one that takes the mergers' work too
 
 
 class Route(Enum):
@@ -46,9 +46,7 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     if totals.all("has_coreset"):
         memory, sampled = direct.cost(job, totals)[0], totals.count("sampled")
         is_best = picks + sampled <= TUNING.flat_rows or not sizes.by_region or sizes.most_mergers < 2
-        is_enough = is_best and picks <= sizes.capacity and memory <= USUAL_MEMORY
-        # A least gain needs the mergers' round to score again, or its list may end early.
-        if is_enough or (job.request.min_gain and memory <= _ROOT_MEMORY):
+        if is_best and picks <= sizes.capacity and memory <= USUAL_MEMORY:
             return Route.DIRECT, f"{reason}; one task can take the picks of all {candidates:,} rows"
     return Route.BY_REGION if sizes.by_region else Route.BY_HASH, reason
 
@@ -66,7 +64,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         # Only a list made from the placement itself leaves its rows in so few partitions.
         return leaves.stage(job, leaves.AGAIN)
     route, reason = decide(job, totals)
-    return _PLANS[route].after_leaves(job, totals, reports, reason)
+    stage: Stage = _PLANS[route].after_leaves(job, totals, reports, reason)
+    return folded.stage(job, totals, stage) if job.request.min_gain and stage.name == "merge" else stage
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -79,7 +78,12 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 
 
 _Order = (
-    direct.RootOrder | mergers.MergeOrder | by_region.RootOrder | by_hash.RootOrder | for_target.RootOrder
+    direct.RootOrder
+    | mergers.MergeOrder
+    | by_region.RootOrder
+    | by_hash.RootOrder
+    | for_target.RootOrder
+    | folded.RootOrder
 )
 
 
