@@ -95,6 +95,22 @@ def test_swaps_depend_neither_on_the_order_of_the_edges_nor_on_threads(candidate
             assert graph.swapped(*state, start, 2, threads).tolist() == expected.tolist()
 
 
+@pytest.mark.parametrize("step", [1, 0.3])
+def test_greedy_on_more_rows_than_the_cache_holds_and_runs_of_any_length_leaves_the_graph_as_it_is(step):
+    rng, rows, found = np.random.default_rng(0), 400_000, set()
+    graph = scattered(rng, 600, rows, 5000)[1]
+    graph = replace(graph, end=graph.begin + rng.choice([0, 1, 30, 300, 2000, 5000], 600))
+    state, before = (rng.random(rows, np.float32), np.ones(rows, "f4")), graph.only(np.arange(600))
+    for threads, name in enumerate(KERNELS, 1):
+        with with_kernel(name):
+            picks = graph.greedy(*state, 400, threads, CLOSE, step)
+        found.add(b"".join(each.tobytes() for each in (picks.index, picks.gain, picks.loss)))
+    after = graph.only(np.arange(600))
+    assert (
+        len(found) == 1 and np.array_equal(before.row, after.row) and np.array_equal(before.loss, after.loss)
+    )
+
+
 def with_last(values, last):
     return np.append(values[:-1], last).astype(values.dtype)
 

@@ -58,6 +58,7 @@ def everything(points, sites, unit, quantised, seed, threads):
         *triples(*search.pairs(a, b, limit, 10**6, threads=threads)),
         *triples(*search.pairs(a, b, limit, 10**6, probes, threads)),
         *group_sums(points, unit, rng.integers(-1, 4, len(a)), 4, rng.random(len(a)), threads),
+        *group_sums(a.values, False, rng.integers(-1, 4, len(a)), 4, None, threads),
     ]
 
 

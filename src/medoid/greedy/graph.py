@@ -102,9 +102,6 @@ class Graph:
         later = more.begin + len(self.row), more.end + len(self.row), more.row, more.loss
         return Graph(*map(np.append, (self.begin, self.end, self.row, self.loss), later))
 
-    def copy(self) -> "Graph":
-        return Graph(self.begin, self.end.copy(), self.row.copy(), self.loss.copy())
-
     def greedy(
         self,
         weight: np.ndarray,
@@ -115,7 +112,7 @@ class Graph:
         step: float = 1.0,
         price: float = 0.0,
     ) -> Picks:
-        """k picks, or fewer if no more gain over `price`. The first wins ties. This uses up the graph.
+        """k picks, or fewer if no more gain over `price`. The first wins ties.
 
         With `step` below 1 a pick gives only that share of its gain, so each place draws several rival picks.
         """

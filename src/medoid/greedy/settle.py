@@ -29,7 +29,7 @@ def by_greedy(
     """Up to k of the pool, and some two rivals for the place of each."""
     rows, graph = _below_ceilings(candidates, pool, demand, spread(pool, k), effort, Hubs())
     assert rows.floor is not None
-    rivals = graph.copy().greedy(rows.weight, rows.floor, 2 * k, effort.threads, ROUGH, 1 / 2).index
+    rivals = graph.greedy(rows.weight, rows.floor, 2 * k, effort.threads, ROUGH, 1 / 2).index
     picks = graph.greedy(rows.weight, rows.floor, k, effort.threads)
     return checked(
         candidates, replace(picks, index=pool[picks.index]), k, *_doubtful(rows, picks), effort

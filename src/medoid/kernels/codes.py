@@ -162,7 +162,8 @@ def group_sums(
     weight = np.ones(len(vectors)) if weight is None else np.ascontiguousarray(weight, np.float64)
     sums, squares = np.zeros((groups, vectors.shape[1])), np.zeros(groups)
     group = np.ascontiguousarray(group, np.int32)
-    loops(reference).group_sums(_stored(vectors), unit, group, weight, sums, squares, threads)
+    vectors = np.ascontiguousarray(vectors) if vectors.dtype == np.int8 else _stored(vectors)
+    loops(reference).group_sums(vectors, unit, group, weight, sums, squares, threads)
     return sums, squares
 
 

@@ -86,7 +86,7 @@ def offers(
         return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, search, hubs)
 
     thinned, graph = edges(sites, demand, effort.pairs)
-    picks = graph.copy().greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
+    picks = graph.greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
     kept = max(count, int(np.count_nonzero(picks.gain * scale > GREEDY.price * wanted.hub)))
     index, gain = sites[picks.index[:kept]], picks.gain[:kept]
 

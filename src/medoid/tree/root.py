@@ -90,7 +90,7 @@ def of_edges(
     state = np.ones(size, np.float32), np.zeros(size, np.float32)
     # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
     if size <= 1.25 * TUNING.small_rows:
-        picks = swapped(graph, *state, graph.copy().greedy(*state, k, threads).index, k, threads)
+        picks = swapped(graph, *state, graph.greedy(*state, k, threads).index, k, threads)
     else:
         picks = graph.greedy(*state, k, threads)
 

@@ -115,4 +115,5 @@ MEDOID_BIND(module) {
   module.def("embed", embed<float>, ReleaseGil()).def("embed", embed<uint16_t>, ReleaseGil());
   module.def("encode", encode<float>, ReleaseGil()).def("encode", encode<uint16_t>, ReleaseGil());
   module.def("group_sums", group_sums<float>, ReleaseGil()).def("group_sums", group_sums<uint16_t>, ReleaseGil());
+  module.def("group_sums", group_sums<int8_t>, ReleaseGil());
 }

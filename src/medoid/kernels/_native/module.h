@@ -2,6 +2,7 @@
 #pragma once
 #include <nanobind/nanobind.h>
 #include <nanobind/ndarray.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
@@ -30,13 +31,22 @@ using Out = nb::ndarray<T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
 using ReleaseGil = nb::call_guard<nb::gil_scoped_release>;
 
 // A vector that begins on a cache line. A register that straddles two lines is far slower to store and load again.
+// A large one asks for huge pages, as NumPy does: small ones cost more to touch, and random loads miss the TLB.
 template <class T>
 struct OnLines {
   using value_type = T;
   OnLines() = default;
   template <class Other>
   OnLines(const OnLines<Other>&) {}
-  T* allocate(size_t count) { return static_cast<T*>(::operator new(count * sizeof(T), std::align_val_t{64})); }
+  T* allocate(size_t count) {
+    const size_t size = count * sizeof(T);
+    char* const start = static_cast<char*>(::operator new(size, std::align_val_t{64}));
+#if defined(MADV_HUGEPAGE)
+    if (const size_t skipped = -reinterpret_cast<uintptr_t>(start) % 4096; size >= 1 << 22)
+      madvise(start + skipped, size - skipped, MADV_HUGEPAGE);
+#endif
+    return reinterpret_cast<T*>(start);
+  }
   void deallocate(T* start, size_t) { ::operator delete(start, std::align_val_t{64}); }
   bool operator==(const OnLines&) const { return true; }
   bool operator!=(const OnLines&) const { return false; }
@@ -56,14 +66,6 @@ bool within(const Number* numbers, int64_t count, int64_t low, int64_t high) {
   Number least = std::numeric_limits<Number>::max(), most = std::numeric_limits<Number>::min();
   for (int64_t i = 0; i < count; i++) least = std::min(least, numbers[i]), most = std::max(most, numbers[i]);
   return !count || (low <= least && most < high);
-}
-
-// Candidate c has the edges from begin[c] up to end[c], which no other has, each to one of so many rows.
-// Their order is free, and a row may come twice.
-inline void require_graph(const int64_t* begin, const int64_t* end, int64_t candidates, const int32_t* row, int64_t edges,
-                          int64_t rows) {
-  require(within(row, edges, 0, rows), "an edge leads to no row");
-  for (int64_t i = 0; i < candidates; i++) require(0 <= begin[i] && begin[i] <= end[i] && end[i] <= edges, "wrong edges");
 }
 
 constexpr int64_t divide_up(int64_t a, int64_t b) { return (a + b - 1) / b; }

@@ -30,6 +30,7 @@ MEDOID_INLINE Floats to_floats(const uint16_t* from) {
 
 // Stored numbers as float32, in `spare` if they must be widened.
 MEDOID_INLINE const float* floats(const float* from, int64_t, float*) { return from; }
+MEDOID_INLINE const float* floats(const int8_t* from, int64_t count, float* spare) { return std::copy_n(from, count, spare) - count; }
 MEDOID_INLINE const float* floats(const uint16_t* from, int64_t count, float* spare) {
   int64_t i = 0;
   for (; i + kLanes <= count; i += kLanes) store(spare + i, to_floats(from + i));

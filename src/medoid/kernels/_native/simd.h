@@ -9,11 +9,11 @@
 #if defined(MEDOID_VNNI)
 #include <immintrin.h>
 #define MEDOID_SET vnni
-#define MEDOID_TARGET "avx2,bmi,popcnt,fma,f16c,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"
+#define MEDOID_TARGET "avx2,bmi,popcnt,prfchw,fma,f16c,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"
 #elif defined(MEDOID_AVX2)
 #include <immintrin.h>
 #define MEDOID_SET avx2
-#define MEDOID_TARGET "avx2,bmi,popcnt,fma,f16c"
+#define MEDOID_TARGET "avx2,bmi,popcnt,prfchw,fma,f16c"
 #else
 #if defined(__SSE2__)
 #include <emmintrin.h>
@@ -45,6 +45,7 @@
   static Binding binding(MEDOID_TEXT(MEDOID_SET), bind_loops);   \
   static void bind_loops(nb::module_& module)
 #define MEDOID_INLINE inline __attribute__((always_inline))
+#define MEDOID_LAMBDA __attribute__((always_inline))
 #define MEDOID_UNROLL MEDOID_PRAGMA(GCC unroll 16)
 
 MEDOID_BEGIN
