@@ -85,12 +85,24 @@ and msgspec 0.23. For Arrow, 73 tables of odd types went through Parquet, Feathe
 | A watch's fragments may part one revision's events | `sendFragments` | Holds: the replay ends at a mark that has a revision to itself |
 | A compare on a prefix sees no deleted key | `applyCompare` | Holds: for the limit on jobs, a job that has ended only makes room |
 
+## The fourth reading
+
+The restore and the steward, against etcd's "API guarantees" and its description of `Txn`. Both wrong rows have a test that failed first.
+
+| Assumption | Source | Finding |
+|---|---|---|
+| A restore's guarded writes took effect | `Txn`: a failed compare is a reply, not an error | **Wrong.** A restore that another had overtaken reported success, and its tokens, which had no guard, came back even if the winner had left them out |
+| The roll's records fit one reply | the client's own 6 MiB | **Wrong.** Unfinished purges are limited only for each collection, and pile up while a node is away. Past that size no purge could start or go on. They are now read in pages, at one revision |
+| Records that are written in order are created in order | `Txn`: one revision for all its writes | Not within a restore's batch. Holds where it matters: each resumed purge has a transaction to itself, and snapshots are ordered by epoch and then by time |
+| A batch puts no key twice | `Txn` | Holds: a kept job's keys all have its ID |
+| A backup holds no revision of the old catalog that the new one compares | every record, read | Holds: the head's and the purges' are reset, and a hold's is capped by its new record's |
+| A replay of history has every delete | etcd issue 18089: one at the compacted revision may be dropped | Not always. The mirror checks its count, and reads the table again |
+
 ## Seen, and not fixed
 
 All by reading.
 
 - A job's or a delete's JSON body, up to 256 MiB, is decoded on the event loop.
 - A job's record holds its filter, up to 64 KiB, and no team has a quota in etcd. A week of such jobs would pass the 8 GiB.
-- A restore writes one record for each transaction: 336,000 in a row for a week's snapshots.
 - Admission counts a job as at most 2,000 calls, though one on 10,000 partitions can open 10,000. Frames share one team's
   part of the budget, so two on such collections hold up the others.

@@ -61,6 +61,32 @@ catalog was clean, and searches each backup that began before that, whenever its
 
 A segment does not say whose it is, and two collections may well share IDs. So for the holds of 0.1.0 the purge waits for an admin. What happens after a restore is in [reading-purges.md](reading-purges.md).
 
+## Nodes that a restore does not hear
+
+A new catalog knew only the nodes that had joined it. So a purge said `done` while an absent node held the rows. And a restore followed the latest roll that it could find:
+with one node away during a purge and the other two away, empty or damaged at the restore, the rows came back without a word. Both have one cause: nothing said whose answers were missing.
+
+| To know the nodes | |
+|---|---|
+| The backup names them | It lacks those that joined later. Kept only for a restore that finds no roll. For a backup by 0.2.0, its files' holders stand in |
+| Refuse a restore until every node is back | One dead machine is the usual case, and would teach operators to pass `--skip-lost` |
+| Write the roll before a join commits | A cluster with two dead machines could not take the new ones that it needs to write anything |
+| **The roll names them, and a new node gets only the roll until it is named** | Chosen. Each coordinator looks twice a second |
+
+The restore enters the absent ones as members that are down, so the purge needed no change. They get no address, since it may be another node's by now.
+
+| To know that the roll is the last | |
+|---|---|
+| Write it to every node | A node that was away still has an old one, and it may be all that is left |
+| Count the nodes that answer | A replaced machine answers under its old name, with an empty disk |
+| **Each disk has an ID, and the restore refuses if those of two machines are missing** | Chosen. A roll is on two machines before it counts, so with one missing a later one would have been seen |
+
+The ID also tells a disk that is back under another name, which was the objection to restoring the members. A roll or a mend with only damaged copies is refused in the same way;
+it used to vanish from the second attempt, once its nodes had noticed. The price: a catalog that was lost along with two machines' node disks now needs `--skip-lost`.
+
+The argument has two gaps, neither tested. A disk that was put back to an older copy keeps its ID. And a roll that first names new nodes goes to them if fewer than three other machines
+take it, so then its two copies may include only one that the earlier roll knows.
+
 ## Knowing that it is done
 
 Garbage collection already deletes unlisted files, also on a node that comes back. The purge only watches: once the floor has passed the last rewrite, it notes

@@ -112,8 +112,8 @@ A third reading, by a model that had written none of the roll, took each file th
 - **Anything, if the catalog is lost before the first roll.** To 0.2.0 a hold and a list are blobs like any result. The list does not name its collection, or say whether the purge was
   accepted. The hold does not name its backup, or say whether it was released. Holds could be found by reading every blob, and their mends named by their content: a second scheme, for
   one upgrade. Without it a purge must ruin the other backups or wait for them, and it waits.
-- **A roll of which every copy is out of reach,** while an earlier one, no older than the backup, is within reach. That takes more lost machines than any file survives.
-- **A node that has not joined the new catalog.** Restoring the list of members would leave dead ones in every cluster that was restored under other names.
+
+Two more were on this list: a node that has not joined, and a last roll that is out of reach. [purge.md](purge.md#nodes-that-a-restore-does-not-hear) closed them.
 
 ## The tests that had been changed
 

@@ -7,11 +7,12 @@ from unittest.mock import patch
 import pytest
 
 from medoid.api.operations import RestoreOptions
+from medoid.catalog import backups, etcd
 from medoid.catalog.data import BLOBS
-from medoid.catalog.purges import mark_of
+from medoid.catalog.purges import ERASED_BY, mark_of
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
-from medoid.errors import Conflict, NotFound
+from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import holders
 from tests.data.test_purge_orders import NODES, Crowd
@@ -356,3 +357,48 @@ def test_a_purge_that_goes_on_marks_the_backups_of_every_history(cluster, stewar
     steward.until("waiting")
     with pytest.raises(Conflict, match="was released"):
         restoring(cluster, again)
+
+
+def test_the_roll_names_more_purges_than_one_reply_of_etcd_holds(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    for name in crowd.names[:30]:
+        crowd.purge([name])
+
+    async def publish():
+        async with coordinator(cluster) as data:
+            await data.context.etcd.txn((), [ERASED_BY.put("new", 0)])
+            await data.publish_roll()
+
+    before = file_under(cluster, "roll/")
+    with patch.object(etcd, "_MAX_REPLY", 6000):
+        asyncio.run(publish())
+    assert file_under(cluster, "roll/") != before
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[30:])
+
+
+def test_a_restore_that_another_has_overtaken_is_refused(cluster, tmp_path):
+    """Its writes fail their compares, which etcd does not count as an error."""
+    file, begin = tmp_path / "backup.json", backups.begin_restore
+    Crowd(cluster)
+    token = cluster.run("token", "create", "--team", "a", "--role", "read").stdout.strip()
+    back_up(cluster, file)
+    lose_catalog(cluster)
+
+    async def begin_and_be_overtaken(*arguments):
+        progress = await begin(*arguments)
+        await asyncio.to_thread(cluster.run, "catalog", "restore", file)
+        return progress
+
+    async def with_tokens():
+        async with coordinator(cluster) as data:
+            await restore(data, file.read_bytes(), RestoreOptions(with_tokens=True))
+
+    with (
+        patch.object(backups, "begin_restore", begin_and_be_overtaken),
+        pytest.raises(Conflict, match="used"),
+    ):
+        asyncio.run(with_tokens())
+    with pytest.raises(Unauthorized):
+        cluster.client(token).collections()

@@ -153,3 +153,5 @@ class Restored(msgspec.Struct, kw_only=True):
     lost: list[str]
     purge_again: list[str] = []
     """Any purge of these collections that was unfinished has ended, and may have left rows."""
+    absent_nodes: list[str] = []
+    """They have not joined. Purges wait for them until they do, or are removed."""

@@ -1,7 +1,7 @@
 """A backup of the catalog: the records that say which files make up each collection, snapshot and kept job.
 
 It holds records and not etcd's own snapshot, so it does not depend on etcd's version, and it leaves out what
-would be wrong later: leases, other jobs, nodes, and writes that are not sealed.
+would be wrong later: leases, other jobs, and writes that are not sealed.
 """
 
 import asyncio
@@ -37,6 +37,7 @@ from medoid.catalog.mends import Mend
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error
+from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
 
@@ -75,6 +76,8 @@ class Backup(msgspec.Struct, kw_only=True):
     tokens: dict[str, TokenInfo]
     keep: int = DEFAULT_KEEP
     """The most later backups that this one, or any before it, was to outlast."""
+    nodes: list[NodeInfo] = []
+    """For a restore that finds no roll."""
 
     @property
     def label(self) -> Label:
@@ -140,7 +143,7 @@ async def read_collections(store: Etcd) -> list[Saved]:
     for job in await read_kept(store, revision):  # its pin keeps its collection
         owner = saved[job.collection_uid]
         owner.jobs.append(job)
-        files = map(BLOBS.decode, await store.scan(BLOBS.prefix + job_blob(job.info, ""), revision))
+        files = await BLOBS.scan(store, job_blob(job.info, ""), revision)
         owner.blobs |= {file.key: file.record for file in files}
     return list(saved.values())
 

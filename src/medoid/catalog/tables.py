@@ -38,8 +38,9 @@ class Table(Generic[T]):
     async def get_many(self, store: Etcd, keys: Sequence[str], revision: int = 0) -> list[Stored[T]]:
         return list(map(self.decode, await store.get_many([self.prefix + key for key in keys], revision)))
 
-    async def scan(self, store: Etcd, under: str = "") -> list[Stored[T]]:
-        return [self.decode(entry) async for entry in breathing(await store.scan(self.prefix + under))]
+    async def scan(self, store: Etcd, under: str = "", revision: int = 0) -> list[Stored[T]]:
+        entries = await store.scan(self.prefix + under, revision)
+        return [self.decode(entry) async for entry in breathing(entries)]
 
     def decode(self, entry: Entry) -> Stored[T]:
         record = records.decode(entry.value, self._kind)

@@ -42,10 +42,10 @@ class Tokens:
                     for entry in entries
                 }
 
-    async def add(self, hashed: str, info: TokenInfo) -> None:
+    async def add(self, hashed: str, info: TokenInfo, *when: etcd.Compare) -> None:
         """Store a token's digest unless it is there. A revoked one stays, or a retry could revive it."""
         key = _TOKENS + hashed
-        await self._etcd.txn([etcd.at_revision(key, 0)], self._write(key, info))
+        await self._etcd.txn([etcd.at_revision(key, 0), *when], self._write(key, info))
 
     async def revoke(self, token_id: str) -> TokenInfo:
         await self.refresh()

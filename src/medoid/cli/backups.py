@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from medoid.api.operations import DEFAULT_KEEP, MOST_BACKUPS, HeldBackups, Restored
+from medoid.api.operations import DEFAULT_KEEP, MOST_BACKUPS, HeldBackups, Restored, some_of
 from medoid.catalog.backups import Backup, decode
 from medoid.cli import options
 from medoid.cli.display import clock, print_json, print_table
@@ -87,6 +87,11 @@ def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     if done.purge_again:
         click.echo(
             f"Purges that were unfinished do not go on. Ask again for any of: {', '.join(done.purge_again)}"
+        )
+    if done.absent_nodes:
+        click.echo(
+            f"Not back yet: {some_of(done.absent_nodes)}. Purges wait until they are, or until "
+            "`medoid nodes remove NAME`"
         )
     if not with_tokens:
         click.echo("Teams need new tokens: medoid token create")

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
-from medoid.catalog.data import BATCHES, COLLECTIONS
+from medoid.catalog.data import BATCHES, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
 from medoid.catalog.purges import UNHELD
@@ -28,11 +28,11 @@ _HOLD_WITHIN = 2 / 3  # of the grace
 _ATTEMPTS = 3
 
 
-async def names_of(data: Data, saved: Saved) -> set[str]:
-    """Of the files that a backup needs for one collection."""
+async def files_of(data: Data, saved: Saved) -> dict[str, File]:
+    """Those that a backup needs for one collection, by name."""
     layout = await data.layouts.load(saved.collection.uid, saved.head, saved.collection.partitions)
     segments = [segment.file for segment, _ in layout.stored()]
-    return {file.name for file in (saved.head.layout, *saved.blobs.values(), *segments) if file}
+    return {file.name: file for file in (saved.head.layout, *saved.blobs.values(), *segments) if file}
 
 
 class Backups:
@@ -64,9 +64,10 @@ class Backups:
                 collections=await backups.read_collections(self._etcd),
                 tokens=tokens.by_digest,
                 keep=keep,
+                nodes=list(self._data.context.members.nodes.values()),
             )
-            names = await asyncio.gather(*(names_of(self._data, saved) for saved in backup.collections))
-            files = dict(zip(backup.label.epochs, names, strict=True))
+            needed = await asyncio.gather(*(files_of(self._data, saved) for saved in backup.collections))
+            files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
             await self._hold(backup, asked.keep, files)
             if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
                 if (await whereabouts(self._data.context)).keys() >= set().union(*files.values()):

@@ -4,6 +4,7 @@ A restore has no records of them. It finds the roll and the mends by the kinds o
 """
 
 import contextlib
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -16,9 +17,12 @@ from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
 from medoid.catalog.purges import RECORD_KEY, Purge, ids_name, mark_of
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.roll import ROLL_KIND, Roll
+from medoid.coordinator.data.replicas import ROLL_KIND
+from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts, identify
 from medoid.errors import Unavailable
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import decode_table
 
 
@@ -42,14 +46,16 @@ class Leftovers:
         self._data = data
         self._places = places
         self._by_kind: dict[str, list[str]] = {}
-        for name in sorted(places):
+        for name in sorted(places.damaged.union(places)):
             self._by_kind.setdefault(name.partition("-")[2].partition("-")[0], []).append(name)
         self.holds: dict[str, FoundHold] = {}
         """By backup."""
         self.purges: dict[str, FoundPurge] = {}
         """The unfinished ones, by key."""
         self.erased_by: dict[str, int] = {}
-        self._missed_roll = False
+        self._nodes: list[NodeInfo] = []
+        self.unread: set[str] = set()
+        """Rolls and mends of which the nodes have only damaged copies."""
         self.has_roll = False
         """One that is no older than the backup. Without it, nothing is known of other backups or purges."""
         self.lost_holds: list[str] = []
@@ -57,24 +63,16 @@ class Leftovers:
         self.lost_purges: list[str] = []
         """The collections, by uid, of the unfinished purges that cannot be carried on."""
 
-    @property
-    def has_all_holds(self) -> bool:
-        return self.has_roll and not (self._missed_roll or self.lost_holds)
-
     async def find(self, backup: Backup) -> None:
         """What is on the catalog's latest roll."""
-        rolls = []
-        for name in self._by_kind.get(ROLL_KIND, []):
-            try:
-                rolls.append(records.decode((await self._read(name))[1], Roll))
-            except Unavailable:  # no repair has looked after an old one
-                self._missed_roll = True
+        rolls = [records.decode(content, Roll) for _, content in await self._read_all(ROLL_KIND)]
+        self._nodes = backup.nodes
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
         least = backup.time.now, begun_at(backup.id)
         if not (own := [each for each in rolls if each.catalog == backup.time.catalog and each.at >= least]):
             return
         roll = max(own, key=lambda each: each.at)
-        self.has_roll, self.erased_by = True, roll.erased_by
+        self.has_roll, self.erased_by, self._nodes = True, roll.erased_by, roll.nodes
 
         def under(prefix: str) -> list[tuple[str, File]]:
             keys = (key for key in roll.blobs if key.startswith(prefix))
@@ -97,6 +95,20 @@ class Leftovers:
         if key not in self.purges:
             self.lost_purges.append(key.partition("/")[0])
 
+    def missing(self, holders: Iterable[str]) -> list[NodeInfo]:
+        """The lost catalog's nodes whose disks are out of reach. Release 0.2.0 named only files' holders."""
+        known = {node.name: node for node in self._nodes} or {
+            name: NodeInfo(name=name, machine=name, box=name, cores=1, url="", algorithm=ALGORITHM_VERSION)
+            for name in sorted(holders)
+        }
+        disks = {node.name: node.disk for node in self._places.answered}
+        renamed = {disk for name, disk in disks.items() if disk and name not in known}
+        return [
+            node
+            for name, node in known.items()
+            if not (node.disk in renamed or (name in disks and node.disk in ("", disks[name])))
+        ]
+
     def is_unmended(self, backup: Backup, uid: str) -> bool:
         """Whether a purge may have passed it over, since it had been released."""
         is_held = backup.id in self.holds or backup.id in self.lost_holds
@@ -107,7 +119,7 @@ class Leftovers:
 
         The one before the latest has rows that were purged, so it will do only for a purge that goes on.
         """
-        read = [await self._read(name) for name in self._by_kind.get(mend_kind(backup, uid), ())]
+        read = await self._read_all(mend_kind(backup, uid))
         found = [(records.decode(content, Mend), file) for file, content in read]
         mends = [*sorted(found, key=lambda each: -each[0].number), (Mend(backup=backup, uid=uid), None)]
         goes_on = any(each.record.uid == uid for each in self.purges.values())
@@ -125,6 +137,15 @@ class Leftovers:
                     layout = records.decode((await self._read(name))[1], Layout)
                     found.epochs[uid] = max(each.changed for each in layout.partitions)
         return found
+
+    async def _read_all(self, kind: str) -> list[tuple[File, bytes]]:
+        read = []
+        for name in self._by_kind.get(kind, ()):
+            try:
+                read.append(await self._read(name))
+            except Unavailable:
+                self.unread.add(name)
+        return read
 
     async def _read(self, name: str) -> tuple[File, bytes]:
         file = await identify(self._data.context, name, self._places.get(name, ()))

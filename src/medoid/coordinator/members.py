@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 
-from medoid.catalog import etcd, records
+from medoid.catalog import etcd
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict, NotFound
 from medoid.net.peers import Peers
 from medoid.net.server import PING
@@ -17,11 +18,12 @@ from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import Join, NodeInfo
 
 KEEP_CONNECTIONS = 600.0
-_NODES = "nodes/"
-_CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
+NODES = Table("nodes/", NodeInfo)
+CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
 _REMOVED = "nodes-removed"  # written with every removal, which leaves no other trace
 RECORDS = "nodes"
 """How all three kinds of key start."""
+ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at this revision
 
 
 class Members:
@@ -30,21 +32,29 @@ class Members:
         self._peers = peers
         self._revision = 0
         self._warmed: dict[str, float] = {}
+        self._enrolled = 0
+        self._stored: list[Stored[NodeInfo]] = []
         self.nodes: dict[str, NodeInfo] = {}
+        self.newcomers: dict[str, NodeInfo] = {}
+        """Those that the roll has yet to name. They get no rows, since a restore would not know of them."""
 
     def is_up(self, name: str) -> bool:
         return name in self.nodes and self._peers.is_up(self.nodes[name].url)
 
     async def refresh(self) -> None:
-        changed = await self._etcd.get(_CHANGED)
-        if changed and changed.revision > self._revision:
-            nodes = [records.decode(entry.value, NodeInfo) for entry in await self._etcd.scan(_NODES)]
-            if changed.revision > self._revision:
-                self.nodes, self._revision = {node.name: node for node in nodes}, changed.revision
+        changed, enrolled = (await self._etcd.txn((), [etcd.read(CHANGED), ENROLLED.read("")])).reads
+        if changed and changed[0].revision > self._revision:
+            stored = await NODES.scan(self._etcd)
+            if changed[0].revision > self._revision:
+                self._stored, self._revision = stored, changed[0].revision
+                self.nodes = {each.key: each.record for each in stored}
                 machines = defaultdict[str, list[str]](list)
-                for node in nodes:
+                for node in self.nodes.values():
                     machines[node.machine].append(node.url)
-                self._peers.kin = {node.url: machines[node.machine] for node in nodes}
+                self._peers.kin = {node.url: machines[node.machine] for node in self.nodes.values()}
+        if through := ENROLLED.one(enrolled):
+            self._enrolled = max(self._enrolled, through.record)
+            self.newcomers = {each.key: each.record for each in self._stored if each.created > self._enrolled}
 
     async def keep_warm(self) -> None:
         """Hold two connections to each node, for a call and its ping: a thousand handshakes take seconds."""
@@ -60,17 +70,19 @@ class Members:
         A join that is older than the node's record, or than a removal, may be from a process that is gone.
         """
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
-        known, revision = await self._read(node.name)
-        if known and known.machine != node.machine:
+        stored = await NODES.get(self._etcd, node.name)
+        known = stored.record if stored else None
+        if known and known.url and known.machine != node.machine:
             raise Conflict(
                 f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
             )
-        if revision > join.as_of:
+        if stored and stored.revision > join.as_of:
             return self._etcd.revision
-        node, key = msgspec.structs.replace(node, draining=bool(known and known.draining)), _NODES + node.name
+        node = msgspec.structs.replace(node, draining=bool(known and known.draining))
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
-        writes = [etcd.put(key, records.encode(node)), *[etcd.put(_CHANGED, b"")] * (node != known)]
-        when = [etcd.at_revision(key, revision), etcd.none_written_after(_REMOVED, join.as_of)]
+        writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
+        same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
+        when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
     async def set_draining(self, names: Collection[str], draining: bool) -> None:
@@ -90,20 +102,21 @@ class Members:
             some = [
                 msgspec.structs.replace(self.nodes[name], draining=draining) for name in left[: etcd.MAX_OPS]
             ]
-            writes = [etcd.put(_NODES + node.name, records.encode(node)) for node in some]
-            as_read = etcd.at_revision(_CHANGED, self._revision)
-            if (await self._etcd.txn([as_read], [*writes, etcd.put(_CHANGED, b"")])).succeeded:
+            writes = [NODES.put(node.name, node) for node in some]
+            as_read = etcd.at_revision(CHANGED, self._revision)
+            if (await self._etcd.txn([as_read], [*writes, etcd.put(CHANGED, b"")])).succeeded:
                 del left[: len(some)]
         await self.refresh()
 
     async def remove(self, name: str, as_of: int) -> bool:
         """False if it has started again, or been drained or undrained, since that revision."""
-        key = _NODES + name
-        writes = [etcd.delete(key), etcd.put(_REMOVED, b""), etcd.put(_CHANGED, b"")]
-        outcome = await self._etcd.txn([etcd.none_written_after(key, as_of, prefix=False)], writes)
+        writes = [NODES.delete(name), etcd.put(_REMOVED, b""), etcd.put(CHANGED, b"")]
+        outcome = await self._etcd.txn([NODES.not_written_after(name, as_of)], writes)
         await self.refresh()
         return outcome.succeeded
 
-    async def _read(self, name: str) -> tuple[NodeInfo | None, int]:
-        entry = await self._etcd.get(_NODES + name)
-        return (records.decode(entry.value, NodeInfo), entry.revision) if entry else (None, 0)
+    async def expect(self, nodes: Iterable[NodeInfo], guard: etcd.Compare) -> None:
+        """Enter a lost catalog's nodes as members that are down. Their addresses may be others' by now."""
+        for node in nodes:
+            writes = [NODES.put(node.name, msgspec.structs.replace(node, url="")), etcd.put(CHANGED, b"")]
+            await self._etcd.txn([guard, NODES.absent(node.name)], writes)

@@ -22,11 +22,13 @@ from medoid.catalog.layout import Manifest, manifest_name
 from medoid.catalog.mends import Mend, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tokens import Tokens
-from medoid.coordinator.backups import names_of
+from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
 from medoid.coordinator.leftovers import Leftovers
 from medoid.errors import Conflict
+from medoid.protocol.copies import QUORUM
+from medoid.protocol.nodes import NodeInfo
 from medoid.rows.schema import ID
 
 
@@ -57,6 +59,8 @@ class _Restore:
         self._left = Leftovers(data, places)
         self._writers = {backup.time.catalog}
         """The catalogs that wrote the files which it takes over."""
+        self._holders: set[str] = set()
+        """The nodes on which the backup expects its files."""
 
     async def run(self, options: RestoreOptions) -> Restored:
         backup, clock = self._backup, self._data.clock
@@ -64,22 +68,26 @@ class _Restore:
         found = {saved.collection.name: await self._locate(saved) for saved in backup.collections}
         whole, lost = list(filter(None, found.values())), [name for name in found if not found[name]]
         again = [each.saved.collection.name for each in whole if each.mend.uid in self._left.lost_purges]
-        if not options.skip_lost and (causes := "; ".join(self._obstacles(lost, again))):
+        missing = self._left.missing(self._holders)
+        doubt = self._doubt(missing)
+        is_sure = self._left.has_roll and not doubt
+        if not options.skip_lost and (causes := "; ".join([*doubt, *self._obstacles(lost, again)])):
             raise Conflict(causes)
         request = options.request_id or secrets.token_hex(8)
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
         if progress.record.finished_by is None:
             guard = RESTORE.unchanged(progress)
+            await self._data.context.members.expect(missing, guard)
             # An earlier restore may have put the clock further than this backup knows.
             now = max(int(backup.time.now), self._places.latest_stamp) + LEAP
             for each in whole:
                 await self._write(each.saved, guard, now - int(backup.time.now))
-            await self._hold(whole, guard)
+            await self._hold(whole, guard, is_sure and not self._left.lost_holds)
             await self._resume_purges(whole, guard, now)
             await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
-                await Tokens(self._etcd).add(hashed, info)
+                await Tokens(self._etcd).add(hashed, info, guard)
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
             # Seals begin before it, in this restore as in earlier ones, and name their files after the empty
             # catalog. Those files stay while they are listed, and the floor keeps more from being listed.
@@ -90,13 +98,32 @@ class _Restore:
                 RESTORE.put("", Progress(backup.id, request)),
             ]
             await self._etcd.txn([guard], finish)
-        elif progress.record.finished_by != request:
+        last = await RESTORE.get(self._etcd, "")  # another request may have got there first
+        if not last or last.record.finished_by != request:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
         await self._data.publish_roll()
         restored = [name for name in found if found[name]]
-        again = again if self._left.has_roll else restored
-        return Restored(created=backup.created, collections=restored, lost=lost, purge_again=again)
+        return Restored(
+            created=backup.created,
+            collections=restored,
+            lost=lost,
+            purge_again=again if is_sure else restored,
+            absent_nodes=[node.name for node in self._data.context.members.nodes.values() if not node.url],
+        )
+
+    def _doubt(self, missing: list[NodeInfo]) -> list[str]:
+        """Why the roll and the mends that were found may not be the last, if that is so."""
+        if len({node.machine for node in missing}) >= QUORUM:
+            cause = f"the disks of {some_of([node.name for node in missing])} are out of reach, and"
+        elif self._left.unread:
+            cause = f"the files {some_of(sorted(self._left.unread))} are damaged, and"
+        else:
+            return []
+        return [
+            f"{cause} may have the only word of later purges and backups: start every node and try again, "
+            "or restore with --skip-lost and then ask again for every purge that was unfinished"
+        ]
 
     def _obstacles(self, lost: list[str], purged: list[str]) -> Iterator[str]:
         """What the user must agree to lose."""
@@ -133,8 +160,9 @@ class _Restore:
             now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))
             now.blobs = {key: places.moved(file) for key, file in now.blobs.items()}
             if now.head.layout is None or now.head.layout.name in places:
-                names = await names_of(self._data, now)
-                if names <= places.keys():
+                files = await files_of(self._data, now)
+                self._holders.update(name for file in files.values() for name in file.holders)
+                if (names := set(files)) <= places.keys():
                     self._writers.update(map(foreign.writer, names))
                     return _Whole(now, names, mend, source)
         return None
@@ -150,14 +178,14 @@ class _Restore:
             manifest = Manifest.of(await self._data.layouts.load(uid, head, saved.collection.partitions))
             await self._data.blobs.put(manifest_name(uid, epoch), records.encode(manifest), "manifest")
 
-    async def _hold(self, whole: list[_Whole], guard: Compare) -> None:
+    async def _hold(self, whole: list[_Whole], guard: Compare, has_all_holds: bool) -> None:
         """This may be the wrong backup, so all of them stay usable for a while."""
         backup, places, ledger, holds = self._backup, self._places, Holds(self._etcd), dict(self._left.holds)
         held = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
         blobs = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
-        if not (self._left.has_all_holds and backup.id in holds):
+        if not (has_all_holds and backup.id in holds):
             files = {each.mend.uid: each.names - each.mend.held(frozenset()) for each in whole}
-            if not self._left.has_all_holds:  # so any file may be another backup's
+            if not has_all_holds:  # so any file may be another backup's
                 rest = {name for name in places if foreign.writer(name) in self._writers}
                 lists = {each.file.name for each in self._left.purges.values()}
                 files[UNKNOWN] = rest.difference(lists, *files.values())

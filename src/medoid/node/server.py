@@ -1,12 +1,15 @@
 """The node process: its parts, wired together."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import random
+import secrets
 import socket
 import sys
 import time
+from pathlib import Path
 
 import msgspec
 
@@ -23,6 +26,7 @@ from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import JOIN, Join
 from medoid.protocol.tasks import LINE
+from medoid.storage.private import write_private
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +50,14 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
             await run_until_signalled(app, listener)
 
 
+def _disk_id(file: Path) -> str:
+    with contextlib.suppress(OSError):  # a node with a full disk still serves its files
+        if not file.exists():
+            write_private(file, secrets.token_hex(8).encode())
+        return file.read_text(errors="replace")
+    return ""
+
+
 async def _join(config: NodeConfig, peers: Peers) -> None:
     """Tell any one coordinator that this node is here."""
     join = Join(
@@ -56,6 +68,7 @@ async def _join(config: NodeConfig, peers: Peers) -> None:
         memory=config.memory,
         url=config.url,
         algorithm=ALGORITHM_VERSION,
+        disk=_disk_id(config.data_dir / "disk-id"),
         as_of=0,
     )
     shuffled = random.sample(config.coordinators, len(config.coordinators))

@@ -23,7 +23,10 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     memory: int = 0
     """The box's `--memory`; 0 in a record from release 0.1."""
     url: str
+    """Empty if a restore has entered the node, and it has not joined since."""
     algorithm: int
+    disk: str = ""
+    """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
     draining: bool = False
     """Set by an operator: the node gets no new files, and its copies move away."""
 

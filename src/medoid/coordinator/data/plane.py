@@ -44,6 +44,10 @@ class Data:
         """In a task of its own, since it is no write of a request that may be fenced."""
         await asyncio.create_task(publish_roll(self.context, self.clock, self.blobs))
 
+    async def _enrol(self) -> None:
+        if self.context.members.newcomers:
+            await self.publish_roll()
+
     async def health(self) -> Health:
         return Health(notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
 
@@ -51,5 +55,6 @@ class Data:
         await asyncio.gather(
             every(1, self.clock.refresh),
             every(1, self.quota.refresh),
+            every(0.5, self._enrol),
             every(0.5, self.sealer.seal_what_is_due),
         )

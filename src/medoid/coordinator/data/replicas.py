@@ -24,6 +24,7 @@ from medoid.storage.preparing import ArrowRows, Shape
 
 T = TypeVar("T")
 
+ROLL_KIND = "roll"
 _GROWTH = 2  # of a batch over its request. One that unfolds further must first pass its quota
 _INTAKE_NODES = 33
 _BULK_INTAKE_NODES = 120  # but only one on each box: past a few dozen, more nodes help only with more links
@@ -39,6 +40,7 @@ class Replicas:
         self._peers = context.peers
         self._clock = clock
         self._known: dict[str, NodeInfo] | None = None
+        self._newcomers: dict[str, NodeInfo] = {}
         self._machines: list[list[Target]] = []
         self._version = 0
         self._relays = Hedges(4)
@@ -73,7 +75,7 @@ class Replicas:
         The others are the same for the same `key`, as far as they work.
         """
         nodes = self._members.nodes
-        named = [_target(nodes[name]) for name in first if name in nodes and not nodes[name].draining]
+        named = [_target(nodes[name]) for name in first if name in nodes and self._is_open(nodes[name])]
         working = [target for target in named if self._works(target)]
         failing = [target for target in named if target not in working]
         others: list[Target] = []
@@ -112,9 +114,11 @@ class Replicas:
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""
         file = pack([data]) if len(data) <= _PACKED_INLINE else await asyncio.to_thread(pack, [data])
-        return await self._write(
-            Put(self._clock.new_name(kind), file.digest, stamp), file.data, self.targets()
-        )
+        targets = self.targets()
+        if kind == ROLL_KIND:  # or new nodes could never relieve a cluster that has lost too many
+            targets += map(_target, self._members.newcomers.values())
+            targets.sort(key=lambda target: not self._works(target))
+        return await self._write(Put(self._clock.new_name(kind), file.digest, stamp), file.data, targets)
 
     async def read(self, file: File) -> memoryview:
         await self.know([file])
@@ -172,6 +176,9 @@ class Replicas:
     def _works(self, target: Target) -> bool:
         return self._peers.is_up(target.url) and self._shunned.get(target.name, 0) < time.monotonic()
 
+    def _is_open(self, node: NodeInfo) -> bool:
+        return not (node.draining or node.name in self._members.newcomers)
+
     def _walk(self, start: int) -> Iterator[Target]:
         machines = self._by_machine()
         for lap in range(max(map(len, machines), default=0)):
@@ -181,10 +188,11 @@ class Replicas:
                     yield machine[((start >> 32) + lap) % len(machine)]
 
     def _by_machine(self) -> list[list[Target]]:
-        if self._known is not self._members.nodes:
+        if self._known is not self._members.nodes or self._newcomers != self._members.newcomers:
+            self._newcomers = self._members.newcomers
             machines = defaultdict(list)
             for node in self._members.nodes.values():
-                if not node.draining:
+                if self._is_open(node):
                     machines[node.machine].append(_target(node))
             self._known, self._machines = self._members.nodes, list(machines.values())
             self._version += 1

@@ -1,4 +1,4 @@
-"""The roll: a file on the nodes that names the holds and the purges' lists, for a restore.
+"""The roll: a file on the nodes that names them, the holds and the purges' lists, for a restore.
 
 That the nodes have such a file proves nothing. It may be of a request that was refused, or have stayed on a
 node that was away.
@@ -9,7 +9,7 @@ from typing import ClassVar
 import msgspec
 from msgspec.structs import replace
 
-from medoid.catalog import records
+from medoid.catalog import etcd, records
 from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.holds import HOLDS
@@ -17,9 +17,11 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import ERASED_BY, ids_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.replicas import ROLL_KIND
+from medoid.coordinator.members import CHANGED, ENROLLED, NODES
 from medoid.coordinator.upgrade import not_upgraded
+from medoid.protocol.nodes import NodeInfo
 
-ROLL_KIND = "roll"
 _ROLL = "roll/"  # one blob, followed by the digest of what it names
 
 
@@ -34,25 +36,29 @@ class Roll(msgspec.Struct, frozen=True):
     blobs: dict[str, File]
     erased_by: dict[str, int] = {}
     """A released backup from before its collection's mark has not been mended."""
+    nodes: list[NodeInfo] = []
 
 
 async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
     """Afterwards the nodes have a roll that is no older than this call."""
+    store = context.etcd
     while True:
-        reads = [TIME.read(""), *map(BLOBS.read_under, (_ROLL, HOLDS, ids_name("")))]
-        found = await context.etcd.txn((), [*reads, ERASED_BY.read_under("")])
-        marks = {each.key: each.record for each in map(ERASED_BY.decode, found.reads[4])}
-        time, old = TIME.one(found.reads[0]), BLOBS.one(found.reads[1])
-        entries = map(BLOBS.decode, found.reads[2] + found.reads[3])
+        found = await store.txn((), [TIME.read(""), BLOBS.read_under(_ROLL), etcd.read(CHANGED)])
+        time, old, revision = TIME.one(found.reads[0]), BLOBS.one(found.reads[1]), found.revision
+        changed = max((entry.revision for entry in found.reads[2]), default=0)
+        marks = {each.key: each.record for each in await ERASED_BY.scan(store, revision=revision)}
+        entries = await BLOBS.scan(store, HOLDS, revision) + await BLOBS.scan(store, ids_name(""), revision)
         named = {each.key: replace(each.record, holders=()) for each in entries}
         # An earlier release would make backups that are not on the roll, and a restore would not spare them.
         if time is None or (old is None and (not named or await not_upgraded(context))):
             return
-        key = _ROLL + digest_of(time.record.catalog, named, marks)
+        key = _ROLL + digest_of(time.record.catalog, named, marks, changed)
         if old and old.key == key:
             return
-        roll = Roll(time.record.catalog, (time.record.now, found.revision), named, marks)
+        nodes = [stored.record for stored in await NODES.scan(store, revision=revision)]
+        roll = Roll(time.record.catalog, (time.record.now, revision), named, marks, nodes)
         await clock.refresh()
         async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
+            ops.append(ENROLLED.put("", changed))
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ROLL)
-            await context.etcd.txn([same, *in_time], [*ops, BLOBS.delete(old.key)] if old else ops)
+            await store.txn([same, *in_time], [*ops, BLOBS.delete(old.key)] if old else ops)

@@ -12,12 +12,16 @@ from medoid.catalog.layout import Layout
 from medoid.coordinator.context import Context
 from medoid.errors import Error, Unavailable
 from medoid.protocol.files import IDENTIFY, INVENTORY
+from medoid.protocol.nodes import NodeInfo
 
 
 class Whereabouts(dict[str, tuple[str, ...]]):
     """For each file's name, the nodes that have just shown it."""
 
-    latest_stamp = 0
+    def __init__(self) -> None:
+        self.latest_stamp = 0
+        self.answered: list[NodeInfo] = []
+        self.damaged: set[str] = set()
 
     def moved(self, file: File) -> File:
         return replace(file, holders=self.get(file.name, file.holders))
@@ -33,15 +37,17 @@ class Whereabouts(dict[str, tuple[str, ...]]):
 async def whereabouts(context: Context) -> Whereabouts:
     places = Whereabouts()
 
-    async def ask(node: str, url: str) -> None:
+    async def ask(node: NodeInfo) -> None:
         with contextlib.suppress(Error):
-            inventory = await context.peers.call(url, INVENTORY, "")
+            inventory = await context.peers.call(node.url, INVENTORY, "")
+            places.answered.append(node)
+            places.damaged.update(inventory.damaged)
             places.latest_stamp = max(places.latest_stamp, inventory.latest_stamp)
             for name in inventory.added:
-                places[name] = (*places.get(name, ()), node)
+                places[name] = (*places.get(name, ()), node.name)
 
     await context.members.refresh()
-    await asyncio.gather(*(ask(node.name, node.url) for node in context.members.nodes.values()))
+    await asyncio.gather(*map(ask, context.members.nodes.values()))
     return places
 
 
