@@ -363,6 +363,17 @@ And then by another reader:
 | A released backup restored with purged rows, from a node that was away | Nothing outlasted the purge's list | A leak that was documented instead of avoided | The test of a returning node restored the kept backup |
 | A copy, a link or joined shards doubled a folder's rows | Copies were known only by equal names | A list of names in place of a rule | The tests' copies had their original's name |
 
+And what the manual had only described:
+
+| Fault | Cause | Kind | Why the tests missed it |
+|---|---|---|---|
+| After a restore, a purge said `done` while an absent node held the rows | The new catalog knew only the nodes that had joined it | silence taken for absence | every test restored with all nodes up: the helper that loses the catalog starts them |
+| A restore followed an earlier roll, and purged rows came back | Nothing said whose disks were missing, and a damaged roll was passed over | the same | they hid every roll, or left one from before the backup |
+| A restore that another had overtaken reported success, and revived tokens | Its compares failed unseen, and the tokens had none | a result that nobody read | no test ran two at once |
+| With very many unfinished purges, none could go on | The roll read them in one reply | a table with no limit | they had a few |
+| `a_old.parquet` beside `a.parquet` was read as more points | Versions were known only by a list of words | a list in place of a rule | their names came from that list |
+| IDs in an array's first column became a dimension, with a note | CSV had the refusal, and arrays had not | a rule for one format | a test asserted the note |
+
 Requests, upgrades and checks:
 
 | Fault | Cause | Kind | Why the tests missed it |

@@ -117,7 +117,13 @@ The shorter lists, of what one writer leaves, were tried against general rules o
 
 **Copies are known by their rows.** Of about 100 more inputs, five were read twice over without a word: `a (1).parquet`, `a copy.parquet`, a link named `latest` to a file or
 to a folder, and `all.parquet` beside its shards. A list of such names would never end, and equal bytes miss the last. So files without IDs that begin with the same eight distinct vectors
-are refused, in every format. With IDs a copy only replaces its rows. Sixteen values of each are compared: 1,000 `.npy` files of 768 dimensions then open in a median of 1.3 s, against 0.7 s without the check and 5.2 s with whole vectors (three runs each, busy cores). Other vectors for the same points under a name that no list has, such as `a_old.parquet`, are still read as more points, with at most a note.
+are refused, in every format. With IDs a copy only replaces its rows. Sixteen values of each are compared: 1,000 `.npy` files of 768 dimensions then open in a median of 1.3 s, against 0.7 s without the check and 5.2 s with whole vectors (three runs each, busy cores).
+
+**Versions are known by their names and their points together.** `a_old.parquet` beside `a.parquet` was read as more points, and with IDs the old vectors won. The name alone would refuse `hot_dog` beside
+`dog`, and equal IDs alone would refuse an update in the next shard. So a name with more words is refused unless IDs or texts show other points, and other names only if the length and the first
+points are the same. Tables of equal length with unrelated names and nothing but vectors still get only a note: nothing tells `minilm` and `mpnet` from `books` and `web`.
+
+`readers/` has 2,722 lines with this, against 2,576 at 8bbf326. Another search for twins found none, and the lists above have no general rule yet.
 
 **Length ranks columns.** Lists of floats always beat text, so a pair of coordinates beat a printed embedding. Up to four numbers now lose to any
 longer vector. A wrong guess: counting every longer column as a rival refused a vector beside word counts or one-hot labels, so counts have no length.
@@ -195,12 +201,12 @@ shard went unreported, and 15 were refused needlessly or without their cause. Th
 vectors, a file for each point. Still refused: structured arrays, GloVe's text, archives, and JSON objects from IDs to objects.
 
 A second batch of 43 aimed at silent faults, and 18 got through with at most a note. Eleven are refused now: layers or epochs taken as shards, a file beside
-its compressed copy, shards as `.txt`, boxes or token IDs under another name, a mask given as a list of IDs. Four get a note: rows or IDs in a hidden folder,
-bfloat16 saved as uint16, and an ID column inside an `.npy` array. Three showed only in the line that says what was read, which nobody checks:
+its compressed copy, shards as `.txt`, boxes or token IDs under another name, a mask given as a list of IDs. So are an ID column inside an `.npy` array, as in CSV, and bfloat16 saved as uint16.
+Two get a note: rows or IDs in a hidden folder. Three showed only in the line that says what was read, which nobody checks:
 
 - Logits. A model's output often has them beside a vector for each token, and they were taken. They must now be named.
 - A transposed array. Past 4,096 points, or beside any IDs or metadata, it was always refused. Columns of length 1 give away most of the rest, and a shape such
-  as 768 by 2,003 gets a note. Refusing by shape alone would refuse 64 vectors of 300.
+  as 768 by 2,003 is refused if its rows' means vary ten times as much as its columns', and else gets a note. Refusing by shape alone would refuse 64 vectors of 300.
 - A last dimension under another name is an attribute, as its header says. Nothing tells it from a score.
 
 The readers grew from 1,660 lines to 2,700, more than was hoped. Arrow's formats and Hive's columns took under 100 of those. Most went to the shapes of JSON,

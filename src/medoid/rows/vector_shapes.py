@@ -29,16 +29,26 @@ def odd_end(matrix: np.ndarray) -> str | None:
     )
 
 
-def doubts(first: np.ndarray, bare_rows: int | None) -> Iterator[str]:
-    """About an input's first vectors. `bare_rows` counts them all, unless a column vouches for its rows."""
+def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool) -> Iterator[str]:
+    """About an input's first vectors. `bare_rows` counts them all, unless a column vouches for its rows.
+
+    Unless a name says that these are the vectors, values that speak for another reading are refused.
+    """
+    way_out = "take the rows as they are with --vector-column '*'"
     if end := odd_end(first[:256]):
-        yield f"the {end} value of each vector is an integer, as an ID or a label would be"
+        doubt = f"the {end} value of each vector is an integer, as an ID or a label would be"
+        if not is_named and len(np.unique(first[:256, -(end == "last")])) > 2:  # two may be a flag
+            raise BadRequest(f"{doubt}; leave it out, or {way_out}")
+        yield doubt
     dim, advice = first.shape[1], "each row must be one vector"
     if bare_rows is None or not 1 < bare_rows < dim:
         return
     if len(first) == bare_rows and _are_unit(first.T) and not _are_unit(first):
         raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {advice}")
     if bare_rows % 64 == 0 and dim % 16:  # as widths nearly always are, and counts seldom
+        # Each dimension of real embeddings has a mean of its own, and each point has about the same.
+        if not is_named and first.mean(1, np.float64).var() > 10 * first.mean(0, np.float64).var():
+            raise BadRequest(f"its shape and its means say that it is transposed; {advice}, or {way_out}")
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
 
 

@@ -406,12 +406,12 @@ def test_named_files_of_a_table_with_a_log_are_read_with_a_warning(caplog):
     assert "Delta" in caplog.text
 
 
-def test_ids_among_an_arrays_values_are_pointed_out(caplog):
-    npy("d/a.npy", np.c_[IDS, X])
-    read()
-    assert "the first value of each vector is an integer" in caplog.text
-    table("a.csv", np.c_[IDS, X])
-    assert read("a.csv", vector_column="*")[VECTOR] == np.c_[IDS, X].tolist()
+@pytest.mark.parametrize(("file", "save"), [("a.npy", npy), ("a.csv", table)])
+def test_ids_among_an_arrays_values_are_refused(file, save):
+    save(file, np.c_[IDS, X])
+    with pytest.raises(BadRequest, match=r"first.*integer.*--vector-column '\*'"):
+        read(file)
+    assert read(file, vector_column="*")[VECTOR] == np.c_[IDS, X].tolist()
 
 
 def test_lists_that_would_let_ids_through(caplog):
@@ -447,6 +447,14 @@ def test_points_that_mark_thousands_are_not_decimal_points():
 def test_excels_line_that_names_the_delimiter():
     text("a.csv", ["sep=,", "id,gain", "7,1.5"])
     assert read_ids("a.csv", "int64").to_pylist() == [7]
+
+
+def test_uint16_is_taken_as_numbers_only_when_asked():
+    bits = X.astype("f4").view("u2")[:, 1::2]
+    npy("d/a.npy", bits)
+    with pytest.raises(BadRequest, match="bits of bfloat16"):
+        read()
+    assert read(vector_column="*")[VECTOR] == bits.tolist()
 
 
 def test_a_shape_that_may_be_transposed_is_pointed_out(caplog):

@@ -171,8 +171,22 @@ def test_an_index_that_is_only_in_the_metadata_is_pointed_out(caplog):
 def test_an_array_in_python_is_doubted_as_one_in_a_file_is(caplog):
     with pytest.raises(BadRequest, match="is transposed"):
         medoid.select(X.T / np.linalg.norm(X, axis=1), 1)
-    medoid.select(np.c_[IDS, X], 1)
-    assert "the first value of each vector is an integer" in caplog.text
+    with pytest.raises(BadRequest, match="the first value of each vector is an integer"):
+        medoid.select(np.c_[IDS, X], 1)
+    assert medoid.select(np.c_[IDS, X], 1, vector_column="*").points == 12
+    medoid.select(np.c_[X, np.arange(12) % 2], 1)
+    assert "the last value of each vector is an integer" in caplog.text
+
+
+def test_an_array_whose_rows_differ_as_dimensions_do_is_transposed():
+    random = np.random.default_rng(0)
+    vectors = random.normal(size=(101, 64)) + 0.5 * random.normal(size=64)
+    npy("d/a.npy", vectors.T)
+    with pytest.raises(BadRequest, match=r"is transposed.*--vector-column '\*'"):
+        read()
+    assert len(read(vector_column="*")[ID]) == 64
+    npy("d/a.npy", random.normal(size=(64, 101)) + 0.5 * random.normal(size=101))
+    assert len(read()[ID]) == 64
 
 
 def test_a_row_of_totals_is_no_point():
@@ -254,6 +268,59 @@ def test_tables_with_other_names_are_one_set(ending, stems, caplog):
         save(f"d/{stem}.{ending}", emb=rows)
     assert read()[VECTOR] == ROWS
     assert ("equally many rows" in caplog.text) == ("web" in stems)
+
+
+VERSIONS = [
+    ("a", "a_old"),
+    ("a_new", "a_old"),
+    ("a", "a_before_the_fix"),
+    ("a", "fixed_a"),
+    ("a", "a_fp16"),
+    ("a", "a.recomputed"),
+    ("a", "earlier/a"),
+    ("part-0", "part-0-normalized"),
+]
+
+
+@pytest.mark.parametrize("ending", FORMATS)
+@pytest.mark.parametrize("stems", VERSIONS)
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_a_file_with_more_words_in_its_name_may_be_another_version(ending, stems, has_ids):
+    for stem, part, sign in zip(stems, (slice(12), slice(3, 10)), (1, -1), strict=True):
+        save(f"d/{stem}.{ending}", emb=(sign * X[part]).tolist(), **{"id": IDS[part]} if has_ids else {})
+    with pytest.raises(BadRequest, match="more than one set") as refused:
+        read()
+    assert stems[1].partition("/")[0].rstrip("16") in str(refused.value)
+    assert len(read([f"d/{stem}.{ending}" for stem in stems])[VECTOR]) == 19
+
+
+@pytest.mark.parametrize("ending", TABLES)
+@pytest.mark.parametrize("columns", [{"id": IDS}, {"text": NAMES, "lang": ["en"] * 12}])
+def test_ids_or_texts_tell_whether_tables_hold_the_same_points(ending, columns):
+    for stem, part in ("dog", slice(6)), ("hot_dog", slice(6, 12)):
+        save(f"d/{stem}.{ending}", emb=ROWS[part], **{name: each[part] for name, each in columns.items()})
+    assert read()[VECTOR] == ROWS
+    for stem, sign in ("minilm", 1), ("mpnet", -1):
+        save(f"e/{stem}.{ending}", emb=(sign * X).tolist(), **columns)
+    with pytest.raises(BadRequest, match=r"minilm.*mpnet.*more than one set"):
+        read("e")
+
+
+def test_metadata_tells_whether_arrays_hold_the_same_points():
+    for stem, part in ("a", slice(6)), ("a_more", slice(6, 12)):
+        npy(f"d/{stem}.npy", X[part])
+        parquet(f"d/{stem}.parquet", id=IDS[part])
+    assert read() == {ID: IDS, VECTOR: ROWS}
+    parquet("d/a_more.parquet", id=IDS[:6])
+    with pytest.raises(BadRequest, match="more than one set"):
+        read()
+
+
+@pytest.mark.parametrize("stems", [("a", "a_1"), ("a", "a-part2"), ("l=en/a", "l=en-US/a"), ("a", "2024/a")])
+def test_numbers_and_partitions_make_no_versions(stems):
+    for stem, rows in zip(stems, (ROWS[:7], ROWS[7:]), strict=True):
+        save(f"d/{stem}.parquet", emb=rows)
+    assert sorted(read()[VECTOR]) == sorted(ROWS)
 
 
 def in_python(make):

@@ -37,6 +37,7 @@ SUFFIXES = {".npy", ".npz", ".safetensors", *_VECS, *_BINS}
 _PICKLED = (
     "a pickled object array, which is never loaded, as it can run code; save it with astype(str) or np.stack"
 )
+_UINT16 = "uint16 may be token IDs or the bits of bfloat16; --vector-column '*' takes it as numbers"
 
 
 class _Array(NamedTuple):
@@ -78,6 +79,8 @@ class ArrayReader(Reader):
             self.dim = check_dim(vectors.shape[1] if file.suffix not in _VECS else vectors.dtype[1].shape[0])
         self.vector_type = "float16" if vectors.dtype.char == "e" else "float32"
         if vectors.dtype.kind in "iu" and not vectors.bfloat16:
+            if vectors.dtype.name == "uint16" and not (vector_column or self.vector):
+                raise NoVectors(_UINT16)
             self.note_integers(vectors.dtype.name)
         self._arrays = {VECTOR: vectors}
         for name, array in arrays.items():
@@ -108,7 +111,7 @@ class ArrayReader(Reader):
     def _choose(self, named: str | None) -> str:
         arrays, chosen = self._arrays, next(iter(self._arrays), "")
         if chosen in ("", VECTOR):  # its one array has no name, so a name can only be that of its series
-            if named is not None and named not in "/".join(self.file.place.split("/")[-2:]):
+            if named not in (None, "*") and str(named) not in "/".join(self.file.place.split("/")[-2:]):
                 raise NoVectors(
                     f"it holds one array without a name, so --vector-column {named!r} does not apply"
                 )

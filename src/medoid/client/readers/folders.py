@@ -10,15 +10,19 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
+from functools import cache, partial
+from itertools import product
 
 from medoid.client.readers.files import File, Found, reading
 from medoid.client.readers.formats import FORMATS, format_of
 from medoid.client.readers.reader import Reader, in_batches
+from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.schema import VECTOR
 
 _TELLING = 8  # rows
+_MANY = 1 << 14  # so many rows of two versions overlap, even if ten million were shuffled
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
@@ -27,7 +31,8 @@ _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
     r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_=-]?[0-9]+(?![a-z0-9])"
-    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?(?![a-z]))"
+    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?(?![a-z])"
+    r"|(?:old|bak|backup|orig(?:inal)?)(?=[_-]?[0-9]*[./]))"
 )
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
@@ -94,12 +99,9 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
 def check_shards(readers: Sequence[Reader], pool: Executor) -> Iterator[str]:
     """Refuse shards that were saved twice, and yield any doubts. Some names say how many there should be."""
     copies, counted = defaultdict[object, list[str]](list), defaultdict(list)
-    unnamed = defaultdict[int, dict[str, str]](dict)
     bare = [each for each in readers if each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))]
     for reader, first_rows in zip(bare, pool.map(_first_rows, bare), strict=True):
         copies[first_rows].append(reader.file.name)  # a copy, a link, or the shards joined in one file
-        if len(reader.file.stem) > 1:
-            unnamed[reader.rows][_series(reader.file, codes=True)] = reader.file.name
     for file in (reader.file for reader in readers):
         copies[f"{file.folder}/{file.stem}"].append(file.name)
         if match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+)[^/]*", file.name):
@@ -111,8 +113,50 @@ def check_shards(readers: Sequence[Reader], pool: Executor) -> Iterator[str]:
             yield f"{start}* are only {len(files):,} of the {files[0][0]:,} files that their names count"
     if names := next((names for names in copies.values() if len(names) > 1), None):
         raise BadRequest(f"the same rows were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
-    if names := next(([*each.values()] for each in unnamed.values() if len(each) > 1), None):
-        yield f"{listed(names, 4)} have equally many rows, and are read as different points, not as versions"
+
+
+def check_versions(shards: Sequence[Shard], pool: Executor) -> Iterator[str]:
+    """Refuse other vectors for the same points, and yield any doubts.
+
+    A name with more words than another's is a version of it, unless their points differ. So is a file of as
+    many rows under any name, if its points are the same.
+    """
+    by_words = {_words(each.vectors.file): each for each in shards}
+    alike, many = defaultdict[int, dict[str, Shard]](dict), cache(partial(_points, rows=_MANY))
+    for words, shard in by_words.items():
+        if shard.rows > 1 and len(shard.vectors.file.stem) > 1:
+            alike[shard.rows].setdefault(_series(shard.vectors.file, codes=True), shard)
+        for at, more in product(range(len(words)), (1, 2, 3)):
+            plain = by_words.get(words[:at] + words[at + more :])
+            is_version = plain and re.fullmatch(r"[^=]*[^\W\d][^=]*", _SHARD_NUMBER.sub("", words[at]))
+            if plain and is_version and not (many(plain) and many(plain).isdisjoint(many(shard))):
+                raise _versions(plain, shard)
+    for group in (list(each.values()) for each in alike.values() if len(each) > 1):
+        first: dict[frozenset[str], Shard] = {}
+        for shard, points in zip(group, pool.map(_points, group), strict=True):
+            if first.setdefault(points, shard) is not shard and len(points) == _TELLING:
+                raise _versions(first[points], shard)
+        if len(first) < len(group):
+            names = listed([each.name for each in group], 4)
+            yield f"{names} have equally many rows, and are read as different points, not as versions"
+
+
+def _words(file: File) -> tuple[str, ...]:
+    return tuple(re.findall(r"[^/]*=[^/]*|[^\W_]+", f"{file.folder}/{file.stem}"))
+
+
+def _points(shard: Shard, rows: int = _TELLING) -> frozenset[str]:
+    """What tells its first points apart: their IDs, or else their most varied text."""
+    kinds = {name: reader.kinds[name] for name, reader in shard.columns.items() if name in reader.kinds}
+    telling = {name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES}
+    telling = telling or {name: kind for name, kind in kinds.items() if kind == "string"}
+    columns = next(shard.tables(telling, rows, None)).select(list(telling)).columns if telling else []
+    return max((frozenset(map(str, each.drop_null())) for each in columns), key=len, default=frozenset())
+
+
+def _versions(one: Shard, other: Shard) -> BadRequest:
+    names = listed([one.name, other.name])
+    return BadRequest(f"{names} may be more than one set of vectors for the same points; {_NAME_THEM}")
 
 
 def refuse_logged_table(name: str, files: Iterable[File]) -> None:

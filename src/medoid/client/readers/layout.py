@@ -52,6 +52,9 @@ class Layout:
         paired = _pair(taken, tables, spare_allowed) if tables else []
         partners = pool.map(self._as_metadata, paired) if paired else [None] * len(readers)
         self.shards = list(map(Shard, readers, partners))
+        for inside in (set(folder.files) for folder in self._folders):
+            own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
+            self.notes += folders.check_versions(own, pool)
         self._leave_out(_without(files, taken + paired), readers)
 
     def _find(self, paths: Paths) -> list[Found]:

@@ -191,7 +191,8 @@ class Source:
         if not (file_index or start):
             with reading(name):
                 bare_rows = self.expected_rows if self.id_column is None and not columns else None
-                for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows):
+                is_named = self.options.vector_column or self.files[0].vectors.vector
+                for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows, bool(is_named)):
                     _log.warning(f"{name}: {doubt}")
         return Batch(with_attributes(rows, self.schema), skipped)
 
