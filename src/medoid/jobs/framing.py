@@ -1,49 +1,57 @@
-"""The "frame" job: "draw" reads the rows with the lowest hashes, and "frame" fits the cells to them."""
+"""The "frame" job: "frame" fits the cells to the rows with the lowest hashes.
+
+It runs where the first partition is, which has most or all of them. "draw" reads the others.
+"""
+
+import itertools
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_128_digest
 
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.rows.ipc import encode_table
-from medoid.rows.schema import VECTOR, from_matrix, to_matrix
+from medoid.rows.schema import VECTOR, to_matrix
 from medoid.tree.frame import cell_count, fit_frame, sample_size
 
 KINDS = ("frame", "frame-input")
 _SEARCH_BYTES = 600  # for each sampled row
+_PIECES = 4  # of what is drawn from a partition, so that it can travel over several connections
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     if ("frame" if job.kind == "frame" else "draw") in reports:
         return None
-    cells = cell_count(sum(job.rows), job.schema.dim)
-    wanted = sample_size(sum(job.rows), job.schema.dim)
-    if "draw" in reports:
-        memory = wanted * (12 * job.schema.dim + _SEARCH_BYTES) + (128 << 20)
-        pull = Pull("draw", (0, len(reports["draw"])))
-        task = Task(index=0, pulls=(pull,), memory=memory, seconds=cells / 2000)
-        return Stage(name="frame", round=0, tasks=(task,))
-    tasks: list[Task] = []
-    for partition, rows in enumerate(job.rows):
-        params = msgspec.msgpack.encode(wanted)
-        memory = share_bytes(job, rows + 2 * min(rows, wanted)) + (16 << 20)
-        tasks.append(Task(index=partition, partition=partition, params=params, memory=memory, seconds=0.01))
-        if (wanted := wanted - rows) <= 0:
-            break
-    return Stage(name="draw", round=0, tasks=tuple(tasks))
+    wanted, draws = sample_size(sum(job.rows), job.schema.dim), list[Task]()
+    lacking = (wanted - before for before in itertools.accumulate(job.rows, initial=0))
+    for partition, (rows, count) in enumerate(zip(job.rows, lacking, strict=False)):
+        if count > 0 and (partition or job.kind != "frame"):
+            memory = share_bytes(job, rows + min(rows, count)) + (16 << 20)
+            params = msgspec.msgpack.encode(count)
+            draws.append(
+                Task(index=len(draws), partition=partition, params=params, memory=memory, seconds=0.01)
+            )
+    if draws and "draw" not in reports:
+        return Stage(name="draw", round=0, tasks=tuple(draws))
+    task = Task(
+        index=0,
+        partition=0,
+        pulls=tuple(Pull("draw", (0, len(draws)), (piece, piece + 1)) for piece in range(_PIECES) if draws),
+        memory=share_bytes(job, job.rows[0]) + wanted * (12 * job.schema.dim + _SEARCH_BYTES) + (128 << 20),
+        seconds=cell_count(sum(job.rows), job.schema.dim) / 2000,
+    )
+    return Stage(name="frame", round=0, tasks=(task,))
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    if stage_name == "draw":
-        assert inputs.share is not None
-        first = to_matrix(inputs.share[VECTOR][: msgspec.msgpack.decode(task.params)])
-        drawn = pa.table({VECTOR: from_matrix(first.copy())})
-        return (
-            Output(drawn)
-            if job.kind == "frame"
-            else Output(pa.table({}), xxh3_128_digest(encode_table(drawn)))
-        )
-    sample = to_matrix(pa.concat_tables(inputs.pulled[0])[VECTOR])
-    frame = fit_frame(sample, cell_count(sum(job.rows), job.schema.dim), inputs.threads)
-    return Output(frame)
+    assert inputs.share is not None
+    rows, dim, vectors = sum(job.rows), job.schema.dim, inputs.share.select([VECTOR])
+    if stage_name == "frame":
+        drawn = itertools.chain.from_iterable(zip(*inputs.pulled, strict=True))
+        sample = pa.concat_tables([vectors.slice(0, sample_size(rows, dim)), *drawn])
+        return Output(fit_frame(to_matrix(sample[VECTOR]), cell_count(rows, dim), inputs.threads))
+    first = vectors[: msgspec.msgpack.decode(task.params)]
+    if job.kind == "frame":
+        return Output(first, offsets=np.arange(_PIECES + 1) * len(first) // _PIECES)
+    return Output(pa.table({}), xxh3_128_digest(to_matrix(first[VECTOR]).ravel().view(np.uint8).data))
