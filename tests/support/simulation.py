@@ -158,8 +158,10 @@ class Simulation:
                 inputs.append(output)
         if not lost:
             self.outputs[name][key] = compute(attempt.stage, attempt.task, inputs)
-        done = key in self.outputs[name]
-        self._end(attempt, Done(report=str(self.outputs[name][key]).encode()) if done else Lost(lost))
+        if key not in self.outputs[name]:
+            return self._end(attempt, Lost(lost))
+        cpu_seconds = attempt.task.seconds * (1 + 3 * (name in self.slow))
+        self._end(attempt, Done(report=str(self.outputs[name][key]).encode(), cpu_seconds=cpu_seconds))
 
     def _end(self, attempt, outcome):
         if attempt.stage in [stage.name for stage in self.driver.trace]:

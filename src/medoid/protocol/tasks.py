@@ -102,6 +102,7 @@ class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True,
     encoded: Bytes | None = None
     cached: bool = False
     cpu_seconds: float = 0.0
+    """Also if it is cached: a driver that adopts the job must come to the same paces."""
     peak_memory: int = 0
     bytes_moved: int = 0
     pull: float = 0.0

@@ -48,6 +48,7 @@ class Driver:
         self._wanted = Wanted()
         self._queues = Queues()
         self._locations = Locations(world)
+        self._paces: dict[str, float] = {}
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
         self._next_review = self._last_success = 0.0
@@ -169,17 +170,21 @@ class Driver:
         for name, done in self._stages.items():
             if name not in self._reports:
                 self._reports[name] = done.close(now)
+                self._paces = done.paces() or self._paces
         planned = self._plan(self._reports)
         if planned is None:
             self._plan_ended = True
             return
         fleet = self._world.fleet().with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
-        seed = planned.name if is_adding_up(planned) else self._seed
+        seed, paces = (planned.name, {}) if is_adding_up(planned) else (self._seed, self._paces)
+        placement = Placement(fleet, self._world.is_up, seed, len(planned.tasks), paces)
+        if paces and planned.tasks[0].partition is not None:
+            placement.relieve_slow_boxes(planned.tasks, self._world.holders)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             trace=StageTrace.of(planned),
-            placement=Placement(fleet, self._world.is_up, seed, len(planned.tasks)),
+            placement=placement,
             started=now,
             shared={
                 pull

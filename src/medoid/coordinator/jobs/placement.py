@@ -11,6 +11,7 @@ from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
 _MANY_BOXES = 16  # from this many on, a stage can spare a few
+_LEAST_GAIN = 0.02  # seconds, for which a task leaves the node that has just read its partition
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 
 
@@ -39,10 +40,15 @@ class Fleet:
 
 
 class Placement:
-    """Spreads one stage's tasks over the boxes. The same seed makes the same choices, so that a coordinator
-    that adopts a job asks the nodes that already hold its outputs."""
+    """Spreads one stage's tasks over the boxes. The same seed and paces make the same choices, so that a
+    coordinator that adopts a job asks the nodes that already hold its outputs."""
 
-    def __init__(self, fleet: Fleet, is_up: Callable[[str], bool], seed: str, tasks: int) -> None:
+    def __init__(
+        self, fleet: Fleet, is_up: Callable[[str], bool], seed: str, tasks: int, paces: Mapping[str, float]
+    ) -> None:
+        """`paces` says how many times slower than usual some boxes have been in this job."""
+        self._paces = defaultdict(lambda: 1.0, paces)
+        self._moved: dict[int, NodeInfo] = {}
         self._nodes = fleet.nodes
         self._is_up = is_up
         self._crews = defaultdict[str, list[list[NodeInfo]]](list)
@@ -50,8 +56,9 @@ class Placement:
             self._crews[crew[0].box].append(crew)
         self._turns: dict[str, deque[NodeInfo]] = {}
         self._loads = dict.fromkeys(self._crews, 0.0)
+        self._usual_cores = fleet.cores / max(len(self._crews), 1)
         self.is_wide = len(self._crews) >= _MANY_BOXES
-        self._preferred = list(self._crews)
+        self._preferred = sorted(self._crews, key=self._paces.__getitem__)
         if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]
         self._keepers: dict[str, NodeInfo] = {}
@@ -68,14 +75,47 @@ class Placement:
             self._loads.setdefault(node.box, 0.0)
             self._turns.pop(node.box, None)
 
+    def relieve_slow_boxes(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
+        """Give tasks of the box that would end last to other holders, for as long as the stage gains."""
+        ends, given = defaultdict[str, float](float), defaultdict[str, list[Task]](list)
+
+        def cost(task: Task, node: NodeInfo) -> float:
+            return _seconds(task) * self._paces[node.box] / node.cores
+
+        def end_with(move: tuple[Task, NodeInfo]) -> float:
+            return ends[move[1].box] + cost(*move)
+
+        def nodes_of(task: Task) -> list[NodeInfo]:
+            return [self._nodes[name] for name in holders(task.partition or 0) if name in self._nodes]
+
+        for task in tasks:
+            for node in nodes_of(task)[:1]:
+                ends[node.box] += cost(task, node)
+                given[node.box].append(task)
+        while last := max(given, key=ends.__getitem__, default=None):
+            moves = ((task, node) for task in given[last] for node in nodes_of(task)[1:])
+            move = min(moves, key=end_with, default=None)
+            if not move or end_with(move) > ends[last] - _LEAST_GAIN:
+                return
+            task, node = move
+            given[last].remove(task)
+            ends[last] -= cost(task, nodes_of(task)[0])
+            ends[node.box] += cost(task, node)
+            self._moved[task.index] = node
+
     def choose(
         self, task: Task, holders: Sequence[str], avoid: Collection[str], full: Collection[str], again: bool
     ) -> NodeInfo | None:
         """A node for the task, if there is one now. `holders` have its partition, first choice first.
         `avoid` names nodes, and `full` boxes."""
-        if holders and not (again or avoid or full) and holders[0] in self._nodes and self._is_up(holders[0]):
-            self.assign(task, first := self._nodes[holders[0]])
+        first = self._moved.get(task.index) or (self._nodes.get(holders[0]) if holders else None)
+        if first and not (again or avoid or full) and self._is_up(first.name):
+            self.assign(task, first)
             return first
+        added = _seconds(task) / self._usual_cores
+
+        def end_with(box: str) -> float:
+            return (self._loads[box] + added) * self._paces[box]
 
         def usable(node: NodeInfo) -> bool:
             return node.name not in avoid and node.box not in full and self._is_up(node.name)
@@ -90,7 +130,7 @@ class Placement:
         if not chosen and (
             not holders or any(name not in self._nodes and self._is_up(name) for name in holders)
         ):
-            by_load = (sorted(each, key=self._loads.__getitem__) for each in (self._preferred, self._loads))
+            by_load = (sorted(each, key=end_with) for each in (self._preferred, self._loads))
             boxes = itertools.chain.from_iterable(by_load)
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
         if chosen:

@@ -1,6 +1,7 @@
 """What a job's driver knows: of the cluster, and of each stage, task and attempt."""
 
 import statistics
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
@@ -10,6 +11,8 @@ from medoid.coordinator.jobs.placement import Fleet, Placement
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Bytes, Done, Source
+
+_TELLING = 0.1  # CPU seconds of a task
 
 
 @dataclass(frozen=True)
@@ -110,7 +113,15 @@ class StageRun:
     slots: list[Slot] = field(default_factory=list)
     durations: list[float] = field(default_factory=list)
     times: list[tuple[float, ...]] = field(default_factory=list)
+    cpu_seconds: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    """Of the tasks that read a partition, by box."""
     wanted: int = 0
+
+    def paces(self) -> dict[str, float]:
+        """How many times slower than the usual box each slow one was. CPU time leaves out other jobs."""
+        means = {box: statistics.fmean(each) for box, each in self.cpu_seconds.items()}
+        usual = statistics.median(means.values() or [0])
+        return {box: mean / usual for box, mean in means.items() if mean > usual >= _TELLING}
 
     def usual_duration(self) -> float | None:
         """How long its tasks take, once half of them have shown it."""
@@ -123,9 +134,11 @@ class StageRun:
         trace = self.trace
         trace.done += slot.report is None
         trace.cached += done.cached
-        trace.cpu_seconds += done.cpu_seconds
+        trace.cpu_seconds += 0 if done.cached else done.cpu_seconds
         trace.bytes_moved += done.bytes_moved
         trace.peak_memory = max(trace.peak_memory, done.peak_memory)
+        if attempt.task.partition is not None and slot.report is None:
+            self.cpu_seconds[attempt.node.box].append(done.cpu_seconds)
         if not done.cached and slot.report is None:
             self.durations.append(now - attempt.started)
             dispatch = max(0, now - self.started - done.pull - done.wait - done.run)

@@ -24,7 +24,7 @@ class Encoded:
 
     def __init__(self, data: pa.Buffer, descriptor: tuple[int, int, str] | None = None) -> None:
         self.data = data
-        self.report = b""
+        self.report, self.cpu_seconds = b"", 0.0
         self._offsets: np.ndarray | None = None
         self._descriptor = descriptor
 

@@ -96,7 +96,7 @@ class Runner:
             return _done(output, cached=True)
         if start.spare and self._board.is_full():
             raise Busy(f"the box of {name} has no core to spare")
-        outcome = await self._flights.run(key, lambda: self._metered(key, order, start, tell))
+        outcome = await self._flights.run(key, lambda: self._with_room(key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
         return outcome
 
@@ -104,22 +104,18 @@ class Runner:
         if not fits(memory, self._config.memory):
             raise never_fits(order.stage, memory, self._config.memory)
 
-    async def _metered(
+    async def _with_room(
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
         with self._meter.account() as account:
             while True:
                 try:
-                    outcome = await self._attempt(key, order, start, tell, account)
-                    break
+                    return await self._attempt(key, order, start, tell, account)
                 except Outgrown as needs:
                     # Waiting for more while holding some could deadlock a box, so the task starts over.
                     self._check_fits(order, needs.memory)
                     task = msgspec.structs.replace(start.task, memory=needs.memory)
                     start = msgspec.structs.replace(start, task=task)
-        if isinstance(outcome, Lost):
-            return outcome
-        return msgspec.structs.replace(outcome, cpu_seconds=account.seconds)
 
     async def _attempt(
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None], account: Account
@@ -177,7 +173,9 @@ class Runner:
             )
             # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
-            work = asyncio.create_task(self._compute(key, order, start, inputs, is_quick, stack.pop_all()))
+            work = asyncio.create_task(
+                self._compute(key, order, start, inputs, is_quick, account, stack.pop_all())
+            )
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
         try:
@@ -240,6 +238,7 @@ class Runner:
         start: Start,
         inputs: Inputs,
         is_quick: Callable[[], bool],
+        account: Account,
         turn: contextlib.AsyncExitStack,
     ) -> int:
         async with turn:
@@ -254,6 +253,7 @@ class Runner:
                     ),
                     is_quick,
                 )
+            output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
         return peak
@@ -273,7 +273,7 @@ def _lost(task: Task, slices: list[list[Slice]], lacking: list[Slice]) -> Lost:
 
 def _done(output: Kept, **figures: float) -> Done:
     encoded = Bytes(len(output.data), output.digest) if isinstance(output, Encoded) else None
-    return Done(report=output.report, encoded=encoded, **figures)  # type: ignore[arg-type]
+    return Done(report=output.report, encoded=encoded, cpu_seconds=output.cpu_seconds, **figures)  # type: ignore[arg-type]
 
 
 async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:

@@ -1,0 +1,58 @@
+"""A box that was slow in one stage of a job gets less of the next."""
+
+from collections import Counter
+
+import pytest
+
+from medoid.jobs.tasks import Pull, Stage, Task
+from medoid.protocol.tasks import Done
+from tests.coordinator.test_extra_attempts import Job
+from tests.support.simulation import make_nodes
+
+BOXES, CORES = 20, 8
+
+
+def stage(name, count, reads=False):
+    pulls = () if reads else (Pull("leaf", (0, 1)),)
+    tasks = (Task(index=i, partition=i if reads else None, pulls=pulls, seconds=1) for i in range(count))
+    return Stage(name=name, round=1, tasks=tuple(tasks))
+
+
+def run(cpu_seconds, cached=False):
+    """Each stage's attempts, and the trace. A partition's second holder is on the next box."""
+    wide = BOXES * CORES
+    stages = stage("leaf", wide, True), stage("merge", 36), stage("root", 1), stage("score", wide, True)
+    job, attempts = Job(*stages, nodes=make_nodes(wide, CORES), second=CORES), {}
+    while started := job.step():
+        attempts[started[0].stage] = started
+        for each in started:
+            job.end([each], Done(report=b"", cpu_seconds=cpu_seconds(each.node.box), cached=cached))
+    return attempts, job.driver.trace
+
+
+def counts(attempts):
+    return Counter(each.node.box for each in attempts)
+
+
+@pytest.mark.parametrize("slow", [f"m{box}" for box in range(BOXES)])
+def test_a_slow_box_gets_fewer_tasks_and_never_the_root(slow):
+    attempts, _ = run(lambda box: 2 if box == slow else 1)
+    assert counts(attempts["score"])[slow] == 5 and max(counts(attempts["score"]).values()) == 10
+    assert counts(attempts["merge"])[slow] <= 1
+    assert slow not in counts(attempts["root"])
+    assert not counts(attempts["root"]).keys() & counts(attempts["merge"])
+
+
+@pytest.mark.parametrize("cpu_seconds", [lambda box: 1, lambda box: 0.09 if box == "m3" else 0.01])
+def test_boxes_that_are_alike_and_tasks_too_short_to_tell_move_nothing(cpu_seconds):
+    attempts, _ = run(cpu_seconds)
+    assert all(each.node.name == f"n{each.task.partition}" for each in attempts["score"])
+
+
+def test_a_driver_that_adopts_a_job_asks_the_same_nodes_and_counts_no_time_twice():
+    def places(attempts):
+        return {(each.stage, each.task.index, each.node.name) for of in attempts.values() for each in of}
+
+    (first, _), (second, trace) = (run(lambda box: 1 + int(box[1:]) / 10, cached) for cached in (False, True))
+    assert places(first) == places(second)
+    assert not any(stage.cpu_seconds for stage in trace)
