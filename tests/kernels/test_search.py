@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.errors import BadRequest
-from medoid.kernels import search
+from medoid.kernels import coarse, search
 from medoid.kernels._native import KERNELS, kernel
 from medoid.kernels.codes import Codes, Space, embed, group_sums
 
@@ -24,18 +24,20 @@ def probes_for(rng, points, sites):
     return search.Probes(11, rng.integers(12, size=sites), visited, visitor)
 
 
+def runs(rng, sites, most):
+    return np.unique(np.sort(rng.integers(most, size=sites)), return_inverse=True)[1]
+
+
 def visits_by_cell(points, sites, group, slack, threads):
     if not len(sites):
         return ()
-    home, visited, visitor = search.near_groups(points, sites, group, 0.7, slack, threads)
-    order = np.argsort(visited, kind="stable")
-    return home, visited[order], visitor[order]
+    return search.near_groups(points, sites, group, 0.7, slack, threads)
 
 
-def triples(begin, end, point, distance):
-    """Site, point and distance, in an order that does not depend on the threads."""
+def triples(begin, end, point, distance, own):
+    """Site, point and distance, and the points of own pairs, in an order that threads do not change."""
     places = search.places_of_runs(begin, end)
-    return np.repeat(np.arange(len(begin)), end - begin), point[places], distance[places]
+    return np.repeat(np.arange(len(begin)), end - begin), point[places], distance[places], np.sort(point[own])
 
 
 def everything(points, sites, unit, quantised, seed, threads):
@@ -48,15 +50,18 @@ def everything(points, sites, unit, quantised, seed, threads):
     return [
         *a.arrays,
         matrix,
-        search.group_distances(a, b, rng.integers(5, size=len(b)), threads),
-        *visits_by_cell(a, b, rng.integers(5, size=len(b)), limit.astype(np.float32) / 2, threads),
+        search.group_distances(a, b, runs(rng, len(b), 5), threads),
+        *visits_by_cell(
+            a, b, runs(rng, len(b), rng.choice([5, 500, 10**6])), limit.astype(np.float32) / 2, threads
+        ),
         search.row_distances(a, a[::-1]),
         *search.nearest(a, b, threads),
         *search.top(a, b, 7, threads),
         *search.top(a, b, 1, threads, probes),
         *search.top(a, b, 7, threads, probes),
         *triples(*search.pairs(a, b, limit, 10**6, threads=threads)),
-        *triples(*search.pairs(a, b, limit, 10**6, probes, threads)),
+        *triples(*search.pairs(a, b, limit, 10**6, probes, threads, rng.integers(-1, len(a), len(b)))),
+        *(each for bits in (2, 4) * quantised for each in coarse.rounded(a, bits).arrays),
         *group_sums(points, unit, rng.integers(-1, 4, len(a)), 4, rng.random(len(a)), threads),
         *group_sums(a.values, False, rng.integers(-1, 4, len(a)), 4, None, threads),
     ]
@@ -155,7 +160,10 @@ def test_a_point_meets_the_sites_of_its_cells_and_no_others(name):
     matrix = np.where(visits[:, probes.cell], search.distances(points, sites), np.inf)
     with with_kernel(name):
         index, distance = search.top(points, sites, 5, 3, probes)
-        site, point, found = triples(*search.pairs(points, sites, limit, 10**6, probes, 3))
+        site, point, found, own = triples(
+            *search.pairs(points, sites, limit, 10**6, probes, 3, np.arange(400) - 1)
+        )
+    assert own.tolist() == point[point == site - 1].tolist() and len(own) > 10
     assert (distance == np.sort(matrix)[:, :5]).all()
     assert (index == np.where(distance < np.inf, matrix.argsort()[:, :5], -1)).all()
     assert (
@@ -182,13 +190,24 @@ def test_the_native_loops_refuse_a_probe_of_no_cell_or_point_or_out_of_order(nam
 def test_a_point_visits_its_nearest_group_and_those_within_its_reach(name, slack):
     rng = np.random.default_rng(0)
     points, sites = (Space(False, None).encode(rng.standard_normal((size, 9))) for size in (700, 400))
-    group, slack = np.arange(400) % 50, np.float32(slack * rng.random(700))
+    group, slack = np.arange(400) // 8, np.float32(slack * rng.random(700))
     matrix = search.group_distances(points, sites, group)
     with with_kernel(name):
         home, *visits = visits_by_cell(points, sites, group, slack, 3)
     least = matrix.min(axis=0)
     assert (home == matrix.argmin(axis=0)).all()
     assert np.array_equal(visits, np.nonzero((matrix == least) | (matrix < least * np.float32(0.7) + slack)))
+
+
+@pytest.mark.parametrize("name", KERNELS[:-1])
+@pytest.mark.parametrize("group", [[1, 1, 2], [0, 2, 2], [0, 1, 0], [-1, 0, 1], [0, 1]])
+def test_the_native_loops_refuse_groups_that_are_no_runs(name, group):
+    codes = Space(False, None).encode(np.eye(3))
+    with with_kernel(name):
+        with pytest.raises(ValueError, match="group"):
+            search.group_distances(codes, codes, np.array(group))
+        with pytest.raises(ValueError, match="group"):
+            search.near_groups(codes, codes, np.array(group), 1.0, np.ones(3, np.float32))
 
 
 def test_an_unknown_kernel_is_named():

@@ -57,17 +57,15 @@ class Graph:
             max(each.error(objective.reach) for each in (codes, demand.codes)) if is_sharp else 0
         )
         limit = np.where(limit > 0, limit + error, 0) if is_sharp else limit
-        if (
-            pairs := search.pairs(demand.codes, codes, limit, room, near.probes(codes), near.threads)
-        ) is None:
+        own_row, owned = np.full(len(candidates), -1, np.int32), np.flatnonzero(demand.own >= 0)
+        own_row[demand.own[owned]] = owned
+        probes, threads = near.probes(codes), near.threads
+        if (pairs := search.pairs(demand.codes, codes, limit, room, probes, threads, own_row[sites])) is None:
             return None
-        graph, has_own = Graph(*pairs), demand.own.max(initial=-1) >= 0
-        if has_own or is_sharp:
+        graph, own_edges = Graph(*pairs[:4]), pairs[4]
+        if is_sharp:
             order = np.argsort(graph.begin, kind="stable").astype(np.int32)
             site = order.repeat((graph.end - graph.begin)[order])
-            own_row = np.full(len(candidates) + 1, -1, np.int32)
-            own_row[demand.own] = np.arange(len(demand))
-            own_row = own_row[sites]
 
         def finish(start: int) -> None:
             part = slice(start, start + _CHUNK)
@@ -79,17 +77,14 @@ class Graph:
                         demand.codes.exact(row[some]), codes.exact(site[part][some])
                     )
             loss = objective.loss(distance)
-            if demand.floor is not None:
-                loss = np.maximum(loss, demand.floor[row])
-            if has_own:
-                # In a sample a row stands for many, but its own candidate gains only from the one.
-                own = row[is_own := row == own_row.take(site[part])]
-                loss[is_own] += np.maximum(demand.loss[own] - loss[is_own], 0) * (
-                    1 - demand.own_weight[own] / demand.weight[own]
-                )
-            distance[:] = loss
+            distance[:] = loss if demand.floor is None else np.maximum(loss, demand.floor.take(row))
 
-        map_in_threads(finish, range(0, len(graph.row), _CHUNK), near.threads)
+        map_in_threads(finish, range(0, len(graph.row), _CHUNK), threads)
+        # In a sample a row stands for many, but its own candidate gains only from the one.
+        own = graph.row[own_edges]
+        graph.loss[own_edges] += np.maximum(demand.loss[own] - graph.loss[own_edges], 0) * (
+            1 - demand.own_weight[own] / demand.weight[own]
+        )
         return graph
 
     def only(self, candidates: np.ndarray) -> "Graph":

@@ -81,6 +81,22 @@ def encode(
     norm[:] = square * (scale * scale)
 
 
+def pack(
+    values: ndarray, scale: ndarray, bits: int, step: float, packed: ndarray, new_scale: ndarray, threads: int
+) -> None:
+    values, width, half, in_byte = values.astype(np.int32), values.shape[1], 1 << (bits - 1), 8 // bits
+    square = (values * values).sum(axis=1)
+    per_step = (65536 / (step * np.sqrt(np.maximum(square, width) / width))).astype(np.int32)
+    level = np.clip(values * per_step[:, None] >> 16, -half, half - 1)
+    new_scale[:] = scale * (square / np.maximum((values * (2 * level + 1)).sum(axis=1), 1))
+    packed[:, : width // in_byte] = sum((level[:, at::in_byte] + half) << bits * at for at in range(in_byte))
+
+
+def unpack(packed: ndarray, bits: int, values: ndarray, threads: int) -> None:
+    digits = packed[:, : values.shape[1] * bits // 8, None] >> np.arange(0, 8, bits) & (1 << bits) - 1
+    values[:] = (2 * digits + 1 - (1 << bits)).reshape(values.shape)
+
+
 def group_sums(
     vectors: ndarray,
     unit: bool,
@@ -183,9 +199,10 @@ def top_in_cells(*arguments: ndarray) -> None:
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(point codes, site codes, cell_start, visited, visitor, limit, begin, end, point, distance, threads)"""
-    *probed, limit, begin, end, point, distance, _ = arguments
-    used = 0
+    """(both codes, cell_start, visited, visitor, limit, own, begin, end, point, distance, threads)"""
+    *probed, limit, own, begin, end, point, distance, _ = arguments
+    used, wanted = 0, own.copy()
+    own[:] = -1
     for sites, visitors, block in _meetings(probed):
         near = block < limit[visitors]
         counts = near.sum(axis=1)
@@ -195,5 +212,7 @@ def pairs(*arguments: ndarray) -> int:
         end[sites] = used + counts.cumsum()
         begin[sites] = end[sites] - counts
         point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
+        site = sites.repeat(counts)
+        own[site[is_own]] = used + np.flatnonzero(is_own := point[found] == wanted[site])
         used = found.stop
     return used

@@ -58,7 +58,10 @@ def distances(rows: Codes, columns: Codes, threads: int = 1) -> np.ndarray:
 
 
 def group_distances(points: Codes, sites: Codes, group: np.ndarray, threads: int = 1) -> np.ndarray:
-    """A row for each group of sites, with each point's squared distance to the nearest of them."""
+    """A row for each group of sites, with each point's squared distance to the nearest of them.
+
+    The sites must be in order of group, and no group empty.
+    """
     matrix = np.empty((group.max(initial=-1) + 1, len(points)), np.float32)
     loops(reference).group_distances(*_arrays(points, sites), group.astype(np.int32), matrix, threads)
     return matrix
@@ -96,11 +99,13 @@ def pairs(
     room: int,
     probes: Probes | None = None,
     threads: int = 1,
+    own: np.ndarray | None = None,
 ) -> tuple[np.ndarray, ...] | None:
     """The pairs whose squared distance is below the point's limit, or None if there are more than `room`.
 
     They come as `begin`, `end`, `point` and `distance`. Site s has the places from begin[s] up to end[s], in
-    order of point. Where each site's run lies depends on the threads.
+    order of point. Where each site's run lies depends on the threads. Last come the places of the pairs
+    in which a site meets its `own` point, if it has one.
     """
     if probes is None:
         everyone = np.arange(len(points), dtype=np.int32)
@@ -110,12 +115,13 @@ def pairs(
     point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
     arrays, limit = _arrays(points, sites[order]), np.ascontiguousarray(limit, np.float32)
     visits = probes.visited, probes.visitor
-    count = loops(reference).pairs(*arrays, start, *visits, limit, *runs, point, distance, threads)
+    own = np.full(len(order), -1) if own is None else own[order].astype(np.int64)
+    count = loops(reference).pairs(*arrays, start, *visits, limit, own, *runs, point, distance, threads)
     if count < 0:
         return None
     begin, end = np.zeros((2, len(sites)), np.int64)
     begin[order], end[order] = runs
-    return begin, end, point[:count], distance[:count]
+    return begin, end, point[:count], distance[:count], own[own >= 0]
 
 
 def places_of_runs(begin: np.ndarray, end: np.ndarray) -> np.ndarray:

@@ -108,7 +108,7 @@ def offers(
         np.maximum(demand.loss[graph.row] - graph.loss, 0)
         * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
     )
-    return Offers(index, facts, graph.end - graph.begin, sample.rows["number"][graph.row], gains)
+    return Offers(index, facts, graph.end - graph.begin, sample.rows["number"].copy().take(graph.row), gains)
 
 
 def _checked(

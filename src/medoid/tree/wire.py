@@ -53,13 +53,16 @@ def unblob(column: pa.ChunkedArray, dtype: np.dtype | str) -> tuple[np.ndarray, 
 class Packer:
     """Packs one task's buckets. The sample's rows are rounded once, however many buckets each goes to."""
 
-    def __init__(self, candidates: Candidates, twins: np.ndarray | None, sample: Sample, bits: int) -> None:
+    def __init__(
+        self, candidates: Candidates, twins: np.ndarray | None, sample: Sample, bits: int, threads: int = 1
+    ) -> None:
         self._candidates, self._twins, self._roles = candidates, twins, sample.rows["role"]
         self._bits = FLOAT_BITS if sample.space.centre is None else bits
         self._unit = float(np.ldexp(1.0, np.frexp(sample.rows["weight"].max(initial=0))[1]))
-        values, scale = coarse.pack(sample.codes, self._bits)
-        self._records = records = np.empty(len(sample), _record_type(values.shape[1]))
-        records["values"], records["scale"], records["norm"] = values, scale, sample.codes.norm
+        size = sample.codes.values.shape[1] * self._bits // 8
+        self._records = records = np.empty(len(sample), _record_type(size))
+        records["scale"] = coarse.pack(sample.codes, self._bits, _bytes(records), threads)
+        records["norm"] = sample.codes.norm
         records["number"] = sample.rows["number"]
         for name in _SHORT:
             records[name] = _shorten(sample.rows[name] / (self._unit if name == "weight" else 1))
@@ -141,6 +144,10 @@ def _record_type(value_bytes: int) -> np.dtype:
     return np.dtype([("values", "u1", (value_bytes,)), *fields])
 
 
+def _bytes(records: np.ndarray) -> np.ndarray:
+    return records.view(np.uint8).reshape(len(records), records.itemsize)
+
+
 def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) -> Sample:
     space = Space(space.unit, None) if bits == FLOAT_BITS else space
     records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
@@ -154,7 +161,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) 
     rows["weight"] = _lengthen(records["weight"]) * unit
     rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
     rows["ceiling"] = _lengthen(records["ceiling"])
-    values = coarse.unpack(records["values"], bits)
+    values = coarse.unpack(_bytes(records), records["values"].shape[1], bits)
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
 
 

@@ -217,7 +217,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     heavy, times = core.opening.urn.draw(drawn, problem.salt(7)) if is_uneven else (_NONE, _NONE)
     finalist = core.finalist if task.partition == 0 else _NONE
 
-    packer, costs = wire.Packer(share, core.twins, core.sample, core.bits), costs_of(job)
+    packer, costs = wire.Packer(share, core.twins, core.sample, core.bits, problem.threads), costs_of(job)
     vectors = len(share) * has_rows + len(finalist) + len(heavy) + len(core.picks) * (1 + has_coreset)
     if by_hash:
         # Another key than the placement's, or a leaf's picks would stay together.
@@ -304,4 +304,9 @@ def _routed(
     visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
     region, row, role = visits or (router.home(codes), slice(None), rows["role"])
     need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
-    return router.home(placed(core.picks)), visits, margin, np.bincount(region, need, regions).astype(float)
+    # Picks that were sampled have been searched for already.
+    home, is_home = np.full(len(share), -1), role != Role.VISITOR
+    home[core.sampled[row][is_home]] = region[is_home]
+    lacking = core.picks[home[core.picks] < 0]
+    home[lacking] = router.home(placed(lacking))
+    return home[core.picks], visits, margin, np.bincount(region, need, regions).astype(float)

@@ -1,108 +1,126 @@
 // For each point: its nearest site, its few nearest sites, or its distance to every site.
+#include <numeric>
+
 #include "scan.h"
 
 MEDOID_BEGIN
 
-// Writes a matrix with a row for each group of sites: the distance to its nearest member.
+// Writes a matrix with a row for each group of sites: the distance to its nearest member. Groups are runs.
 struct Least {
   const int64_t sites, groups, points;
   const int32_t* group;
   float* matrix;
-  Aligned<float> best;  // [group][lane]
+  Aligned<float> best;  // [block][group][lane]
 
   Least(int64_t sites, int64_t groups, int64_t points, const int32_t* group, float* matrix)
       : sites(sites), groups(groups), points(points), group(group), matrix(matrix) {}
-  void start(int64_t, int) { best.assign(groups * kPanel, kInfinity); }
+  void start(int64_t, int) { best.resize(groups * kPanel + kStrip * kBlock); }
   MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
-    MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-      float* to = best.data() + group[std::min<int64_t>(site + i, sites - 1)] * kPanel + first;
+    const int32_t before = site ? group[site - 1] : -1, last = std::min<int64_t>(kStrip, sites - site) - 1;
+    float* to = best.data() + first * groups + (before + 1) * kBlock;
+    if (group[site + last] == before + kStrip) {
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) store(to + i * kBlock, distance[i][0]), store(to + i * kBlock + kLanes, distance[i][1]);
+    } else if (group[site + last] == before) {
       MEDOID_UNROLL for (int half = 0; half < 2; half++)
-        store(to + half * kLanes, lesser(load(to + half * kLanes), distance[i][half]));
+        store(to - kBlock + half * kLanes, lesser(load(to - kBlock + half * kLanes), least(distance, half)));
+    } else {
+      MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
+        const bool is_new = i <= last && group[site + i] != (i ? group[site + i - 1] : before);
+        to += is_new * kBlock;
+        MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+          float* const at = to - kBlock + half * kLanes;
+          store(at, is_new ? distance[i][half] : lesser(load(at), distance[i][half]));
+        }
+      }
     }
   }
   void finish(int64_t point, int count) {
     for (int64_t row = 0; row < groups; row++)
-      for (int lane = 0; lane < count; lane++) matrix[row * points + point + lane] = std::max(0.0f, best[row * kPanel + lane]);
+      for (int first = 0; first < count; first += kBlock)
+        for (int lane = 0; lane < std::min(kBlock, count - first); lane++)
+          matrix[row * points + point + first + lane] = std::max(0.0f, best[first * groups + row * kBlock + lane]);
   }
 };
 
-struct Visit {
-  int32_t group, point;
-};
+using Visits = std::vector<uint32_t>;  // of a block of points, each as its group times kBlock, plus its lane
 
 // Lists each point's nearest group, and those nearer than `stretch` times that plus the point's slack.
 struct NearGroups : Least {
   const float stretch, *slack;
   int32_t* home_out;
-  std::vector<Visit>* lists;  // one for each kBlock points
-  std::vector<Visit> visits;
+  Visits* lists;  // one for each kBlock points
+  Visits visits;
   alignas(64) float low[kPanel];
+  alignas(64) int32_t strip[kPanel];  // the first group of the strip that has the nearest site
 
-  NearGroups(int64_t sites, int64_t groups, const int32_t* group, float stretch, const float* slack, int32_t* home,
-             std::vector<Visit>* lists)
+  NearGroups(int64_t sites, int64_t groups, const int32_t* group, float stretch, const float* slack, int32_t* home, Visits* lists)
       : Least(sites, groups, 0, group, nullptr), stretch(stretch), slack(slack), home_out(home), lists(lists) {}
-  void start(int64_t, int) { best.resize(groups * kPanel, kInfinity), std::fill_n(low, kPanel, kInfinity); }
+  void start(int64_t, int) { Least::start(0, 0), std::fill_n(low, kPanel, kInfinity), std::fill_n(strip, kPanel, 0); }
   MEDOID_INLINE void see(int first, int32_t site, const Floats (&distance)[kStrip][2]) {
     Least::see(first, site, distance);
-    MEDOID_UNROLL for (int lane = 0; lane < kBlock; lane += kLanes)
-      store(low + first + lane, lesser(load(low + first + lane), least(distance, lane / kLanes)));
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) {
+      const int lane = first + half * kLanes;
+      const Floats before = load(low + lane), now = greater(least(distance, half), Floats{});
+      store(strip + lane, now < before ? splat(group[site]) : load(strip + lane)), store(low + lane, lesser(now, before));
+    }
   }
   void finish(int64_t point, int count) {
-    alignas(64) float reach[kPanel], bar[kPanel];  // the bar lets the nearest through too
-    int32_t* const home = home_out + point;
-    std::fill_n(home, count, -1), std::fill_n(bar, kPanel, -kInfinity);
+    constexpr int64_t kAtOnce = kListedWords * 64 / kBlock;
+    alignas(64) float reach[kPanel];
+    std::fill_n(reach, kPanel, -kInfinity);
     for (int lane = 0; lane < count; lane++) {
-      low[lane] = std::max(low[lane], 0.0f);
       reach[lane] = std::max(low[lane] * stretch + slack[point + lane], std::numeric_limits<float>::min());
-      bar[lane] = std::max(reach[lane], low[lane] * 1.000001f + 1e-37f);
+      float* const column = &best[lane / kBlock * groups * kBlock + lane % kBlock];
+      unsigned is_low = 1 << (kStrip - 1);
+      MEDOID_UNROLL for (int i = 0; i < kStrip - 1; i++) is_low |= (column[(strip[lane] + i) * kBlock] <= low[lane]) << i;
+      const int64_t home = home_out[point + lane] = std::min<int64_t>(strip[lane] + __builtin_ctz(is_low), groups - 1);
+      column[home * kBlock] = -kInfinity;
     }
-    visits.clear();
-    for (int32_t row = 0; row < groups; row++) {
-      float* distances = &best[row * kPanel];
-      uint8_t lanes[kPanel + 4];
-      int near = 0;
-      MEDOID_UNROLL for (int first = 0; first < kPanel; first += 64) {
-        uint64_t word = 0;
-        MEDOID_UNROLL for (int i = 0; i < 64; i += kLanes)
-          word |= uint64_t{below(load(distances + first + i), load(bar + first + i))} << i;
-        const int end = near + __builtin_popcountll(word);
-        // Four at a time, so that the branch is nearly always foreseen.
-        do MEDOID_UNROLL for (int i = 0; i < 4; i++, word &= word - 1) lanes[near++] = first + __builtin_ctzll(word | 1ull << 63);
-        while (word);
-        near = end;
+    for (int first = 0; first < count; first += kBlock) {
+      const Floats reaches[2] = {load(reach + first), load(reach + first + kLanes)};
+      visits.clear();
+      for (int64_t start = 0; start < groups; start += kAtOnce) {
+        const int64_t rows = std::min(kAtOnce, groups - start), before = visits.size();
+        const float* from = &best[first * groups + start * kBlock];
+        uint64_t words[kListedWords] = {};
+        uint16_t places[kListedWords * 64 + 4];
+        for (int64_t row = 0; row < rows; row++, from += kBlock)
+          put_bits(words, row, below(load(from), reaches[0]), below(load(from + kLanes), reaches[1]));
+        const int total = list_bits(words, divide_up(rows * kBlock, 64), places);
+        visits.resize(before + total);
+        for (int i = 0; i < total; i++) visits[before + i] = start * kBlock + places[i];
       }
-      for (int i = 0; i < near; i++) {
-        const int lane = lanes[i];
-        const bool is_home = (distances[lane] <= low[lane]) & (home[lane] < 0);
-        home[lane] += is_home * (row + 1);
-        if (is_home | (distances[lane] < reach[lane])) visits.push_back({row, int32_t(point + lane)});
-      }
-      std::fill_n(distances, kPanel, kInfinity);
+      lists[(point + first) / kBlock] = visits;
     }
-    lists[point / kBlock] = visits;
   }
 };
 
 void require_groups(const In<int32_t>& group, int64_t sites, int64_t groups) {
-  require(int64_t(group.size()) == sites && within(group.data(), sites, 0, groups), "one group for each site");
+  require(int64_t(group.size()) == sites && groups == (sites ? group(sites - 1) + int64_t{1} : 0), "one group for each site");
+  for (int64_t i = 0; i < sites; i++) require(i ? uint32_t(group(i)) - group(i - 1) <= 1 : !group(i), "groups must be runs");
 }
 
-// Returns how many visits there are, and writes them if they fit. Those to one group are in order of point.
+// Returns how many visits there are, and writes them if they fit. They are in order of group, and then of point.
 template <class Code>
 int64_t near_groups(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
                     In<float> site_scale, In<float> site_norm, In<int32_t> group, int64_t groups, double stretch,
                     In<float> slack, Out<int32_t> home, Out<int32_t, 2> visits, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   require(int64_t(slack.size()) == points.rows && home.size() == slack.size() && visits.shape(0) == 2, "wrong shape");
-  require(groups > 0, "no groups");
+  require(0 < groups && groups < 1 << 24, "wrong number of groups");
   require_groups(group, sites.rows, groups);
-  std::vector<std::vector<Visit>> lists(divide_up(points.rows, kBlock));
+  std::vector<Visits> lists(divide_up(points.rows, kBlock));
   scan<NearGroups>(points, sites, threads, groups, group.data(), float(stretch), slack.data(), home.data(), lists.data());
-  size_t count = 0;
-  for (const auto& list : lists)
-    for (const Visit& visit : list)
-      if (count++ < visits.shape(1)) visits(0, count - 1) = visit.group, visits(1, count - 1) = visit.point;
-  return count;
+  std::vector<int64_t> next(groups + 1);
+  for (const Visits& list : lists)
+    for (const uint32_t visit : list) next[visit / kBlock]++;
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), int64_t{0});
+  if (next.back() > int64_t(visits.shape(1))) return next.back();
+  int32_t *const visited = visits.data(), *const visitor = visited + visits.shape(1);
+  for (int64_t row = 0; row < groups; row++) std::fill(visited + next[row], visited + next[row + 1], row);
+  for (size_t block = 0; block < lists.size(); block++)
+    for (const uint32_t visit : lists[block]) visitor[next[visit / kBlock]++] = block * kBlock + visit % kBlock;
+  return next.back();
 }
 
 template <class Code>

@@ -15,8 +15,9 @@ struct Meetings {
     int count;
   };
   std::vector<Run> runs;
-  std::vector<int64_t> start;     // of each cell's visitors
-  std::vector<int32_t> visitors;  // cell after cell, in order
+  std::vector<int64_t> start;  // of each cell's visitors
+  const int32_t* visitors;     // cell after cell, in order
+  Aligned<int32_t> sorted;     // holds them, unless they came so
 
   Meetings(const In<int64_t>& cell_start, const In<int32_t>& visited, const In<int32_t>& visitor, int64_t points,
            int64_t sites, int64_t most) {
@@ -31,17 +32,28 @@ struct Meetings {
       for (int64_t first = cell_start(cell); first < stop; first += even)
         runs.push_back({cell, first, int(std::min(even, stop - first))});
     }
-    // A counting sort, which moves each cell's start to its end.
+    const int32_t *cell_of = visited.data(), *point_of = visitors = visitor.data();
     start.assign(cells + 1, 0);
-    for (int64_t i = 0; i < visits; i++) start[visited(i) + 1]++;
-    std::exclusive_scan(start.begin(), start.end(), start.begin(), int64_t{0});
-    visitors.resize(visits);
-    for (int64_t i = 0; i < visits; i++) visitors[start[visited(i) + 1]++] = visitor(i);
-    for (int64_t cell = 0; cell < cells; cell++)
-      require(std::is_sorted(visitors.data() + start[cell], visitors.data() + start[cell + 1]), "wrong probes");
+    if (rises(cell_of, visits)) {
+      for (int64_t cell = 1; cell <= cells; cell++) start[cell] = std::lower_bound(cell_of, cell_of + visits, cell) - cell_of;
+    } else {
+      // A counting sort, which moves each cell's start to its end.
+      int64_t* const next = start.data() + 1;
+      for (int64_t i = 0; i < visits; i++) next[cell_of[i]]++;
+      std::exclusive_scan(start.begin(), start.end(), start.begin(), int64_t{0});
+      sorted.resize(visits), visitors = sorted.data();
+      for (int64_t i = 0; i < visits; i++) sorted[next[cell_of[i]]++] = point_of[i];
+    }
+    for (int64_t cell = 0; cell < cells; cell++) require(rises(visitors + start[cell], start[cell + 1] - start[cell]), "wrong probes");
   }
-  const int32_t* begin(const Run& run) const { return visitors.data() + start[run.cell]; }
-  const int32_t* end(const Run& run) const { return visitors.data() + start[run.cell + 1]; }
+  // Whether no number is less than the last. With no early exit, the loop is vectorised.
+  static bool rises(const int32_t* numbers, int64_t count) {
+    int32_t falls = 0;
+    for (int64_t i = 1; i < count; i++) falls |= numbers[i] < numbers[i - 1];
+    return !falls;
+  }
+  const int32_t* begin(const Run& run) const { return visitors + start[run.cell]; }
+  const int32_t* end(const Run& run) const { return visitors + start[run.cell + 1]; }
 };
 
 // What one panel has found, in order of point.
@@ -61,53 +73,39 @@ struct Found {
   }
 };
 
-// A strip's distances to a whole panel. Which pairs pass is unpredictable, so nothing here branches on that.
+// The distances of some tiles. Those that pass are collected from many tiles at once, which spares branches.
 struct Sheet {
-  static constexpr int kWords = kStrip * kPanel / 64;
-  alignas(64) float distance[kStrip * kPanel];  // [tile][strip row][lane of the block]
-  uint64_t passed[kWords] = {};                 // a bit for each distance
+  static constexpr int kTile = kStrip * kBlock, kTiles = kListedWords * 64 / kTile;
+  alignas(64) float distance[kTiles * kTile];  // [tile][strip row][lane of the block]
+  uint64_t passed[kListedWords] = {};          // a bit for each distance
+  const int32_t* visitors[kTiles];
+  uint8_t first_lane[kTiles];
+  int tiles = 0;
 
   template <int Halves>
-  MEDOID_INLINE void write(int first, const Floats (&tile)[kStrip][Halves], const float* limits) {
-    float* to = distance + first * kStrip;
-    uint8_t* bits = reinterpret_cast<uint8_t*>(passed) + first * kStrip / 8;
+  MEDOID_INLINE void write(const int32_t* points, int first, const Floats (&tile)[kStrip][Halves], const float* limits) {
+    const int64_t row = tiles * kStrip;
+    visitors[tiles] = points, first_lane[tiles++] = first;
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
       unsigned near[2] = {};
       MEDOID_UNROLL for (int half = 0; half < Halves; half++)
-        store(to + i * kBlock + half * kLanes, tile[i][half]), near[half] = below(tile[i][half], splat(limits[i]));
-      if constexpr (kLanes == 4) {
-        bits[i] = near[0] | near[1] << 4;
-      } else {
-        using Bits = volatile std::conditional_t<kLanes == 16, uint16_t, uint8_t>;  // or they are joined, at more cost
-        reinterpret_cast<Bits*>(bits)[2 * i] = near[0];
-        reinterpret_cast<Bits*>(bits)[2 * i + 1] = near[1];
-      }
+        store(distance + (row + i) * kBlock + half * kLanes, tile[i][half]), near[half] = below(tile[i][half], splat(limits[i]));
+      put_bits(passed, row + i, near[0], near[1]);
     }
   }
 
-  MEDOID_INLINE void collect(int tiles, const int32_t* point, Found& found) const {
-    uint64_t words[kWords + 1];
-    int32_t starts[kWords + 1], used = 0, total = 0;
-    for (int i = 0; i < divide_up(tiles * kStrip * kBlock, 64); i++) {
-      words[used] = passed[i], starts[used] = 64 * i;
-      used += passed[i] != 0;
-      total += __builtin_popcountll(passed[i]);
-    }
-    words[used] = 0;
+  void collect(Found& found) {
+    uint16_t places[kTiles * kTile + 4];
+    if (kTile % 64) std::memset(reinterpret_cast<char*>(passed) + tiles * kTile / 8, 0, tiles * kTile % 64 / 8);
+    const int total = list_bits(passed, divide_up(tiles * kTile, 64), places);
     found.make_room(total);
-    Found::Pair* pairs = found.pairs.data() + found.count;
-    uint8_t* lanes = found.lanes.data() + found.count;
-    found.count += total;
-    uint64_t word = words[0];
-    for (int hit = 0, at = 0; hit < total; hit++) {
-      const unsigned place = starts[at] + __builtin_ctzll(word);
-      const unsigned row = place / kBlock % kStrip;
-      pairs[hit] = {point[row], distance[place] > 0 ? distance[place] : 0};
-      lanes[hit] = place / (kBlock * kStrip) * kBlock + place % kBlock;
-      word &= word - 1;
-      const uint64_t spent = word == 0;
-      word |= words[at + 1] & -spent;
-      at += spent;
+    Found::Pair* const pairs = found.pairs.data() + found.count;
+    uint8_t* const lanes = found.lanes.data() + found.count;
+    found.count += total, tiles = 0;
+    for (int hit = 0; hit < total; hit++) {
+      const unsigned place = places[hit];
+      pairs[hit] = {visitors[place / kTile][place / kBlock % kStrip], (distance[place] + std::abs(distance[place])) / 2};
+      lanes[hit] = first_lane[place / kTile] + place % kBlock;
     }
   }
 };
@@ -129,48 +127,50 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
   Sheet sheet;
   found.count = 0;
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
-    int32_t point[kStrip];
     float limits[kStrip];
     const char* later[kStrip];
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
       const int32_t ahead = visitors[std::min(at + i + kAhead, count - 1)];
-      const Facts& own = facts[point[i] = visitors[std::min(at + i, count - 1)]];
+      const int32_t point = visitors[std::min(at + i, count - 1)];
+      const Facts& own = facts[point];
       limits[i] = at + i < count ? own.limit : -kInfinity;
-      strip.set(i, values + point[i] * width, own.twice_scale, own.norm);
+      strip.set(i, values + point * width, own.twice_scale, own.norm);
       later[i] = reinterpret_cast<const char*>(values + ahead * width);
       __builtin_prefetch(facts + ahead), __builtin_prefetch(values + (ahead + 1) * width - 1);
     }
     int first = 0;
-    const auto tile = [&](auto halves) __attribute__((always_inline)) {
+    const auto tile = [&](auto halves) MEDOID_LAMBDA {
       Floats distance[kStrip][halves()];
-      distance_tile(panel, first, strip, distance, [&](int64_t byte) __attribute__((always_inline)) {
+      distance_tile(panel, first, strip, distance, [&](int64_t byte) MEDOID_LAMBDA {
         if (!first) MEDOID_UNROLL for (int i = 0; i < kStrip; i++) __builtin_prefetch(later[i] + byte);
       });
-      sheet.write(first, distance, limits);
+      sheet.write(visitors + at, first, distance, limits);
       first += kBlock;
     };
     while (first + kLanes < run.count) tile(std::integral_constant<int, 2>{});
     if (first < run.count) tile(std::integral_constant<int, 1>{});
-    sheet.collect(first / kBlock, point, found);
+    if (sheet.tiles * kBlock + run.count > Sheet::kTiles * kBlock) sheet.collect(found);
   }
+  sheet.collect(found);
 }
 
 // The pairs that are nearer than the point's limit. Site s gets the places from begin[s] up to end[s], in order
-// of point. Returns how many pairs there are, or -1 if they do not fit.
+// of point. Returns how many pairs there are, or -1 if they do not fit. `own` names a point for each site, and is given
+// the place of that pair, or -1.
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
               In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int32_t> visited,
-              In<int32_t> visitor, In<float> limit, Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out,
+              In<int32_t> visitor, In<float> limit, Out<int64_t> own, Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out,
               Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t room = point_out.size();
   require(points.width == sites.width, "points and sites differ in width");
   require(int64_t(limit.size()) == points.rows, "one limit for each point");
-  require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && distance_out.size() == point_out.size(),
-          "wrong output shape");
+  require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && own.size() == begin.size() &&
+              distance_out.size() == point_out.size(), "wrong output shape");
   const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, panel_rows(sites.rows, threads));
 
-  std::vector<Facts> facts(points.rows);
+  Aligned<Facts> facts(points.rows);
   for (int64_t i = 0; i < points.rows; i++) facts[i] = {2 * points.scale[i], points.norm[i], limit(i) > 0 ? limit(i) : -kInfinity};
 
   std::atomic<int64_t> used{0};
@@ -202,6 +202,11 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
         point_to[to] = pair[i].point;
         distance_to[to] = pair[i].distance;
       }
+      for (int64_t site = run.first; site < run.first + run.count; site++) {
+        int64_t place = begin(site), size = own(site) < 0 ? 0 : end(site) - place;
+        for (; size > 1; size -= size / 2) place += (point_to[place + size / 2] <= own(site)) * (size / 2);
+        own(site) = size && point_to[place] == own(site) ? place : -1;
+      }
     }
   });
   return used > room ? -1 : used.load();
@@ -212,23 +217,34 @@ template <class Search, class Code, class... Outputs>
 void scan_cells(const Codes<Code>& points, const Codes<Code>& sites, const Meetings& meetings, int threads,
                 Outputs... outputs) {
   // A range stays in the cache, if it still fills a panel for the average cell.
-  const int64_t full = kPanel * meetings.runs.size() * points.rows / (meetings.visitors.size() + 1);
+  const int64_t full = kPanel * meetings.runs.size() * points.rows / (meetings.start.back() + 1);
   const int64_t most = std::max<int64_t>(full, (1 << 19) / (points.width * sizeof(Code)) + 1);
   const int64_t range = std::clamp<int64_t>(divide_up(points.rows, std::max(threads, 1)), 1, most);
   parallel(divide_up(points.rows, range), threads, [&](Tasks& tasks) {
     Panel<Code> panel(points);
     Strip<Code> strip(sites);
     Search search(sites.rows, outputs...);
-    for (int64_t task; tasks.next(task);)
+    struct Batch {
+      const Meetings::Run* run;
+      const int32_t* rows;
+      int64_t count;
+    };
+    std::vector<Batch> batches;
+    for (int64_t task; tasks.next(task); batches.clear()) {
       for (const Meetings::Run& run : meetings.runs) {
         const int32_t* rows = std::lower_bound(meetings.begin(run), meetings.end(run), task * range);
-        for (const int32_t* end = std::lower_bound(rows, meetings.end(run), (task + 1) * range); rows < end; rows += panel.rows) {
-          panel.fill(rows, std::min<int64_t>(kPanel, end - rows));
-          search.resume(rows, panel.rows, run.first + run.count);
-          stream(panel, strip, run.first, run.first + run.count, search);
-          search.keep(rows, panel.rows);
-        }
+        for (const int32_t* end = std::lower_bound(rows, meetings.end(run), (task + 1) * range); rows < end; rows += batches.back().count)
+          batches.push_back({&run, rows, std::min<int64_t>(kPanel, end - rows)});
       }
+      batches.push_back({});
+      for (size_t i = 0; i + 1 < batches.size(); i++) {
+        const auto [run, rows, count] = batches[i];
+        panel.fill(rows, count);
+        search.resume(rows, count, run->first + run->count);
+        stream(panel, strip, run->first, run->first + run->count, search, batches[i + 1].rows, batches[i + 1].count);
+        search.keep(rows, count);
+      }
+    }
   });
 }
 

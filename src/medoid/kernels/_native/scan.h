@@ -5,11 +5,21 @@
 MEDOID_BEGIN
 
 // Streams some sites past a panel of points. A Search sees every tile, in order of site.
-template <class Search, class Code>
-MEDOID_INLINE void stream(const Panel<Code>& panel, Strip<Code>& strip, int64_t site, int64_t end, Search& search) {
+// The `coming` points, which the next panel will take, are fetched meanwhile.
+template <class Search, class Code, class Rows>
+MEDOID_INLINE void stream(const Panel<Code>& panel, Strip<Code>& strip, int64_t site, int64_t end, Search& search,
+                          Rows next, int64_t coming) {
+  const int64_t bytes = panel.codes.width * sizeof(Code);
+  const int64_t at_once = divide_up(coming, divide_up(end - site + 1, kStrip) * divide_up(panel.rows, kBlock));
+  int64_t fetched = 0;
   for (; site < end; site += kStrip) {
     strip.fill(site, end);
     for (int first = 0; first < panel.rows; first += kBlock) {
+      for (const int64_t stop = std::min(fetched + at_once, coming); fetched < stop; fetched++) {
+        const char* const row = reinterpret_cast<const char*>(panel.codes.row(next[fetched]));
+        for (int64_t byte = 0; byte < bytes; byte += 64) __builtin_prefetch(row + byte, 0, 2);
+        __builtin_prefetch(row + bytes - 1, 0, 2);
+      }
       Floats distance[kStrip][2];
       distance_tile(panel, first, strip, distance, [](int64_t) {});
       search.see(first, site, distance);
@@ -29,7 +39,7 @@ void scan(const Codes<Code>& points, const Codes<Code>& sites, int threads, Outp
     for (int64_t task; tasks.next(task);) {
       panel.fill(From{task * size}, std::min(size, points.rows - task * size));
       search.start(task * size, panel.rows);
-      stream(panel, strip, 0, sites.rows, search);
+      stream(panel, strip, 0, sites.rows, search, From{(task + 1) * size}, std::clamp<int64_t>(points.rows - (task + 1) * size, 0, size));
       search.finish(task * size, panel.rows);
     }
   });
@@ -46,6 +56,34 @@ MEDOID_INLINE Ints first_within(const Floats (&distance)[kStrip][2], int half, F
   Ints slot = splat(kStrip - 1);
   MEDOID_UNROLL for (int i = kStrip - 2; i >= 0; i--) slot = distance[i][half] <= low ? splat(i) : slot;
   return slot;
+}
+
+// A bit for each lane of a block, in memory that is read again as 64-bit words.
+MEDOID_INLINE void put_bits(uint64_t* words, int64_t block, unsigned low, unsigned high) {
+  if constexpr (kLanes == 4) {
+    reinterpret_cast<uint8_t*>(words)[block] = low | high << 4;
+  } else {
+    using Bits = volatile std::conditional_t<kLanes == 16, uint16_t, uint8_t>;  // or they are joined, at more cost
+    reinterpret_cast<Bits*>(words)[2 * block] = low, reinterpret_cast<Bits*>(words)[2 * block + 1] = high;
+  }
+}
+
+// Lists the places of the set bits of up to kListedWords, and returns how many. It may write 4 more.
+// Which bits are set cannot be foreseen, so empty words are skipped without a branch, and the rest go four bits at a time.
+constexpr int kListedWords = 64;
+MEDOID_INLINE int list_bits(const uint64_t* words, int count, uint16_t* places) {
+  uint8_t filled[kListedWords];
+  int used = 0, total = 0;
+  for (int i = 0; i < count; i++) filled[used] = i, used += words[i] != 0;
+  for (int i = 0; i < used; i++) {
+    uint64_t word = words[filled[i]];
+    volatile uint16_t* to = places + total;  // or they are gathered in a vector, at more cost
+    const int first = 64 * filled[i];
+    total += __builtin_popcountll(word);
+    do MEDOID_UNROLL for (int j = 0; j < 4; j++, word &= word - 1) *to++ = first + __builtin_ctzll(word | 1ull << 63);
+    while (word);
+  }
+  return total;
 }
 
 struct Nearest {
