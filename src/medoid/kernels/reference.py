@@ -213,6 +213,7 @@ def pairs(*arguments: ndarray) -> int:
         begin[sites] = end[sites] - counts
         point[found], distance[found] = visitors[near.nonzero()[1]], block[near]
         site = sites.repeat(counts)
-        own[site[is_own]] = used + np.flatnonzero(is_own := point[found] == wanted[site])
+        places = np.flatnonzero(point[found] == wanted[site])
+        own[site[places]] = used + places
         used = found.stop
     return used
