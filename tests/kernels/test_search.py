@@ -210,6 +210,15 @@ def test_the_native_loops_refuse_groups_that_are_no_runs(name, group):
             search.near_groups(codes, codes, np.array(group), 1.0, np.ones(3, np.float32))
 
 
+@pytest.mark.parametrize("name", KERNELS)
+def test_float_codes_stay_floats_when_another_argument_must_be_converted(name):
+    codes = Space(False, None).encode(np.random.default_rng(0).random((9, 8)))
+    turned = Codes(np.asfortranarray(codes.values), codes.scale, codes.norm)
+    with with_kernel(name):
+        home = search.near_groups(codes, codes, np.arange(9), 1, np.zeros(9, np.float32))[0]
+        assert home.tolist() == search.nearest(turned, codes)[0].tolist() == list(range(9))
+
+
 def test_an_unknown_kernel_is_named():
     with with_kernel("sse9"), pytest.raises(BadRequest, match="sse9"):
         kernel()

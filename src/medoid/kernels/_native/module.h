@@ -24,10 +24,34 @@ namespace nb = nanobind;
 
 namespace medoid {
 
+template <class T, int Axes>
+struct Array : nb::ndarray<T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu> {};
+
+}  // namespace medoid
+
+// If any argument needs converting, even an int to a float, nanobind converts all for the first overload, and would
+// round float codes to int8. So a matrix keeps its type. And an output is never converted, or a copy would be filled.
+template <class T, int Axes>
+struct nb::detail::type_caster<medoid::Array<T, Axes>> {
+  using Plain = ndarray<T, ndim<Axes>, c_contig, device::cpu>;
+  using Array = medoid::Array<T, Axes>;
+  NB_TYPE_CASTER(Array, make_caster<Plain>::Name)
+
+  bool from_python(handle source, uint32_t flags, cleanup_list* cleanup) noexcept {
+    make_caster<Plain> plain;
+    const bool may_convert = (flags & cast_flags::convert) && std::is_const_v<T> &&
+                             (Axes == 1 || make_caster<ndarray<T>>().from_python(source, 0, cleanup));
+    if (!plain.from_python(source, may_convert ? flags : 0, cleanup)) return false;
+    return value = {std::move(plain.value)}, true;
+  }
+};
+
+namespace medoid {
+
 template <class T, int Axes = 1>
-using In = nb::ndarray<const T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
+using In = Array<const T, Axes>;
 template <class T, int Axes = 1>
-using Out = nb::ndarray<T, nb::ndim<Axes>, nb::c_contig, nb::device::cpu>;
+using Out = Array<T, Axes>;
 using ReleaseGil = nb::call_guard<nb::gil_scoped_release>;
 
 // A vector that begins on a cache line. A register that straddles two lines is far slower to store and load again.
