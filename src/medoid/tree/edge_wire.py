@@ -36,7 +36,8 @@ def edges_in(tables: Sequence[pa.Table], threads: int) -> tuple[np.ndarray, np.n
 
     def read(place: int) -> None:
         table, part = tables[place], slice(ends[place], ends[place + 1])
-        np.cumsum(_widened(table, "steps", np.uint16, rows[part]), out=rows[part])
+        # In place, NumPy would copy them first, and it holds the interpreter's lock meanwhile.
+        np.cumsum(_widened(table, "steps", np.uint16, losses[part]), out=rows[part])
         levels = _widened(table, "levels", np.uint8, losses[part])
         levels += np.uint32(table["base"][0].as_py() + (1 << 31 - _DROPPED_BITS))
         levels <<= _DROPPED_BITS
