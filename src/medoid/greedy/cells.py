@@ -88,11 +88,19 @@ class Search:
         order = (visitor := np.append(visitor, lacking)).argsort(kind="stable")
         return replace(self, visits=(home, np.append(visited, cell[lacking])[order], visitor[order]))
 
-    def probes(self, sites: Codes) -> Probes | None:
+    def probes(self, sites: Codes, own: np.ndarray | None = None) -> Probes | None:
+        """`own` has the point that each site was made from, or -1."""
         if self.centres is None or len(sites) * len(self.points) < 2 * TUNING.cell_size * len(self.visits[1]):
             return None
-        cells, is_same = len(self.centres), sites is self.points
-        cell = self.visits[0].copy() if is_same else search.nearest(sites, self.centres, self.threads)[0]
+        cells, own = len(self.centres), np.full(len(sites), -1) if own is None else own
+        # A site that has its point's code has its cell too. But the point may have been rounded on its way.
+        cell, is_new = self.visits[0][own], (own < 0) | (self.points.scale[own] != sites.scale)
+        if sites.values.dtype != np.int8:
+            is_new |= self.points.values[own, 0] != sites.values[:, 0]
+        if 4 * np.count_nonzero(is_new) > 3 * len(sites):
+            cell = search.nearest(sites, self.centres, self.threads)[0]
+        else:
+            cell[is_new] = search.nearest(sites[np.flatnonzero(is_new)], self.centres, self.threads)[0]
         # No cell can part copies of one point, and one of them does for all.
         crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED * (len(sites) // cells + 1))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = cells

@@ -59,8 +59,8 @@ class Graph:
         limit = np.where(limit > 0, limit + error, 0) if is_sharp else limit
         own_row, owned = np.full(len(candidates), -1, np.int32), np.flatnonzero(demand.own >= 0)
         own_row[demand.own[owned]] = owned
-        probes, threads = near.probes(codes), near.threads
-        if (pairs := search.pairs(demand.codes, codes, limit, room, probes, threads, own_row[sites])) is None:
+        probes, threads = near.probes(codes, own_row := own_row[sites]), near.threads
+        if (pairs := search.pairs(demand.codes, codes, limit, room, probes, threads, own_row)) is None:
             return None
         graph, own_edges = Graph(*pairs[:4]), pairs[4]
         if is_sharp:

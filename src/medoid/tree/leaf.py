@@ -85,7 +85,7 @@ def coreset(
     picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
     # A share that sends every row that passes hides no hub, however little those earn.
     tried = finalist if len(picks) == count else usual
-    share = earned(codes[np.setdiff1d(tried, held_out)], trial, threads)
+    share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
     evidence = problem.evidence(share, given_share(opening, weight))
     if budget.picks >= size or evidence.rows(TUNING.evidence) > opening.effective_rows:
         picks = screen.passing(np.arange(size))
@@ -158,7 +158,9 @@ def _pairs(k: int, rows: int, leaves: int) -> int:
 def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
     """The first `count` different rows."""
     rows = np.concatenate(lists)
-    return rows[np.sort(np.unique(rows, return_index=True)[1])[:count]]
+    places, first = np.arange(len(rows)), np.full(rows.max(initial=0) + 1, len(rows))
+    np.minimum.at(first, rows, places)
+    return rows[first[rows] == places][:count]
 
 
 def _fewest_bits(trial: Codes, picks: Codes, radius: float) -> int:
