@@ -139,8 +139,8 @@ struct Source {
   // The rows at `places` as codes of each of the rising `widths`, with a step that is `coarser` than the grid's.
   Codes ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser, int box, int threads) const {
     constexpr int64_t kRows = 64;
-    const int64_t count = places.size(), widest = widths.back();
-    Codes rungs(gridded.count(), widths, widest, gridded.step * coarser, box);
+    const int64_t count = places.size();
+    Codes rungs(gridded.count(), widths, gridded.step * coarser, box);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
       Padded<int16_t> spare(kRows, axes.dim);
       Matrix projected(kRows, axes.width);
@@ -156,6 +156,7 @@ struct Source {
  private:
   MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser, Codes& rungs) const {
     round_row(row, rungs.code(place), rungs.width, rungs.box);
+    std::fill(rungs.code(place) + rungs.width, rungs.code(place + 1), 0);
     const float projecting = gridded.lengths[place] / coarser * axes.error() + 1e-3f;
     float squares[4] = {}, *error = &rungs.errors[place * rungs.widths.size()];
     int64_t i = 0;

@@ -3,6 +3,7 @@
 // A point adds to the gain of every pick that is nearer than all before it: about ln k of them. The screen finds
 // those picks, with a few more, and float64 decides. Grids, groups and threads change only the time.
 #include <string_view>
+#include <tuple>
 #include <unordered_set>
 
 #include "sketch.h"
@@ -21,7 +22,7 @@ struct Pass {
   const bool in_turn;  // whether each pick raises the cover that the later ones must beat
   double* closeness;
   int32_t* nearest;
-  std::vector<double> scores = std::vector<double>(points.count);
+  double* scores;
   std::vector<Sum> gains = std::vector<Sum>(picks.count);
   std::mutex gains_mutex{};
 
@@ -52,7 +53,7 @@ struct Pass {
     struct Step {
       int32_t pick;
       double gain;
-    } steps[512];
+    } steps[2 * kHitsAtOnce];
     int waiting = 0;
 
     Judge(Pass& pass, const Rows& points, const Rows& picks) : pass(pass), points(points.data()), picks(picks.data()) {}
@@ -64,23 +65,38 @@ struct Pass {
       prefetch(pass.points.row(points[place]), pass.points.dim * sizeof(Stored));
       prefetch(pass.picks.row(picks[pick]), pass.picks.dim * sizeof(Stored));
     }
-    MEDOID_INLINE double measure(int32_t place, int32_t pick) const {
-      return pass.points.closeness(points[place], pass.picks, picks[pick]);
-    }
 
-    MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
-      const int32_t point = points[place];
-      if (!(close > pass.closeness[point])) return false;
-      const double rise = pass.score(close), before = pass.scores[point];
-      if (rise > before) {
-        if (waiting == std::size(steps)) flush();
-        steps[waiting++] = {picks[pick], (rise - before) * (pass.weights ? pass.weights[point] : 1)};
+    // In two loops, so that no decision waits for a long chain of arithmetic.
+    __attribute__((noinline)) int visit(const int32_t* places, const Hit* hits, int count, int32_t* changed) {
+      Doubles measured[kHitsAtOnce / kDoubleLanes];
+      for (int i = 0; i < std::min(count, kDoubleLanes); i++) expect(places[hits[i].lane], hits[i].pick);
+      for (int first = 0; first < count; first += kDoubleLanes)
+        measured[first / kDoubleLanes] = pass.points.closeness(pass.picks, [&](int i) MEDOID_LAMBDA {
+          const Hit hit = hits[std::min(first + i, count - 1)], later = hits[std::min(first + i + kDoubleLanes, count - 1)];
+          expect(places[later.lane], later.pick);
+          return std::pair(points[places[hit.lane]], picks[hit.pick]);
+        });
+      if (waiting + count > int(std::size(steps))) flush();
+      int changes = 0, waits = waiting;
+      // Copies, since the compiler cannot tell that no store changes them.
+      const auto [closeness, scores, nearest, weights, in_turn] = std::tuple(pass.closeness, pass.scores, pass.nearest, pass.weights, pass.in_turn);
+      for (int i = 0; i < count; i++) {
+        const int32_t point = points[places[hits[i].lane]], pick = picks[hits[i].pick];
+        const double close = reinterpret_cast<const double*>(measured)[i], best = closeness[point];
+        const bool nearer = close > best;
+        if (pass.kind == Score::kRbf && !nearer) continue;  // only its score costs more than a branch
+        const double rise = pass.score(close), before = scores[point];
+        steps[waits] = {pick, (rise - before) * (weights ? weights[point] : 1)};
+        waits += nearer & (rise > before);
+        if (!in_turn) continue;
+        closeness[point] = std::max(best, close);
+        nearest[point] ^= (nearest[point] ^ pick) & -int32_t(nearer);
+        scores[point] = std::max(rise * nearer, before);
+        changed[changes] = hits[i].lane;
+        changes += nearer;
       }
-      if (!pass.in_turn) return false;
-      pass.closeness[point] = close;
-      pass.nearest[point] = picks[pick];
-      pass.scores[point] = std::max(rise, before);
-      return true;
+      waiting = waits;
+      return changes;
     }
 
     void flush() {
@@ -101,12 +117,14 @@ struct Pass {
     std::vector<Group>& groups;
     const Rows& picks;
     double reach(int32_t place) const { return groups[place].reach; }
-    bool visit(int32_t place, int32_t pick, double) {
-      Group& group = groups[place];
-      group.picks.push_back(picks[pick]);
-      if (group.picks.size() <= group.most_picks) return false;
-      group.reach = -1;
-      return true;
+    int visit(const int32_t* places, const Hit* hits, int count, int32_t* changed) {
+      int changes = 0;
+      for (const Hit* hit = hits; hit < hits + count; hit++) {
+        Group& group = groups[places[hit->lane]];
+        group.picks.push_back(picks[hit->pick]);
+        if (group.picks.size() > group.most_picks) group.reach = -1, changed[changes++] = hit->lane;
+      }
+      return changes;
     }
   };
 
@@ -116,11 +134,12 @@ struct Pass {
       Judge judge(*this, point_rows, pick_rows);
       for (int64_t task; tasks.next(task);) {
         const int32_t first = task * kRows, count = std::min<int64_t>(kRows, point_rows.size() - first);
-        for (size_t pick = 0; pick < pick_rows.size(); pick++) {
-          double measured[kRows];
-          for (int32_t i = 0; i < count; i++) measured[i] = judge.measure(first + i, pick);
-          for (int32_t i = 0; i < count; i++) judge.visit(first + i, pick, measured[i]);
-        }
+        int32_t places[kRows], changed[kRows * kFewPicks], pairs = 0;
+        Hit hits[kRows * kFewPicks];
+        std::iota(places, places + count, first);
+        for (int32_t pick = 0; pick < int32_t(pick_rows.size()); pick++)
+          for (int32_t lane = 0; lane < count; lane++) hits[pairs++] = {lane, pick};
+        judge.visit(places, hits, pairs, changed);
       }
     });
   }
@@ -260,7 +279,7 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
   require(!pick_group.size() || (pick_group.size() == gains.size() && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
   Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, axes, Score(kind), parameter,
-                    weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data()};
+                    weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data(), scores.data()};
   for (size_t point = 0; point < count; point++) {
     nearest(point) = -1;
     pass.scores[point] = pass.score(closeness(point));
@@ -269,7 +288,6 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
     pass.scan_groups(point_group.data(), pick_group.data(), threads);
   else
     pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
-  std::copy(pass.scores.begin(), pass.scores.end(), scores.data());
   for (size_t pick = 0; pick < gains.size(); pick++) gains(pick) = pass.gains[pick].value();
 }
 

@@ -18,6 +18,17 @@ MEDOID_INLINE Doubles to_doubles(Floats from, int half) {
 #endif
 }
 
+MEDOID_INLINE Doubles to_doubles(const float* from, int half) {
+#if defined(MEDOID_VNNI)
+  return _mm512_cvtps_pd(_mm256_loadu_ps(from + half * kDoubleLanes));
+#elif defined(MEDOID_AVX2)
+  return _mm256_cvtps_pd(_mm_loadu_ps(from + half * kDoubleLanes));
+#else
+  return to_doubles(load(from), half);
+#endif
+}
+MEDOID_INLINE Doubles to_doubles(const uint16_t* from, int half) { return to_doubles(to_floats(from), half); }
+
 // The sum of the lanes, folded in halves.
 template <int Stride, class Vector, int... Lane>
 MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) {
@@ -25,20 +36,35 @@ MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) 
   else return fold<Stride / 2>(sums + Vector{sums[Lane ^ Stride]...}, lanes);
 }
 
-// The dot product, or else the squared distance: sixteen running sums, folded in halves.
+// The same for 2 * Stride registers at once, each into a lane.
+template <int Stride, class Vector, int... Lane>
+MEDOID_INLINE Vector fold_each(Vector* sums, std::integer_sequence<int, Lane...> lanes) {
+  if constexpr (Stride == 0) return sums[0];
+  else {
+    constexpr int kOther = sizeof...(Lane);
+    MEDOID_UNROLL for (int i = 0; i < Stride; i++) {
+      const Vector a = sums[i], b = sums[i + Stride];
+      sums[i] = MEDOID_SHUFFLE(a, b, (Lane & Stride ? kOther + Lane : Lane)...) +
+                MEDOID_SHUFFLE(a, b, (Lane & Stride ? kOther + Lane - Stride : Lane + Stride)...);
+    }
+    return fold_each<Stride / 2>(sums, lanes);
+  }
+}
+
+// The dot product, or else the squared distance: sixteen running sums, folded in halves down to one register.
 template <bool Dot, class Stored>
-MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
+MEDOID_INLINE Doubles in_lanes(const Stored* a, const Stored* b, int64_t dim) {
   constexpr int kParts = 16 / kDoubleLanes;
   Doubles sums[kParts] = {};
   auto add = [&](const Stored* from_a, const Stored* from_b) __attribute__((always_inline)) {
     MEDOID_UNROLL for (int part = 0; part < kParts; part++) {
-      const Floats x = to_floats(from_a + part / 2 * kLanes), y = to_floats(from_b + part / 2 * kLanes);
+      const Stored *x = from_a + part / 2 * kLanes, *y = from_b + part / 2 * kLanes;
       const Doubles u = to_doubles(x, part % 2), v = to_doubles(y, part % 2);
       // A product of two float16 is exact in float32, and one of two float32 in float64.
       if (!Dot)
         sums[part] += (u - v) * (u - v);
       else if (sizeof(Stored) == 2)
-        sums[part] += to_doubles(x * y, part % 2);
+        sums[part] += to_doubles(to_floats(x) * to_floats(y), part % 2);
       else
         sums[part] = fused(sums[part], u, v);
     }
@@ -53,7 +79,12 @@ MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
   }
   MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
     MEDOID_UNROLL for (int part = 0; part < half; part++) sums[part] += sums[part + half];
-  return fold<kDoubleLanes / 2>(sums[0], std::make_integer_sequence<int, kDoubleLanes>{});
+  return sums[0];
+}
+
+template <bool Dot, class Stored>
+MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
+  return fold<kDoubleLanes / 2>(in_lanes<Dot>(a, b, dim), std::make_integer_sequence<int, kDoubleLanes>{});
 }
 
 // Stored vectors. If `unit`, each stands for itself scaled to length 1.
@@ -77,12 +108,21 @@ struct Vectors {
   const Stored* row(int64_t index) const { return values + index * dim; }
   double factor(int64_t index) const { return unit && squares[index] > 0 ? 1 / std::sqrt(squares[index]) : 1; }
 
-  // The cosine, or minus the squared distance. A vector's cosine with itself is exactly 1.
-  MEDOID_INLINE double closeness(int64_t index, const Vectors& others, int64_t other) const {
-    if (!unit) return -accumulate<false>(row(index), others.row(other), dim);
-    const double dot = accumulate<true>(row(index), others.row(other), dim);
-    const double lengths = std::sqrt(squares[index] * others.squares[other]);
-    return lengths > 0 ? std::clamp(dot / lengths, -1.0, 1.0) : 0;
+  // The cosines, or minus the squared distances, of a register of pairs. `pair(i)` gives a row here and one of the
+  // others. A vector's cosine with itself is exactly 1.
+  template <class Pair>
+  MEDOID_INLINE Doubles closeness(const Vectors& others, Pair pair) const {
+    Doubles sums[kDoubleLanes], lengths{};
+    MEDOID_UNROLL for (int i = 0; i < kDoubleLanes; i++) {
+      const auto [own, other] = pair(i);
+      sums[i] = unit ? in_lanes<true>(row(own), others.row(other), dim) : in_lanes<false>(row(own), others.row(other), dim);
+      if (unit) lengths[i] = squares[own] * others.squares[other];
+    }
+    const Doubles sum = fold_each<kDoubleLanes / 2>(sums, std::make_integer_sequence<int, kDoubleLanes>{});
+    if (!unit) return -sum;
+    MEDOID_PRAGMA(GCC unroll 1) for (int i = 0; i < kDoubleLanes; i++) lengths[i] = std::sqrt(lengths[i]);
+    const Doubles cosine = sum / lengths;
+    return lengths > 0 ? (cosine < -1 ? -1 : cosine > 1 ? 1 : cosine) : 0;
   }
 
   // A true distance that no pair exceeds if `closeness` gives it this value or more, whatever the rounding.

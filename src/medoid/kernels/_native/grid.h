@@ -19,6 +19,8 @@ MEDOID_BEGIN
 // AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. Bytes are taken two words at a time.
 constexpr int kSmallBox = 63, kBox = kLanes == 8 ? kSmallBox : 127, kStepsAtOnce = sizeof(Part) == 1 ? 2 : 1;
 
+constexpr int kTilePicks = 4;  // that the screen reads at once, also at the end of the codes
+
 using Rows = std::vector<int32_t>;
 
 inline Rows rows_between(int64_t first, int64_t last) {
@@ -44,7 +46,7 @@ inline std::shared_ptr<int8_t> allocate(int64_t bytes) {
   return {static_cast<int8_t*>(start), std::free};
 }
 
-// Rows on a grid. Each of their prefixes of the rising `widths` is a code too: a rung.
+// Rows on a grid, padded with zeros to whole registers. Each of their prefixes of the rising `widths` is a code too: a rung.
 struct Codes {
   Rows widths;
   int64_t width, stride;
@@ -53,22 +55,21 @@ struct Codes {
   std::shared_ptr<int8_t> values;
   std::vector<float> errors;
 
-  Codes(int64_t count, const Rows& widths, int64_t stride, double step, int box)
-      : widths(widths), width(widths.back()), stride(stride), step(step), box(box), values(allocate(count * stride)),
-        errors(count * widths.size()) {}
+  Codes(int64_t count, const Rows& widths, double step, int box)
+      : widths(widths), width(widths.back()), stride(divide_up(width, sizeof(Ints)) * sizeof(Ints)), step(step), box(box),
+        values(allocate((count + kTilePicks) * stride)), errors(count * widths.size()) {}
   int64_t count() const { return errors.size() / widths.size(); }
   int8_t* code(int64_t place) const { return values.get() + place * stride; }
   const float* error(int64_t place) const { return errors.data() + place * widths.size(); }  // in steps, on each rung
 };
 
-// Some of a matrix's rows, whole, and padded with zeros to whole registers.
+// Some of a matrix's rows, whole.
 struct Gridded : Codes {
   Rows index;                  // in the matrix
   std::vector<float> lengths;  // from the centre, in steps
 
   Gridded(const Rows& rows, int64_t width, double step)
-      : Codes(rows.size(), {int32_t(width)}, divide_up(width, sizeof(Ints)) * sizeof(Ints), step, kBox), index(rows),
-        lengths(rows.size()) {}
+      : Codes(rows.size(), {int32_t(width)}, step, kBox), index(rows), lengths(rows.size()) {}
 };
 
 MEDOID_INLINE float length(const float* row, int64_t size) {

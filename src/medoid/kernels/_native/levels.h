@@ -7,7 +7,6 @@
 
 MEDOID_BEGIN
 
-constexpr int kListedPicks = 8;  // that meet one register of points at a time
 constexpr int kWordParts = 4 / sizeof(Part);
 
 // AVX2 sums up to kSpan words in the 16-bit halves of each lane, since widening the products would cost as much as
@@ -15,18 +14,18 @@ constexpr int kWordParts = 4 / sizeof(Part);
 // negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
 #if defined(MEDOID_AVX2)
 constexpr bool kHalves = true;
-constexpr int64_t kSpan = 32;
+constexpr int64_t kSpan = 32, kMostCrossed = 64;  // words; dimensions that are summed in one half: see advance_crossed
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return add_halves(a, b); }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return (Ints)_mm256_sub_epi16((__m256i)a, (__m256i)b); }
 #else
 constexpr bool kHalves = false;
-constexpr int64_t kSpan = 96;  // keeps a tile's points in the first cache
+constexpr int64_t kSpan = 4096, kMostCrossed = 0;
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return a + b; }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return a - b; }
 #endif
 
 // So many of a tile's registers take their words in pairs, where that pays and the codes have a bit to spare.
-constexpr int kPairedVectors = kLanes == 16 ? 3 : 0;
+constexpr int kPairedVectors = kLanes == 16 ? 2 : 0;
 
 // Adds half the square of a word of each lane's code.
 MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
@@ -41,30 +40,28 @@ MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
 #endif
 }
 
+// A point's code x is held as kShift - x, which has no sign. Where words are taken in pairs, the odd ones are just -x.
+constexpr int kShift = kWordParts == 4 ? kBox + 1 : 0;
+
 // The picks from `first` up to `last`, and the levels of their codes. Level 0 is empty. The last ones are the codes'
 // rungs, and only those can be checked.
-//
-// A point's code x is held as point_shift - x, which has no sign. For pairing, a pick's even words are lowered by
-// pick_shift and its odd ones raised, so that of the two sums one has no sign either.
 struct Picks {
-  const int64_t first, last, steps, rows = last - first + 2 * kListedPicks;
-  const bool paired;
-  const int point_shift, pick_shift = paired ? point_shift : 0;
+  const Codes& codes;
+  const int64_t first, last, rows = last - first + kTilePicks, stride = codes.stride / kWordParts;
+  const bool paired = pairing_pays() && codes.box == kSmallBox, crossed = codes.width <= kMostCrossed;
   Rows ends{0};  // of each level, in words
   int levels, lowest;
-  Aligned<int32_t> words;                    // [pick][step]
   std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone
   std::vector<float> errors;                 // the largest, at each level
 
-  Picks(const Codes& codes, int64_t first, int64_t last, int threads)
-      : first(first), last(last), steps(codes.width / kWordParts), paired(kPairedVectors && codes.box == kSmallBox),
-        point_shift(kWordParts == 4 ? codes.box + 1 : 0), words(rows * steps) {
+  Picks(const Codes& codes, int64_t first, int64_t last, int threads) : codes(codes), first(first), last(last) {
     while (ends.back() + kSpan < codes.widths[0] / kWordParts) ends.push_back(ends.back() + kSpan);
     lowest = ends.size();
     for (int32_t width : codes.widths) ends.push_back(width / kWordParts);
     levels = ends.size();
     terms.resize(levels * rows), paired_terms.resize(paired * levels * rows), errors.resize(levels);
-    const int64_t count = last - first, each = divide_up(1 << 16, steps);
+    if (kWordParts < 4) widened_.assign(codes.code(first), codes.code(last)), widened_.resize(rows * codes.stride);
+    const int64_t count = last - first, each = divide_up(1 << 16, stride);
     parallel(divide_up(count, each), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
         for (int64_t pick = task * each; pick < std::min(count, (task + 1) * each); pick++) add(pick, codes.code(first + pick));
@@ -73,23 +70,28 @@ struct Picks {
       for (int level = lowest; level < levels; level++) errors[level] = std::max(errors[level], codes.error(place)[level - lowest]);
   }
 
+  const int32_t* words(int64_t pick) const {
+    const void* start = kWordParts < 4 ? static_cast<const void*>(widened_.data()) : codes.code(first);
+    return static_cast<const int32_t*>(start) + (pick - first) * stride;
+  }
+
  private:
   MEDOID_INLINE void add(int64_t pick, const int8_t* __restrict code) {
-    Part* __restrict parts = reinterpret_cast<Part*>(&words[pick * steps]);
-    for (int i = 0, end = steps * kWordParts, shift = pick_shift; i < end; i++) parts[i] = code[i] + (i & 4 ? shift : -shift);
-    uint32_t low = 0, high = 0, both = 0;
-    for (int level = 1, i = 0, shift = point_shift; level < levels; level++) {
-      int32_t twice[8] = {}, products[8] = {};
+    uint32_t low = 0, high = 0, pairs = 0;
+    for (int level = 1, i = 0; level < levels; level++) {
+      int32_t twice[8] = {}, products[4] = {};
       for (const int end = ends[level] * kWordParts; i < end; i += kStepsAtOnce * kWordParts) {
-        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * shift);
-        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += parts[i + j] * parts[i + j + 4];
+        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * kShift);
+        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += (code[i + j] - kShift) * code[i + j + 4];
       }
       low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
-      both += products[0] + products[1] + products[2] + products[3];
-      terms[level * rows + pick] = kHalves ? uint16_t(low) | high << 16 : low + high;
-      if (paired) paired_terms[level * rows + pick] = low + high - both;
+      pairs += products[0] + products[1] + products[2] + products[3];
+      terms[level * rows + pick] = crossed ? uint16_t(low + high) * 0x10001u : kHalves ? uint16_t(low) | high << 16 : low + high;
+      if (paired) paired_terms[level * rows + pick] = low + high - pairs;
     }
   }
+
+  std::vector<Part> widened_;
 };
 
 MEDOID_END

@@ -75,14 +75,15 @@ MEDOID_INLINE void store(int32_t* to, Ints value) { *reinterpret_cast<Ints*>(to)
 MEDOID_INLINE Floats splat(float value) { return value - Floats{}; }
 MEDOID_INLINE Ints splat(int32_t value) { return value - Ints{}; }
 
-// Swaps the blocks of Stride lanes that lie off the diagonal, and then smaller ones.
-template <int Stride, int... Lane>
-MEDOID_INLINE void transpose(Ints (&rows)[kLanes], std::integer_sequence<int, Lane...> lanes) {
 #if defined(__clang__)
 #define MEDOID_SHUFFLE(a, b, ...) __builtin_shufflevector(a, b, __VA_ARGS__)
 #else
-#define MEDOID_SHUFFLE(a, b, ...) __builtin_shuffle(a, b, Ints{__VA_ARGS__})
+#define MEDOID_SHUFFLE(a, b, ...) __builtin_shuffle(a, b, decltype((a) < (b)){__VA_ARGS__})
 #endif
+
+// Swaps the blocks of Stride lanes that lie off the diagonal, and then smaller ones.
+template <int Stride, int... Lane>
+MEDOID_INLINE void transpose(Ints (&rows)[kLanes], std::integer_sequence<int, Lane...> lanes) {
   MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
     if (i & Stride) continue;
     const Ints a = rows[i], b = rows[i + Stride];

@@ -9,47 +9,6 @@
 
 MEDOID_BEGIN
 
-// The squared distances of four pairs of padded codes.
-MEDOID_INLINE void squared_distances(const int8_t* (&x)[4], const int8_t* (&s)[4], int64_t size, int32_t* out) {
-#if defined(MEDOID_VNNI)
-  // A gap needs all 8 bits, and one side of a product has a sign: g * g = g * (g - 128) - g * -128.
-  const Ints shift = splat(int32_t(0x80808080));
-  Ints shifted[4] = {}, shifts[4] = {};
-  for (int64_t i = 0; i < size; i += 64)
-    MEDOID_UNROLL for (int j = 0; j < 4; j++) {
-      const __m512i a = _mm512_load_si512(x[j] + i), b = _mm512_load_si512(s[j] + i);
-      const Ints gap = (Ints)_mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b));
-      shifted[j] = multiply_add(shifted[j], gap, gap ^ shift);
-      shifts[j] = multiply_add(shifts[j], gap, shift);
-    }
-  __m256i halves[4];
-  MEDOID_UNROLL for (int j = 0; j < 4; j++) {
-    const __m512i sums = (__m512i)(shifted[j] - shifts[j]);
-    halves[j] = _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64(sums, 1));
-  }
-#elif defined(MEDOID_AVX2)
-  __m256i halves[4] = {};
-  for (int64_t i = 0; i < size; i += 32)
-    MEDOID_UNROLL for (int j = 0; j < 4; j++) {
-      const __m256i gap = _mm256_abs_epi8(_mm256_sub_epi8(*(const __m256i*)(x[j] + i), *(const __m256i*)(s[j] + i)));
-      halves[j] = _mm256_add_epi32(halves[j], _mm256_madd_epi16(_mm256_maddubs_epi16(gap, gap), _mm256_set1_epi16(1)));
-    }
-#endif
-#if defined(MEDOID_VNNI) || defined(MEDOID_AVX2)
-  const __m256i all =
-      _mm256_hadd_epi32(_mm256_hadd_epi32(halves[0], halves[1]), _mm256_hadd_epi32(halves[2], halves[3]));
-  _mm_storeu_si128((__m128i*)out, _mm_add_epi32(_mm256_castsi256_si128(all), _mm256_extracti128_si256(all, 1)));
-#else
-  for (int j = 0; j < 4; j++) {
-    int32_t square = 0;
-    for (int64_t i = 0; i < size; i++) square += int16_t(x[j][i] - s[j][i]) * int16_t(x[j][i] - s[j][i]);
-    out[j] = square;
-  }
-#endif
-}
-
-// Costs are in dimensions of one screened pair, which take longer without VNNI.
-constexpr double kSlowerWork = kLanes == 16 ? 1 : 0.4;
 inline double hit_cost(int64_t width) { return kSlowerWork * (3000 + 15 * width); }
 
 // Which widths would pay, judged by some points' distances to some picks on the first axes.
@@ -68,18 +27,23 @@ class Trial {
     std::vector<double> firsts(kPoints), lengths;
     parallel(kPoints, threads, [&](Tasks& tasks) {
       for (int64_t i; tasks.next(i);) {
-        std::vector<double> squares(kPicks);
-        double spent = 0, going_on = 1;
+        std::vector<double> squares(kPicks), passing;
         for (int64_t rung = 0; rung < rungs; rung++) {
           double passed = 0;
           for (int64_t j = 0; j < kPicks; j++) {
-            squares[j] += accumulate<false>(x.row(i) + rung * unit, s.row(j) + rung * unit, unit);
+            const float *a = x.row(i) + rung * unit, *b = s.row(j) + rung * unit;
+            float sums[8] = {};
+            for (int64_t at = 0; at < unit; at += 8)
+              MEDOID_PRAGMA(GCC unroll 1) for (int k = 0; k < 8; k++) sums[k] += (a[at + k] - b[at + k]) * (a[at + k] - b[at + k]);
+            squares[j] += std::accumulate(sums, sums + 8, 0.f);
             passed += squares[j] < reaches[i] * reaches[i] ? 1.0 / kPicks : 0;
           }
+          passing.push_back(passed);
+          double spent = (rung + 1) * unit;
+          for (int64_t first = 0; first < rung; first++)
+            spent = std::min(spent, (first + 1) * unit + passing[first] * check_cost((rung + 1) * unit));
+          firsts[i] += passed * 2 * kLanes >= 1;
           // More will pass than that, early in the pass.
-          spent += going_on * unit;
-          going_on = std::min(2 * kLanes * passed, 1.0);
-          firsts[i] += going_on == 1;
           costs[rung][i] = std::min<double>(spent + 3 * passed * hit_cost(full), full);
           limits[rung][i] = std::sqrt(quantile(squares, (full - spent) / hit_cost(full)));
         }
@@ -127,7 +91,7 @@ class Sketch {
     std::vector<double> reaches;  // halfway, with the point's error, a pick's, and one more for a coarser step
     screen(points.gridded, tried, picks.gridded, first, first + ahead / 2, threads, make_judge);
     for (int32_t place : tried)
-      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3 * points.gridded.errors[place]);
+      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3. * points.gridded.box / 127 * points.gridded.errors[place]);
     screen(points.gridded, tried, picks.gridded, first + ahead / 2, last, threads, make_judge);
     Rows others;
     std::set_difference(open.begin(), open.end(), tried.begin(), tried.end(), std::back_inserter(others));
@@ -215,35 +179,35 @@ class Sketch {
       __builtin_prefetch(sketch.picks_.code(pick));
     }
 
-    MEDOID_INLINE Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
+    __attribute__((noinline)) Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
       const Codes &points = sketch.points_, &picks = sketch.picks_;
       State* states = sketch.states_.data();
       const int64_t count = end - hits;
-      int32_t squares[kHitsAtOnce];
       const int8_t *point_codes = points.code(0), *pick_codes = picks.code(0);
       const int64_t stride = points.stride;
-      for (int64_t i = 0; i < count; i += 4) {
-        const int8_t *x[4], *s[4];
-        MEDOID_UNROLL for (int j = 0; j < 4; j++) {
-          const Hit hit = hits[std::min(i + j, count - 1)];
-          x[j] = point_codes + places[hit.lane] * stride;
-          s[j] = pick_codes + hit.pick * stride;
-        }
-        squared_distances(x, s, stride, squares + i);
-      }
       Hit* kept = hits;
-      for (int64_t i = 0; i < count; i++) {
-        State& state = states[places[hits[i].lane]];
-        // The miss that is one too many goes on too, so that the point's bar is looked at.
-        if (squares[i] <= state.limit || state.misses++ == most_misses) *kept++ = hits[i];
+      for (int64_t next = 0; next < count; next += kLanes) {
+        const unsigned near = near_pairs<kBox == kSmallBox>(stride, [&](int i) MEDOID_LAMBDA {
+          const Hit hit = hits[std::min(next + i, count - 1)];
+          const int32_t place = places[hit.lane];
+          return Pair{point_codes + place * stride, pick_codes + hit.pick * stride, ~states[place].limit};
+        });
+        for (int64_t i = next; i < std::min(next + kLanes, count); i++) {
+          const bool is_near = near >> (i - next) & 1;
+          int32_t& misses = states[places[hits[i].lane]].misses;
+          *kept = hits[i];
+          // The miss that is one too many goes on too, so that the point's bar is looked at.
+          kept += is_near | (misses == most_misses);
+          misses += !is_near;
+        }
       }
       return kept;
     }
 
-    MEDOID_INLINE void expect(int32_t place, int32_t pick) const { judge.expect(place, pick); }
-    MEDOID_INLINE double measure(int32_t place, int32_t pick) const { return judge.measure(place, pick); }
-    MEDOID_INLINE bool visit(int32_t place, int32_t pick, double close) {
-      return judge.visit(place, pick, close) | (sketch.states_[place].misses > most_misses);
+    MEDOID_INLINE int visit(const int32_t* places, const Hit* hits, int count, int32_t* changed) {
+      judge.visit(places, hits, count, changed);
+      for (int i = 0; i < count; i++) changed[i] = hits[i].lane;
+      return count;
     }
   };
 

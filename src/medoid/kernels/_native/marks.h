@@ -1,0 +1,146 @@
+// A bit for each pair that passes a screen, and a second look at such pairs, one by one.
+#pragma once
+#include <array>
+
+#include "grid.h"
+
+MEDOID_BEGIN
+
+typedef uint32_t Words __attribute__((vector_size(4 * kLanes), aligned(4)));
+
+// A bit for each lane: whether it is negative.
+MEDOID_INLINE unsigned negative(Ints values) {
+#if defined(MEDOID_VNNI)
+  return _mm512_movepi32_mask((__m512i)values);
+#elif defined(MEDOID_AVX2)
+  return _mm256_movemask_ps((__m256)values);
+#else
+  return below(__builtin_convertvector(values, Floats), Floats{});
+#endif
+}
+
+// The same for four registers.
+MEDOID_INLINE void store_signs(uint8_t* to, const Ints* four) {
+#if defined(MEDOID_VNNI)
+  const __m512i* v = reinterpret_cast<const __m512i*>(four);
+  const __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3]));
+  const Ints order{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+  const uint64_t bits = _mm512_movepi8_mask(_mm512_permutexvar_epi32((__m512i)order, bytes));
+#elif defined(MEDOID_AVX2)
+  const __m256i* v = reinterpret_cast<const __m256i*>(four);
+  const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
+  const uint32_t bits = _mm256_movemask_epi8(_mm256_permutevar8x32_epi32(bytes, (__m256i)Ints{0, 4, 1, 5, 2, 6, 3, 7}));
+#else
+  uint16_t bits = 0;
+  MEDOID_UNROLL for (int i = 0; i < 4; i++) bits |= negative(four[i]) << 4 * i;
+#endif
+  std::memcpy(to, &bits, sizeof(bits));
+}
+
+// Stores those lanes of `bits` that are not 0 without gaps, and the same lanes of `places`. Returns how many.
+MEDOID_INLINE int store_nonzero(Ints bits, Ints places, int32_t* to_bits, int32_t* to_places) {
+#if defined(MEDOID_VNNI)
+  const __mmask16 some = _mm512_test_epi32_mask((__m512i)bits, (__m512i)bits);
+  const auto close_up = [&](Ints lanes) { return (Ints)_mm512_mask_compress_epi32((__m512i)lanes, some, (__m512i)lanes); };
+#elif defined(MEDOID_AVX2)
+  static constexpr auto kOrders = [] {
+    std::array<std::array<int32_t, 8>, 256> orders{};
+    for (int zeros = 0; zeros < 256; zeros++)
+      for (int lane = 0, next = 0; lane < 8; lane++)
+        if (!(zeros >> lane & 1)) orders[zeros][next++] = lane;
+    return orders;
+  }();
+  const unsigned zeros = negative(bits == 0), some = zeros ^ 255;
+  const auto close_up = [&](Ints lanes) { return (Ints)_mm256_permutevar8x32_epi32((__m256i)lanes, (__m256i)load(&kOrders[zeros][0])); };
+#else
+  const unsigned some = negative(bits != 0);
+  const auto close_up = [&](Ints lanes) {
+    for (int lane = 0, next = 0; lane < kLanes; next += some >> lane++ & 1) lanes[next] = lanes[lane];
+    return lanes;
+  };
+#endif
+  store(to_bits, close_up(bits)), store(to_places, close_up(places));
+  return __builtin_popcount(some);
+}
+
+// Up to `Most` bits. Both ways of reading them use them up.
+template <int Most>
+struct Marks {
+  alignas(64) int32_t words[Most / 32 + kLanes], places[Most / 32 + kLanes] = {};
+
+  // Calls `each` with the places of the bits that are set among the first `count`, in order.
+  template <class Each>
+  MEDOID_INLINE void each_set(int count, Each each) {
+    for (int next = 0, size = end_at(count); next < size; next += kLanes)
+      for (unsigned some = negative(load(words + next) != 0); some; some &= some - 1) {
+        const int word = next + __builtin_ctz(some);
+        for (uint32_t bits = words[word]; bits; bits &= bits - 1) each(32 * word + __builtin_ctz(bits));
+      }
+  }
+
+  // Lists them in no order, with no branch on a bit, and returns how many. It may write a register more.
+  MEDOID_INLINE int list(int count, int32_t* to) {
+    Ints firsts;
+    for (int lane = 0; lane < kLanes; lane++) firsts[lane] = 32 * lane;
+    int left = 0, listed = 0;
+    for (int next = 0, size = end_at(count); next < size; next += kLanes, firsts += 32 * kLanes)
+      left += store_nonzero(load(words + next), firsts, words + left, places + left);
+    for (int size; (size = std::exchange(left, 0)); listed += size) {  // each round takes the lowest bit of every word
+      end_at(32 * size);
+      for (int next = 0; next < size; next += kLanes) {
+        const Ints bits = load(words + next), lowest = (Ints)((Words)bits & -(Words)bits), at = load(places + next);
+        const Ints exponent = (Ints)__builtin_convertvector(lowest, Floats) >> 23 & 255;
+        store(to + listed + next, at + exponent - 127);
+        left += store_nonzero(bits ^ lowest, at, words + left, places + left);
+      }
+    }
+    return listed;
+  }
+
+ private:
+  MEDOID_INLINE int end_at(int count) {
+    if (count % 32) words[count / 32] &= (1u << count % 32) - 1;
+    store(words + divide_up(count, 32), Ints{});
+    return divide_up(count, 32);
+  }
+};
+
+// Adds the squared gaps between a register of each of two codes, in shares among the lanes. Small codes have 7 bits.
+template <bool Small>
+MEDOID_INLINE Ints add_squared_gaps(Ints sum, const int8_t* x, const int8_t* s) {
+#if defined(MEDOID_VNNI)
+  const __m512i a = _mm512_load_si512(x), b = _mm512_load_si512(s);
+  const Ints gap = (Ints)(Small ? _mm512_abs_epi8(_mm512_sub_epi8(a, b)) : _mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b)));
+  // Otherwise a gap needs all 8 bits, and one side of a product has a sign: g * g = g * (g - 128) - g * -128.
+  const Ints shift = (Ints)in_parts(128);
+  return Small ? multiply_add(sum, gap, gap) : multiply_add(sum, gap, gap ^ shift) - multiply_add(Ints{}, gap, shift);
+#elif defined(MEDOID_AVX2)
+  const __m256i gap = _mm256_abs_epi8(_mm256_sub_epi8(*(const __m256i*)x, *(const __m256i*)s));
+  return sum + join_halves((Ints)_mm256_maddubs_epi16(gap, gap));
+#else
+  int32_t squares = 0;
+  MEDOID_PRAGMA(GCC unroll 1) for (size_t i = 0; i < sizeof(Ints); i++) squares += int16_t(x[i] - s[i]) * int16_t(x[i] - s[i]);
+  return sum + Ints{squares};
+#endif
+}
+
+struct Pair {
+  const int8_t *x, *s;
+  int32_t term;
+};
+
+// A bit for each of kLanes pairs of codes: whether their squared distance and their term add up to less than 0.
+template <bool Small, class PairAt>
+MEDOID_INLINE unsigned near_pairs(int64_t stride, PairAt pair_at) {
+  Pair pairs[kLanes];
+  Ints sums[kLanes];
+  MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
+    const auto [x, s, term] = pair_at(i);
+    pairs[i].x = x, pairs[i].s = s, sums[i] = add_squared_gaps<Small>(Ints{term}, x, s);
+  }
+  for (int64_t at = sizeof(Ints); at < stride; at += sizeof(Ints))
+    MEDOID_UNROLL for (int i = 0; i < kLanes; i++) sums[i] = add_squared_gaps<Small>(sums[i], pairs[i].x + at, pairs[i].s + at);
+  return negative(fold_each<kLanes / 2>(sums, std::make_integer_sequence<int, kLanes>{}));
+}
+
+MEDOID_END
