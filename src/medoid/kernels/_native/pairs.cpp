@@ -5,7 +5,7 @@
 
 MEDOID_BEGIN
 
-constexpr int kAhead = 24;  // visits between a prefetch and its use
+constexpr int kAhead = 64;  // visits between a prefetch and its use
 
 // Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
@@ -83,13 +83,13 @@ struct Sheet {
   int tiles = 0;
 
   template <int Halves>
-  MEDOID_INLINE void write(const int32_t* points, int first, const Floats (&tile)[kStrip][Halves], const float* limits) {
+  MEDOID_INLINE void write(const int32_t* points, int first, const Floats (&tile)[kStrip][Halves], const Facts* facts) {
     const int64_t row = tiles * kStrip;
     visitors[tiles] = points, first_lane[tiles++] = first;
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
       unsigned near[2] = {};
       MEDOID_UNROLL for (int half = 0; half < Halves; half++)
-        store(distance + (row + i) * kBlock + half * kLanes, tile[i][half]), near[half] = below(tile[i][half], splat(limits[i]));
+        store(distance + (row + i) * kBlock + half * kLanes, tile[i][half]), near[half] = below(tile[i][half], splat(facts[i].limit));
       put_bits(passed, row + i, near[0], near[1]);
     }
   }
@@ -110,11 +110,6 @@ struct Sheet {
   }
 };
 
-// What a visit needs of a point but its code, on one cache line.
-struct alignas(16) Facts {
-  float twice_scale, norm, limit;
-};
-
 // Stops early once there are more than `room` pairs.
 template <class Code>
 void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count,
@@ -125,26 +120,30 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
   // Lanes that only pad the last block must find nothing.
   for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
   Sheet sheet;
+  int32_t last[kStrip + kAhead];  // the last visitors, of which the very last repeats
   found.count = 0;
   for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
-    float limits[kStrip];
+    const int32_t* next = visitors + at;
+    if (at + kStrip + kAhead > count) {
+      for (int i = 0; i < kStrip + kAhead; i++) last[i] = visitors[std::min(at + i, count - 1)];
+      next = last;
+    }
+    const Code* rows[kStrip];
+    MEDOID_UNROLL for (int i = 0; i < kStrip; i++) rows[i] = values + next[i] * width, strip.facts[i] = facts[next[i]];
+    strip.set(rows);
+    for (int64_t i = count - at; i < kStrip; i++) strip.facts[i].limit = -kInfinity;
     const char* later[kStrip];
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) {
-      const int32_t ahead = visitors[std::min(at + i + kAhead, count - 1)];
-      const int32_t point = visitors[std::min(at + i, count - 1)];
-      const Facts& own = facts[point];
-      limits[i] = at + i < count ? own.limit : -kInfinity;
-      strip.set(i, values + point * width, own.twice_scale, own.norm);
-      later[i] = reinterpret_cast<const char*>(values + ahead * width);
-      __builtin_prefetch(facts + ahead), __builtin_prefetch(values + (ahead + 1) * width - 1);
+      later[i] = reinterpret_cast<const char*>(values + next[kAhead + i] * width);
+      __builtin_prefetch(facts + next[kAhead + i], 0, 2), __builtin_prefetch(later[i] + width * sizeof(Code) - 1, 0, 2);
     }
     int first = 0;
     const auto tile = [&](auto halves) MEDOID_LAMBDA {
       Floats distance[kStrip][halves()];
       distance_tile(panel, first, strip, distance, [&](int64_t byte) MEDOID_LAMBDA {
-        if (!first) MEDOID_UNROLL for (int i = 0; i < kStrip; i++) __builtin_prefetch(later[i] + byte);
+        if (!first) MEDOID_UNROLL for (int i = 0; i < kStrip; i++) __builtin_prefetch(later[i] + byte, 0, 2);
       });
-      sheet.write(visitors + at, first, distance, limits);
+      sheet.write(visitors + at, first, distance, strip.facts);
       first += kBlock;
     };
     while (first + kLanes < run.count) tile(std::integral_constant<int, 2>{});
@@ -199,8 +198,9 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
       }
       for (int64_t i = 0; i < total; i++) {
         const int64_t to = next[lane[i]]++;
-        point_to[to] = pair[i].point;
-        distance_to[to] = pair[i].distance;
+        // The sites' lists are too many for the CPU to prefetch.
+        __builtin_prefetch(point_to + to + 32, 1), __builtin_prefetch(distance_to + to + 32, 1);
+        point_to[to] = pair[i].point, distance_to[to] = pair[i].distance;
       }
       for (int64_t site = run.first; site < run.first + run.count; site++) {
         int64_t place = begin(site), size = own(site) < 0 ? 0 : end(site) - place;

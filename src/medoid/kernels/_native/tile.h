@@ -62,46 +62,63 @@ struct From {
   int64_t operator[](int64_t place) const { return first + place; }
 };
 
+// What a search needs of a strip's row but its code, on one cache line.
+struct alignas(16) Facts {
+  float twice_scale, norm, limit;
+};
+
 template <class Code>
 struct Strip {
   const Codes<Code>& codes;
   const int64_t steps;  // words in a row
   Aligned<PartOf<Code>> parts;
   const bool paired = kQuantised<Code> && can_pair(codes.width) && pairing_pays();
-  float twice_scale[kStrip], norm[kStrip];
+  Facts facts[kStrip];
   int32_t bias[kStrip];  // takes a paired row's own term out again
 
   explicit Strip(const Codes<Code>& codes)
       : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), parts(kStrip * codes.width) {}
 
-  MEDOID_INLINE void set(int slot, const Code* __restrict from, float its_twice_scale, float its_norm) {
-    PartOf<Code>* __restrict to = parts.data() + slot * codes.width;
+  // All the rows in one loop. A loop for each would cost more than a short row's copy.
+  MEDOID_INLINE void set(const Code* const (&from)[kStrip]) {
+    PartOf<Code>* __restrict const to = parts.data();
     const int64_t width = codes.width;
     int64_t i = 0;
 #if defined(MEDOID_VNNI)
-    if (paired && slot < kPairedRows) {
-      Ints own{};
-      for (; i < width; i += kSpan) {
-        const Ints plain = load(reinterpret_cast<const int32_t*>(from + i)), shifted = plain ^ (Ints)_mm512_set1_epi64(0x80808080);
-        store(reinterpret_cast<int32_t*>(to + i), shifted);
-        own = multiply_add(own, shifted, (Ints)_mm512_srli_epi64((__m512i)plain, 32));
-      }
-      bias[slot] = -_mm512_reduce_add_epi32((__m512i)own);
+    if (paired) {
+      Ints own[kPairedRows] = {};
+      for (; i < width; i += kSpan)
+        MEDOID_UNROLL for (int slot = 0; slot < kStrip; slot++) {
+          const Ints plain = load(reinterpret_cast<const int32_t*>(from[slot] + i));
+          const Ints shifted = slot < kPairedRows ? plain ^ (Ints)_mm512_set1_epi64(0x80808080) : (Ints)((Parts)plain + kShift);
+          store(reinterpret_cast<int32_t*>(to + slot * width + i), shifted);
+          if (slot < kPairedRows) own[slot] = multiply_add(own[slot], shifted, (Ints)_mm512_srli_epi64((__m512i)plain, 32));
+        }
+      MEDOID_UNROLL for (int slot = 0; slot < kPairedRows; slot++) bias[slot] = -_mm512_reduce_add_epi32((__m512i)own[slot]);
     }
 #endif
     if constexpr (kQuantised<Code> && kShift)
       for (; i + 4 * kLanes <= width; i += 4 * kLanes)
-        *reinterpret_cast<Parts*>(to + i) = *reinterpret_cast<const Parts*>(from + i) + kShift;
-    for (; i < width; i++) to[i] = kQuantised<Code> ? PartOf<Code>(from[i] + kShift) : from[i];
-    twice_scale[slot] = its_twice_scale, norm[slot] = its_norm;
+        MEDOID_UNROLL for (int slot = 0; slot < kStrip; slot++)
+          *reinterpret_cast<Parts*>(to + slot * width + i) = *reinterpret_cast<const Parts*>(from[slot] + i) + kShift;
+    if (i < width) set_rest(from, i);
+  }
+  __attribute__((noinline)) void set_rest(const Code* const* from, int64_t first) {
+    for (int64_t slot = 0, width = codes.width; slot < kStrip; slot++) {
+      PartOf<Code>* __restrict const to = parts.data() + slot * width;
+      const Code* __restrict const row = from[slot];
+      for (int64_t i = first; i < width; i++) to[i] = kQuantised<Code> ? PartOf<Code>(row[i] + kShift) : row[i];
+    }
   }
 
   // Takes the rows from `first` on. Past the `end`, the last row repeats.
   MEDOID_INLINE void fill(int64_t first, int64_t end) {
-    for (int slot = 0; slot < kStrip; slot++) {
+    const Code* from[kStrip];
+    MEDOID_UNROLL for (int slot = 0; slot < kStrip; slot++) {
       const int64_t row = std::min(first + slot, end - 1);
-      set(slot, codes.row(row), 2 * codes.scale[row], codes.norm[row]);
+      from[slot] = codes.row(row), facts[slot].twice_scale = 2 * codes.scale[row], facts[slot].norm = codes.norm[row];
     }
+    set(from);
   }
   const int32_t* words(int slot) const { return reinterpret_cast<const int32_t*>(parts.data()) + slot * steps; }
 };
@@ -173,7 +190,7 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
   const int32_t *block = panel.words.data() + first * steps, *rows = strip.words(0), *bias = panel.bias.data() + first;
   Ints dot[kStrip][Halves];
   int64_t step = 0;
-  const auto add_line = [&]() __attribute__((always_inline)) {
+  const auto add_line = [&]() MEDOID_LAMBDA {
     at_line(step * 4 / sizeof(Part));
     const int64_t stop = std::min(steps, step + kLineSteps);
     do {
@@ -215,7 +232,7 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
   MEDOID_UNROLL for (int half = 0; half < Halves; half++) {
     const Floats scale = load(panel.scale + first + half * kLanes), norm = load(panel.norm + first + half * kLanes);
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
-      distance[i][half] = (norm + strip.norm[i]) - __builtin_convertvector(dot[i][half], Floats) * (scale * strip.twice_scale[i]);
+      distance[i][half] = (norm + strip.facts[i].norm) - __builtin_convertvector(dot[i][half], Floats) * (scale * strip.facts[i].twice_scale);
   }
 }
 
