@@ -56,7 +56,19 @@ MEDOID_INLINE double gain_of(const Graph& graph, const Row* rows, Run run, const
   const int32_t* to = graph.row + run.begin;
   const float* offer = graph.loss + run.begin;
   double gain = 0;
-  for (int64_t i = 0; i < run.count; i++) {
+  int64_t i = 0;
+#if defined(MEDOID_TARGET)
+  for (; i + 4 <= run.count; i += 4) {  // four terms at once, and still added in order
+    MEDOID_UNROLL for (int j = 0; j < 4; j++) __builtin_prefetch(rows + later[i + j], MayTake, 2);
+    const auto two = [&](int j) MEDOID_LAMBDA {
+      return _mm_loadh_pi((__m128)_mm_loadu_si64(rows + to[i + j]), reinterpret_cast<const __m64*>(rows + to[i + j + 1]));
+    };
+    const __m128 a = two(0), b = two(2), less = _mm_shuffle_ps(a, b, 0x88) - _mm_loadu_ps(offer + i);
+    const __m256d terms = _mm256_cvtps_pd(_mm_max_ps(less + less, __m128{})) * _mm256_cvtps_pd(_mm_shuffle_ps(a, b, 0xdd));
+    gain = gain + terms[0] + terms[1] + terms[2] + terms[3];
+  }
+#endif
+  for (; i < run.count; i++) {
     __builtin_prefetch(rows + later[i], MayTake, 2);
     const float less = rows[to[i]].loss - offer[i];
     gain += double(less + std::abs(less)) * rows[to[i]].weight;  // twice the greater of that and 0, with no branch
