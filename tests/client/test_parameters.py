@@ -11,7 +11,9 @@ import medoid
 from bench.generators.shapes import Duplicates
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
+from medoid.greedy import settle
 from medoid.jobs.request import Request, resolve
+from medoid.tree import merge, root
 from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
 from tests.support import plain
 from tests.support.room import with_little_room
@@ -144,6 +146,31 @@ def test_a_tree_with_little_room_stops_about_where_greedy_would(monkeypatch, dat
     assert min(result.gains) >= least and result.rounds == 3 and not result.warnings
     assert len(gains) < 900 and len(result.ids) == pytest.approx(len(gains), rel=0.07)
     assert result.value >= 0.98 * gains.sum()
+
+
+@pytest.mark.parametrize("merge_capacity", [None, 8000])
+def test_large_piles_do_not_crowd_lone_rows_out_of_a_graph(monkeypatch, merge_capacity):
+    monkeypatch.setattr(merge, "_MOST_EDGES", 100_000)
+    monkeypatch.setattr(settle, "_MOST_EDGES", 100_000)
+    vectors = Duplicates(10_000, 64, 3)[:]
+    options = {"objective": "coverage", "threshold": 0.95, "merge_capacity": merge_capacity}
+    assert medoid.select(vectors, 1000, partitions=6, threads=2, **options).value == 10_000
+
+
+@pytest.mark.parametrize("options", [{}, {"weight": "w", "given": [1]}])
+def test_rows_that_the_search_missed_take_the_places_of_idle_picks(monkeypatch, options):
+    def blind_to_small_clusters(problem, rows, weight, allowed):
+        return rows[np.flatnonzero(LABELS[rows.ids.to_numpy()] < 5)[: problem.k]], None
+
+    monkeypatch.setattr(root, "of_rows", blind_to_small_clusters)
+    points = medoid.Points(CLUSTERED, attributes={"w": 1.0}, partitions=3)
+    options = options | {"objective": "coverage", "threshold": 0.9}
+    assert points.select(200, **options).value == sum(SIZES[:5])
+    for least in 1, 4:
+        result = points.select(200, min_gain=least, **options)
+        assert result.value == sum(size for size in SIZES if size >= least)
+        assert min(result.gains) >= least and result.rounds == 3
+        assert_exact(result, CLUSTERED, options.get("given", ()))
 
 
 @pytest.mark.parametrize("there", [[0, 7], []])

@@ -83,7 +83,7 @@ def edges_within(
     If there are too many, the rows are thinned by their numbers, and so alike in every region. But hubs
     must keep enough rows to stand out, and before that the edges beyond their radius go.
     """
-    times, radius = np.uint64(1), np.float32(np.inf)
+    times, radius = np.ones(len(demand), np.uint64), np.float32(np.inf)
     while True:
         limit = np.minimum(demand.limit, radius)
         if graph := Graph.of(candidates, sites, demand, limit, room, search, is_sharp=True):
@@ -92,8 +92,18 @@ def edges_within(
         if is_scarce and radius == np.inf and demand.objective.smooth:
             radius = np.float32(hubs.radius)
         else:
-            times *= np.uint64(2)
-            demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, 2 * demand.weight, 0))
+            halved = demand.objective.smooth or _crowded(candidates, sites, demand, room, search)
+            times <<= np.uint64(halved)
+            weight = np.where(halved, 2 * demand.weight, demand.weight)
+            demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, weight, 0))
+
+
+def _crowded(candidates: Codes, sites: np.ndarray, demand: Demand, room: int, search: Search) -> np.ndarray:
+    """The rows with most edges. Under a threshold a lone row may be all that its pick has, so it stays."""
+    while not (graph := Graph.of(candidates, sites := sites[::8], demand, demand.limit, room, search)):
+        pass
+    edges = np.bincount(graph.row, minlength=len(demand)) + (demand.at_stake > 0)
+    return 4 * edges * edges.sum() >= edges @ edges
 
 
 def _doubtful(rows: Demand, picks: Picks) -> tuple[Demand, np.ndarray]:

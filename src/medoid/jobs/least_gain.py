@@ -3,6 +3,7 @@
 That takes exact gains, and then a round to score what stays.
 
 - A job that is scored in round 2 scores what stays in round 3. A plain one has `select.folded` for that.
+  Under `coverage`, rows that the search has missed then take the freed places.
 - A job with quotas or a target has no round to spare. Its leaves send every point that counts, and its root
   reads them in pieces, so it knows the exact gains and hands on only what stays.
 """
@@ -15,16 +16,35 @@ import pyarrow as pa
 
 from medoid.jobs import lookup, parameter, strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import objective_of
+from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.sweep import piece_rows, share_bytes
 from medoid.jobs.tasks import Inputs, Job
-from medoid.kernels.exact import cover_bytes, cover_seconds
-from medoid.rows.schema import VECTOR
+from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
+from medoid.rows.schema import ID, VECTOR
 
 UNTHINNED = "$unthinned"
 """Not a finalist: the whole list, on which a default gamma or threshold has yet to prove that it suits."""
 
+_SPARE_ROWS = 64
 _ROUNDING = 1e-13  # a sum over partitions may differ from the root's in its last bits
+
+
+def missed(job: Job, points: pa.Table, weights: np.ndarray | None, covered: Cover) -> pa.Table:
+    """A share's part of k rows that no pick covers, if it takes no further check to pick them."""
+    request, weights = job.request, np.ones(len(points)) if weights is None else weights
+    is_open = request.objective == "coverage" and not (request.avoid or has_target(request))
+    rows = np.flatnonzero(
+        (covered.closeness < getattr(objective_of(request), "threshold", 0)) & (weights > 0)
+    )
+    rows = rows[: (request.k // len(job.rows) + _SPARE_ROWS) * is_open]
+    return points.select([ID, VECTOR]).take(rows).append_column("weight", [weights[rows]])
+
+
+def refilled(job: Job, picks: pa.Table, rows: pa.Table, threads: int) -> pa.Table:
+    """Up to k: the picks, and those `missed` rows that gain enough from each other alone."""
+    gains = strata.cover(objective_of(job.request), rows, rows, rows["weight"].to_numpy(), threads).gains
+    more = rows.filter(gains >= job.request.min_gain).select(picks.column_names).cast(picks.schema)
+    return pa.concat_tables([picks, more])[: job.request.k]
 
 
 def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Table]) -> Parts:

@@ -72,6 +72,7 @@ def _next_stage(
     sample = (
         estimates.sample_size(round.picks) + len(job.rows) + parameter.SAMPLE * _tries_default(job, round)
     )
+    sample += round.finalists * round.picks * bool(job.request.min_gain)  # the rows that were missed
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
@@ -176,6 +177,8 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         whole = strata.cover(objective, points, chosen, weights, inputs.threads)
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
+        if job.request.min_gain and not round.thinned:
+            reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
             reply[f"sums.$copies.{name}"] = _copies(job, points, picks, whole, inputs.threads)
         if place == 0 and _tries_default(job, round):
@@ -247,14 +250,16 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
         )
 
-    values = {name: math.fsum(replies[f"sums.{name}"]["gain"].to_numpy().tolist()) for name in finalists}
+    gains = {name: replies[f"sums.{name}"]["gain"].to_numpy() for name in finalists}
+    values = {name: math.fsum(each.tolist()) for name, each in gains.items()}
     winner = max(values, key=values.__getitem__)  # the first, in a tie
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
-    if not round.thinned and not (enough := sums["gain"].to_numpy()[1:] >= (request.min_gain or 0)).all():
+    if not round.thinned and not (enough := gains[winner][1:] >= (request.min_gain or 0)).all():
+        picks = least_gain.refilled(job, picks.filter(enough), replies[f"missed.{winner}"], inputs.threads)
         again = msgspec.structs.replace(
-            round, picks=int(enough.sum()), finalists=1, number=round.number + 1, thinned=True, is_second=True
+            round, picks=len(picks), finalists=1, number=round.number + 1, thinned=True, is_second=True
         )
-        return Output(pack({winner: picks.filter(enough)}), msgspec.msgpack.encode(_Verdict(again)))
+        return Output(pack({winner: picks}), msgspec.msgpack.encode(_Verdict(again)))
 
     table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
     for column in request.columns:
