@@ -204,6 +204,7 @@ vectors, a file for each point. Still refused: structured arrays, GloVe's text, 
 
 A second batch of 43 aimed at silent faults, and 18 got through with at most a note. Eleven are refused now: layers or epochs taken as shards, a file beside
 its compressed copy, shards as `.txt`, boxes or token IDs under another name, a mask given as a list of IDs. So are an ID column inside an `.npy` array, as in CSV, and bfloat16 saved as uint16.
+A wrong guess: refusing such a column in any array, which hit noise scaled by 1e8, as large floats are all integers. An array that Python passes as `vectors` now gets only a note.
 Two get a note: rows or IDs in a hidden folder. Three showed only in the line that says what was read, which nobody checks:
 
 - Logits. A model's output often has them beside a vector for each token, and they were taken. They must now be named.

@@ -72,7 +72,7 @@ class Points:
         if isinstance(vectors, str | os.PathLike):
             raise BadRequest("to select from files, use medoid.Points.read(path).select(k)")
         if not is_table(vectors):
-            if id_column is not None or vector_column not in (None, "*"):
+            if id_column is not None or vector_column is not None:
                 raise BadRequest("id_column and vector_column name columns of a table, and this is an array")
             batch = from_arrays(ids, vectors, attributes)
         elif ids is None and attributes is None:
@@ -95,8 +95,8 @@ class Points:
         )
         rows = with_attributes(check_rows(batch, schema), schema)
         if not is_table(vectors):
-            bare_rows = len(rows) if ids is None and not attributes else None
-            for doubt in doubts(to_matrix(rows[VECTOR][: schema.dim + 256]), bare_rows, bool(vector_column)):
+            is_bare = ids is None and not attributes
+            for doubt in doubts(to_matrix(rows[VECTOR][: schema.dim + 256]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)

@@ -29,15 +29,17 @@ def odd_end(matrix: np.ndarray) -> str | None:
     )
 
 
-def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool) -> Iterator[str]:
+def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> Iterator[str]:
     """About an input's first vectors. `bare_rows` counts them all, unless a column vouches for its rows.
 
-    Unless a name says that these are the vectors, values that speak for another reading are refused.
+    Unless a name or an argument says that these are the vectors, signs of another reading are refused.
     """
     way_out = "take the rows as they are with --vector-column '*'"
     if end := odd_end(first[:256]):
         doubt = f"the {end} value of each vector is an integer, as an ID or a label would be"
-        if not is_named and len(np.unique(first[:256, -(end == "last")])) > 2:  # two may be a flag
+        # Large floats are all integers, and float16's soon are. Two values may be a flag.
+        is_rounded = np.abs(first if first.itemsize == 2 else first[:, 1:-1]).max() > 256
+        if not (is_named or is_rounded) and len(np.unique(first[:256, -(end == "last")])) > 2:
             raise BadRequest(f"{doubt}; leave it out, or {way_out}")
         yield doubt
     dim, advice = first.shape[1], "each row must be one vector"

@@ -171,11 +171,22 @@ def test_an_index_that_is_only_in_the_metadata_is_pointed_out(caplog):
 def test_an_array_in_python_is_doubted_as_one_in_a_file_is(caplog):
     with pytest.raises(BadRequest, match="is transposed"):
         medoid.select(X.T / np.linalg.norm(X, axis=1), 1)
-    with pytest.raises(BadRequest, match="the first value of each vector is an integer"):
-        medoid.select(np.c_[IDS, X], 1)
-    assert medoid.select(np.c_[IDS, X], 1, vector_column="*").points == 12
-    medoid.select(np.c_[X, np.arange(12) % 2], 1)
-    assert "the last value of each vector is an integer" in caplog.text
+    medoid.select(np.c_[IDS, X], 1)
+    assert "the first value of each vector is an integer" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        np.c_[X, np.arange(12) % 2],
+        np.c_[1e9 * X[:, :5], X[:, 5], X[:, 0]].astype("f4"),
+        np.c_[3000.5 + 10 * np.arange(12), X].astype("f2"),
+    ],
+    ids=["a flag", "large values", "an outlier in float16"],
+)
+def test_integers_that_are_no_ids_stay_in_an_array(array):
+    npy("d/a.npy", array)
+    assert np.allclose(read()[VECTOR], array)
 
 
 def test_an_array_whose_rows_differ_as_dimensions_do_is_transposed():
