@@ -101,12 +101,28 @@ async def test_a_relayed_copy_is_served_whole_but_is_not_the_tasks_output(networ
 async def test_an_output_past_the_memory_budget_goes_to_disk_and_ends_with_its_last_job(network):
     node = network.add("a0", memory=1_000)
     node.put("k", Output(TABLE), "first")
-    assert node.cache.has_room(100)
+    assert isinstance(node.cache.copy(Output(TABLE[:10])), Encoded)
     assert node.cache.rows("k", "second") == TABLE
     node.cache.release("first")
     assert node.cache.rows("k", "second") == TABLE
     node.cache.release("second")
     assert node.cache.get("k", "second") is None
+
+
+def test_outputs_take_room_from_before_they_are_put_and_leave_some_for_the_picks(network):
+    first, second = (network.add(url, memory=int(10.5 * LARGE.nbytes * 2)) for url in ("a0", "a1"))
+    leaf = Output(LARGE, offsets=[0, len(LARGE)])
+    held = [first.cache.copy(leaf), second.cache.copy(leaf), second.cache.copy(Output(LARGE))]
+    assert [isinstance(each, Encoded) for each in held] == [True, False, True]
+    held.clear()
+    assert isinstance(second.cache.copy(leaf), Encoded)
+
+
+async def test_a_box_with_no_room_for_outputs_still_fetches_a_shared_table_once(network):
+    wanted = shared(kept := network.add("z0").put("k", Output(LARGE)), "z0")
+    for node in [network.add(f"a{number}", memory=1_000) for number in range(4)]:
+        assert await node.broadcast.obtain(wanted, "a0", ["a0"]) == (LARGE, "a0")
+    assert network.sent.total() == len(kept.data)
 
 
 @pytest.mark.parametrize(("table", "memory"), [(TABLE, 1 << 30), (LARGE, 1 << 30), (LARGE, 1_000)])

@@ -143,9 +143,9 @@ class Board:
         self._kept = memory
         self._declare()
 
-    def may_keep(self, memory: int) -> bool:
-        """Whether this much more may stay in memory between tasks."""
-        if (too_much := self._nodes["kept"].sum() + memory > self._most_kept) and memory > _SPARE:
+    def may_keep(self, memory: int, part: float) -> bool:
+        """Whether this much more may stay in memory between tasks, within that part of the room for it."""
+        if (too_much := self._nodes["kept"].sum() + memory > part * self._most_kept) and memory > _SPARE:
             self._sweep()
         return not too_much
 

@@ -12,13 +12,12 @@ from functools import partial
 import pyarrow as pa
 
 from medoid.errors import NotFound, Unavailable
-from medoid.jobs.tasks import Output
 from medoid.net.hedging import Hedges
 from medoid.net.loops import Lingering, SingleFlight, all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, WithBulk
 from medoid.node.files import Files
-from medoid.node.tasks.cache import COPY, KEEP_SECONDS, Cache, Kept
+from medoid.node.tasks.cache import COPY, KEEP_SECONDS, Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.protocol.outputs import KEEP, PIECE, Loan, Piece, Shared
 from medoid.rows.ipc import encode_table
@@ -87,15 +86,14 @@ class Broadcast:
                 self._fetch(Piece(wanted, span), way, len(relays)) for span, way in ways.items()
             )
             try:
-                copy = await asyncio.to_thread(Encoded.joined, pieces)
+                # Never on disk: the tasks that asked for it hold it in memory anyway, and can share this one.
+                size, join = sum(map(len, pieces)), partial(Encoded.joined, pieces)
+                copy = await asyncio.to_thread(self._cache.counted, size, join)
             except OSError as error:
                 raise Unavailable(f"no room in memory for a table: {error}") from None
             if len(pieces) > 1 and wanted.encoded and copy.digest != wanted.encoded.digest:
                 raise Unavailable(f"the pieces of {wanted.key} do not fit together")
-            kept: Kept = copy
-            if not self._cache.has_room(len(copy.data)):
-                kept = await asyncio.to_thread(self._cache.spill, Output(copy.table))
-            self._cache.put(COPY + wanted.key, kept, *_lifetime(wanted))
+            self._cache.put(COPY + wanted.key, copy, *_lifetime(wanted))
             return copy
 
         return self._held(wanted) or await self._copies.run(wanted.key, fetch)

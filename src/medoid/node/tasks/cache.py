@@ -2,7 +2,10 @@
 
 import contextlib
 import logging
+import threading
 import time
+import weakref
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,6 +22,8 @@ KEEP_SECONDS = 3_600
 """How long after its job's last call an entry stays, if no one says that the job has ended."""
 COPY = "copy/"
 """Starts the key of a copy. That has no report and no buckets, so it must never pass for a task's output."""
+_FOR_BUCKETS = 0.8
+"""Of the room. The rest is for tables that are pulled whole: from a disk the picks would not go in pieces."""
 
 Kept = Encoded | Spilled
 
@@ -36,6 +41,7 @@ class Cache:
         self._entries: dict[str, _Entry] = {}
         self._expiry: dict[str, float] = {}
         self._memory = 0
+        self._counting = threading.RLock()
 
     def get(self, key: str, job: str, keep: float = KEEP_SECONDS) -> Kept | None:
         """Like any use, this makes the entry stay until `job` is released."""
@@ -61,40 +67,40 @@ class Cache:
             del self._entries[key]
             return None
 
-    def has_room(self, size: int) -> bool:
-        return self._board.may_keep(size)
-
     def copy(self, output: Output) -> Kept:
         """For `put`: in memory if there is room, else on disk. Any thread may call this."""
-        if self.has_room(output.table.nbytes):
+        size = output.table.nbytes
+        if self._board.may_keep(size, 1.0 if output.offsets is None else _FOR_BUCKETS):
             with contextlib.suppress(OSError):
-                return Encoded.of(output)
-        return self.spill(output)
-
-    def spill(self, output: Output) -> Spilled:
+                return self.counted(size, lambda: Encoded.of(output))
         return Spilled(output, self._spill_dir)
 
+    def counted(self, size: int, make: Callable[[], Encoded]) -> Encoded:
+        """It counts from before it is made, as a stage's tasks end together, and for as long as it lives."""
+        self._declare(size)
+        try:
+            made = make()
+        except BaseException:
+            self._declare(-size)
+            raise
+        weakref.finalize(made, self._declare, -size)
+        return made
+
     def put(self, key: str, table: Kept, job: str, keep: float = KEEP_SECONDS) -> None:
-        if key not in self._entries:
-            self._entries[key] = _Entry(table)
-            self._declare(_memory(table))
+        self._entries.setdefault(key, _Entry(table))
         self.get(key, job, keep)
 
     def release(self, job: str) -> None:
         self._expiry.pop(job, None)
         for entry in self._entries.values():
             entry.jobs.discard(job)
-        ended = [key for key, entry in self._entries.items() if not entry.jobs]
-        self._declare(-sum(_memory(self._entries.pop(key).table) for key in ended))
+        self._entries = {key: entry for key, entry in self._entries.items() if entry.jobs}
 
     async def expire(self) -> None:
         for job in [job for job, expiry in self._expiry.items() if expiry < time.monotonic()]:
             self.release(job)
 
     def _declare(self, change: int) -> None:
-        self._memory += change
-        self._board.keep(self._memory)
-
-
-def _memory(table: Kept) -> int:
-    return len(table.data) if isinstance(table, Encoded) else 0
+        with self._counting:
+            self._memory += change
+            self._board.keep(self._memory)
