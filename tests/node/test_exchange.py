@@ -140,6 +140,14 @@ async def test_a_task_pulls_once_from_each_other_crew(network, table, memory):
     ]
 
 
+async def test_slices_on_few_crews_come_over_several_connections(network):
+    inbox, holder = network.add("a0").inbox(), network.add("b0")
+    holder.put("k", Output(TABLE, offsets=range(11)))
+    wanted = [Slice("k", "b0", (row, row + 1)) for row in range(10)]
+    assert await inbox.fill("j", crews_of(*wanted)) == []
+    assert (pa.concat_tables(inbox[each] for each in wanted), len(network.calls)) == (TABLE[:10], 4)
+
+
 async def test_a_task_with_one_core_has_few_pulls_open_at_once(network):
     inbox, holders = network.add("a0").inbox(), [network.add(crew) for crew in "bcdefghijk"]
     for node in holders:

@@ -23,7 +23,7 @@ from medoid.protocol.outputs import KEEP, PIECE, Loan, Piece, Shared
 from medoid.rows.ipc import encode_table
 
 _LEAST_PIECE = 512 << 10
-_RELAYED_FROM = 5  # boxes
+_PIECES = 16  # also for a few boxes: one connection carries a sixth of what a machine can
 _PIECE_SECONDS = 3.0
 _ATTACHMENT_SECONDS = 20  # the next job may need the same frame
 _PATIENCE, _SLOW_RATE = 0.4, 50e6  # seconds, and bytes a second, past which another relay is asked too
@@ -31,13 +31,14 @@ _PATIENCE, _SLOW_RATE = 0.4, 50e6  # seconds, and bytes a second, past which ano
 
 def routes(size: int | None, relays: list[str], place: int) -> dict[tuple[int, int] | None, list[str]]:
     """The pieces, and whom the box at `place` asks for each before it asks the origin."""
-    if len(relays) < _RELAYED_FROM:
+    if len(relays) < 2:
         return {None: []}
-    count = max(1, min(len(relays) // 2, (size or 0) // _LEAST_PIECE))
+    count = max(1, min(max(len(relays) // 2, _PIECES), (size or 0) // _LEAST_PIECE))
     copies = math.ceil(math.sqrt(len(relays) / count))  # the origin and each relay then send as much
     return {
         (size * piece // count, size * (piece + 1) // count) if size else None: [
-            relays[(piece + count * ((place + turn) % copies)) % len(relays)] for turn in range(2)
+            relays[(piece + count * ((place + turn) % copies)) % len(relays)]
+            for turn in range(min(copies, 2))
         ]
         for piece in range(count)
     }

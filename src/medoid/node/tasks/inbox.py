@@ -1,4 +1,4 @@
-"""The slices that one task pulls: one call to each crew."""
+"""The slices that one task pulls: one call to each crew, or several if the crews are few."""
 
 import asyncio
 import random
@@ -25,7 +25,8 @@ class Inbox:
         self._crew = crew
         self._peers = peers
         self._exchange = exchange
-        self._turns = asyncio.Semaphore(_PULLS_A_CORE * cores)
+        self._at_once = _PULLS_A_CORE * cores
+        self._turns = asyncio.Semaphore(self._at_once)
         self._pulls: dict[Slice, tuple[str, asyncio.Task[None]]] = {}
         """The last call for each slice, and whom it asked."""
         self._reported: set[asyncio.Task[None]] = set()
@@ -49,8 +50,12 @@ class Inbox:
         for each in lacking:
             if each not in self._pulls or self._pulls[each][1].done():
                 by_crew[crews[each]].append(each)
+        step = max(self._at_once // max(len(by_crew), 1), 1)
+        calls = [
+            (crew, of[first::step]) for crew, of in by_crew.items() for first in range(min(step, len(of)))
+        ]
         # If every merger went through the crews in one order, they would all wait on the same few.
-        for crew, wanted in random.sample(list(by_crew.items()), len(by_crew)):
+        for crew, wanted in random.sample(calls, len(calls)):
             asked = self._url if crew == self._crew else self._gateway(wanted)
             pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
