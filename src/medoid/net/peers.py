@@ -13,12 +13,14 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Self
 
 import aiohttp
 import msgspec
 
 from medoid.errors import Error, Unavailable, from_status
+from medoid.net.addresses import Address
 from medoid.net.hangups import if_open
 from medoid.net.security import Security
 from medoid.net.server import PING
@@ -30,6 +32,9 @@ _MOST_PATIENCE = 6.0
 _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
+_NARROW = 128 << 10
+"""A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers at
+once then overflow a queue on the way. Each loss of a last packet costs 0.2 s or more."""
 
 
 class Unreachable(Unavailable):
@@ -46,9 +51,12 @@ class _Peer:
     probe: asyncio.Task[bool] | None = None
 
 
-def open_session(security: Security, keep_seconds: float = 30) -> aiohttp.ClientSession:
+def open_session(security: Security, keep_seconds: float = 30, narrow: bool = False) -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(
-        limit=0, ssl=security.client_tls or True, keepalive_timeout=keep_seconds, socket_factory=_kept_alive
+        limit=0,
+        ssl=security.client_tls or True,
+        keepalive_timeout=keep_seconds,
+        socket_factory=partial(_socket_for, narrow=narrow),
     )
     return aiohttp.ClientSession(
         connector=connector,
@@ -59,7 +67,7 @@ def open_session(security: Security, keep_seconds: float = 30) -> aiohttp.Client
     )
 
 
-def _kept_alive(address: aiohttp.AddrInfoType) -> socket.socket:
+def _socket_for(address: aiohttp.AddrInfoType, narrow: bool) -> socket.socket:
     # A peer that lost power closes nothing, and answers pings once it is back. Only TCP's own probes
     # show that a call made before the cut will never end.
     connection = socket.socket(*address[:3])
@@ -67,6 +75,8 @@ def _kept_alive(address: aiohttp.AddrInfoType) -> socket.socket:
     if hasattr(socket, "TCP_KEEPIDLE"):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 4)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+    if narrow and not Address(str(address[4][0]), 0).is_loopback:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NARROW)
     return connection
 
 
@@ -89,12 +99,13 @@ class Peers:
 
     async def __aenter__(self) -> Self:
         self._session = open_session(self._security, self._keep_seconds)
+        self._narrow = open_session(self._security, self._keep_seconds, narrow=True)
         self._watchdog = asyncio.create_task(self._watch())
         return self
 
     async def __aexit__(self, *_: Any) -> None:
         self._watchdog.cancel()
-        await self._session.close()
+        await asyncio.gather(self._session.close(), self._narrow.close())
 
     async def call(
         self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
@@ -186,7 +197,8 @@ class Peers:
 
         async def post() -> aiohttp.ClientResponse:
             data = body.joined() if body.size <= SLICE else body.slices()
-            return await if_open(self._session).post(url + rpc.path, data=data, headers=headers)
+            session = self._narrow if rpc.many_at_once else self._session
+            return await if_open(session).post(url + rpc.path, data=data, headers=headers)
 
         try:
             response = await post()

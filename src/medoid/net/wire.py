@@ -26,6 +26,8 @@ class Rpc(Generic[M, R]):
     name: str
     message: type[M]
     reply: type[R]
+    many_at_once: bool = False
+    """Large answers come from many machines together, so each may have only a little under way."""
 
     @property
     def path(self) -> str:

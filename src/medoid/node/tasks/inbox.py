@@ -12,7 +12,7 @@ from medoid.net.peers import Peers
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol.outputs import Slice, Slices
 
-_PULLS_A_CORE = 4  # with many more into one machine, packets are lost, and each loss can cost seconds
+_PULLS_A_CORE = 4  # with many more into one machine, packets are lost
 _LOOK_EVERY = 0.05
 
 
