@@ -33,8 +33,8 @@ _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
 _NARROW = 128 << 10
-"""A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers at
-once then overflow a queue on the way. Each loss of a last packet costs 0.2 s or more."""
+"""A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers
+at once then overflow a queue on the way. Each loss of a last packet costs 0.2 s or more."""
 
 
 class Unreachable(Unavailable):
