@@ -158,6 +158,14 @@ def near_groups(*arguments: Any) -> int:
     return int(count)
 
 
+def gains(*arguments: Any) -> None:
+    """(site codes, row codes, limit, slope, span, out, threads)"""
+    *codes, limit, slope, span, out, _ = arguments
+    for sites, block in _blocks(*codes):
+        terms = np.pad(slope * (limit - block).clip(0, np.float32(span)), ((0, 0), (1, 0)))
+        out[sites] = terms.cumsum(axis=1)[:, -1]
+
+
 def row_distances(*arguments: ndarray) -> None:
     """(codes, other codes, out)"""
     values, scale, norm, other_values, other_scale, other_norm, out = arguments

@@ -85,6 +85,15 @@ def near_groups(
             return home, visits[0, :count], visits[1, :count]
 
 
+def gains(
+    sites: Codes, rows: Codes, limit: np.ndarray, slope: np.ndarray, span: float, threads: int = 1
+) -> np.ndarray:
+    """For each site, a sum over all rows: the slope, times how far it is within the limit, up to `span`."""
+    out = np.empty(len(sites), np.float32)
+    loops(reference).gains(*_arrays(sites, rows), limit, slope, span, out, threads)
+    return out
+
+
 def row_distances(first: Codes, second: Codes) -> np.ndarray:
     """The squared distance from each row of the first to the same row of the second."""
     out = np.empty(len(first), np.float32)

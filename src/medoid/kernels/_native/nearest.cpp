@@ -95,6 +95,27 @@ struct NearGroups : Least {
   }
 };
 
+// For each lane, the sum of slope * clamp(limit - distance, 0, span) over the rows that stream past, in their order.
+struct Gains {
+  const int64_t rows;
+  const float *limit, *slope, span;
+  float* out;
+  alignas(64) float sums[kPanel];
+
+  Gains(int64_t rows, const float* limit, const float* slope, float span, float* out)
+      : rows(rows), limit(limit), slope(slope), span(span), out(out) {}
+  void start(int64_t, int) { std::fill_n(sums, kPanel, 0); }
+  MEDOID_INLINE void see(int first, int32_t row, const Floats (&distance)[kStrip][2]) {
+    Floats sum[2] = {load(sums + first), load(sums + first + kLanes)};
+    MEDOID_UNROLL for (int i = 0; i < kStrip; i++)
+      if (row + i < rows)
+        MEDOID_UNROLL for (int half = 0; half < 2; half++)
+          sum[half] += slope[row + i] * lesser(greater(limit[row + i] - greater(distance[i][half], Floats{}), Floats{}), splat(span));
+    store(sums + first, sum[0]), store(sums + first + kLanes, sum[1]);
+  }
+  void finish(int64_t site, int count) { std::copy_n(sums, count, out + site); }
+};
+
 void require_groups(const In<int32_t>& group, int64_t sites, int64_t groups) {
   require(int64_t(group.size()) == sites && groups == (sites ? group(sites - 1) + int64_t{1} : 0), "one group for each site");
   for (int64_t i = 0; i < sites; i++) require(i ? uint32_t(group(i)) - group(i - 1) <= 1 : !group(i), "groups must be runs");
@@ -154,6 +175,14 @@ void group_distances(In<Code, 2> point_values, In<float> point_scale, In<float> 
 }
 
 template <class Code>
+void gains(In<Code, 2> site_values, In<float> site_scale, In<float> site_norm, In<Code, 2> row_values, In<float> row_scale,
+           In<float> row_norm, In<float> limit, In<float> slope, double span, Out<float> out, int threads) {
+  const Codes<Code> sites(site_values, site_scale, site_norm), rows(row_values, row_scale, row_norm);
+  require(int64_t(limit.size()) == rows.rows && slope.size() == limit.size() && int64_t(out.size()) == sites.rows, "wrong shape");
+  scan<Gains>(sites, rows, threads, limit.data(), slope.data(), float(span), out.data());
+}
+
+template <class Code>
 void row_distances(In<Code, 2> values, In<float> scale, In<float> norm, In<Code, 2> other_values, In<float> other_scale,
                    In<float> other_norm, Out<float> out) {
   const Codes<Code> a(values, scale, norm), b(other_values, other_scale, other_norm);
@@ -177,5 +206,6 @@ MEDOID_BIND(module) {
   module.def("group_distances", group_distances<int8_t>, ReleaseGil());
   module.def("group_distances", group_distances<float>, ReleaseGil());
   module.def("near_groups", near_groups<int8_t>, ReleaseGil()).def("near_groups", near_groups<float>, ReleaseGil());
+  module.def("gains", gains<int8_t>, ReleaseGil()).def("gains", gains<float>, ReleaseGil());
   module.def("row_distances", row_distances<int8_t>, ReleaseGil()).def("row_distances", row_distances<float>, ReleaseGil());
 }
