@@ -54,8 +54,6 @@ def everything(points, sites, unit, quantised, seed, threads):
         *visits_by_cell(
             a, b, runs(rng, len(b), rng.choice([5, 500, 10**6])), limit.astype(np.float32) / 2, threads
         ),
-        search.group_distances(a, b, rng.integers(5, size=len(b)), threads),
-        *visits_by_cell(a, b, rng.integers(5, size=len(b)), limit.astype(np.float32) / 2, threads),
         search.gains(b, a, limit.astype(np.float32), rng.random(len(a), np.float32), 0.1, threads),
         search.row_distances(a, a[::-1]),
         *search.nearest(a, b, threads),

@@ -5,16 +5,18 @@ among those, and swaps improve its answer. If that does not prove half of greedy
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import numpy.ma  # np.unique would load it at first use, in each of a thousand forked nodes
 
 from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
-from medoid.greedy.evidence import Evidence
+from medoid.greedy.evidence import Evidence, Hubs
 from medoid.greedy.graph import EXACT, Graph
+from medoid.greedy.race import raced, raced_shortlist
 from medoid.greedy.settle import by_greedy, by_swaps, promising
-from medoid.greedy.shortlist import Effort, possible_hubs, shortlist, stand_ins
+from medoid.greedy.shortlist import Effort, possible_hubs, stand_ins
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Traced, total
@@ -43,7 +45,7 @@ def greedy(
         picks = graph.greedy(demand.weight, demand.loss, k, threads, EXACT).index
     else:
         least = TUNING.least_pairs / max(candidates.pair_cost / 4, 1) / (16 if is_hurried else 1)
-        picks = _searched(candidates, demand, k, given, Effort(least, 0, threads))
+        picks = _searched(candidates, demand, k, given, Effort(least, 0, threads), is_hurried)
     return np.append(picks, np.delete(everything, picks)[: k - len(picks)])
 
 
@@ -62,7 +64,9 @@ def earned(picks: Codes, trial: Demand, threads: int) -> float:
     return 1 - total(losses(picks, trial, threads)) / trial.left if trial.left else 1.0
 
 
-def _searched(candidates: Codes, demand: Demand, k: int, given: float, effort: Effort) -> np.ndarray:
+def _searched(
+    candidates: Codes, demand: Demand, k: int, given: float, effort: Effort, is_hurried: bool
+) -> np.ndarray:
     """`effort` is the least for any step."""
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
@@ -70,16 +74,24 @@ def _searched(candidates: Codes, demand: Demand, k: int, given: float, effort: E
     if wanted < len(candidates):
         count = max(min(k, len(candidates) // TUNING.rows_per_stand_in), 1)
         stand, left = stand_ins(
-            candidates, demand, count, max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 4), listing
+            candidates, demand, count, max(TUNING.rows_per_pick * k, TUNING.least_rows) // 2, listing
         )
-        pool = np.union1d(stand, shortlist(candidates, left, k, wanted, listing))
+        pool = np.union1d(stand, raced_shortlist(candidates, left, k, wanted, listing))
 
     urn = demand.fair_urn(k, threads) if demand.urn.count > rows else demand.urn
     sample = demand.take(*urn.draw(rows)) if urn.count > rows else demand.drawn(len(demand))
     settling = effort.at_least(len(sample) * (TUNING.settling_pairs + min(k, 20_000) // 2))
-    few = sample.drawn(max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 8))
-    picks, rivals = by_greedy(candidates, pool, few, k, settling.times(len(few) / len(sample)))
+    few = sample.drawn(max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 4))
+    rough = settling.times(len(few) / len(sample))
+    picks, rivals = by_greedy(candidates, pool, few, k, rough)
     picks = picks if len(picks) else pool[:1]
+    if k <= TUNING.few_picks and not is_hurried:
+        heat = effort.at_least(listing.pairs / 4).times(1 / 4)
+        if not demand.objective.smooth:
+            # Under a threshold a near miss tells nothing, and the best candidate may only be the luckiest.
+            few = sample = demand.take(*urn.draw(2 * rows))
+            heat, rough = heat.times(TUNING.threshold_effort), settling
+        picks = _improved(candidates, picks, rivals, sample, len(few), k, heat, rough)
     pool = np.concatenate([picks, rivals, promising(candidates, picks, sample, settling)])
 
     share = earned(candidates[picks], demand.drawn(_TRIAL_ROWS, 1), threads)
@@ -89,3 +101,27 @@ def _searched(candidates: Codes, demand: Demand, k: int, given: float, effort: E
             sample = demand.take(*urn.draw(more))
         pool = np.append(pool, possible_hubs(candidates, sample, picks, hubs, listing))
     return by_swaps(candidates, np.unique(pool), sample, picks, k, settling, hubs)
+
+
+def _improved(
+    candidates: Codes,
+    picks: np.ndarray,
+    rivals: np.ndarray,
+    sample: Demand,
+    rows: int,
+    k: int,
+    heat: Effort,
+    effort: Effort,
+) -> np.ndarray:
+    """By swaps on so many rows, for the candidates that suit the picks as they now are."""
+    left = sample.served(candidates[picks], effort.threads)
+    for turn in range(1, TUNING.turns + 1):
+        few, best = sample.drawn(rows, turn), raced(candidates, left, k, 2 * k + 32, replace(heat, salt=turn))
+        pool = np.concatenate(
+            [picks, rivals, best, promising(candidates, picks, few, effort, TUNING.lloyd_steps)]
+        )
+        found = by_swaps(candidates, np.unique(pool), few, picks, k, effort, Hubs())
+        # So few rows may lack all that a pick serves.
+        if len(found) and (after := sample.served(candidates[found], effort.threads)).left < left.left:
+            picks, left = found, after
+    return picks

@@ -162,8 +162,10 @@ def checked(
     return index
 
 
-def promising(candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effort) -> np.ndarray:
-    """For swaps. Some lie near the mean of a pick's rows, which draws on all of them.
+def promising(
+    candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effort, steps: int = 1
+) -> np.ndarray:
+    """For swaps. Some lie near where so many steps of k-means take a pick, which draws on all of its rows.
 
     Others are drawn by the loss that the picks leave, which the shortlist may have seen too little of.
     """
@@ -171,5 +173,8 @@ def promising(candidates: Codes, picks: np.ndarray, demand: Demand, effort: Effo
     owner, distance = near(demand.codes, centres, effort.pairs / 8, threads)
     drawn = demand.capped(distance).urn.draw(len(picks) // 2 + _SPARE_DRAWS, effort.salt)[0]
     centres = demand.codes.means(owner, len(centres), demand.weight, threads)
+    for _ in range(steps - 1):
+        owner = near(demand.codes, centres, effort.pairs / 8, threads)[0]
+        centres = demand.codes.means(owner, len(centres), demand.weight, threads)
     found = Search.of(centres, candidates, effort.pairs / 4, threads).top(candidates, TUNING.central)[0]
     return np.append(found[found >= 0], nearest_candidates(candidates, demand, drawn, effort.times(1 / 8)))

@@ -39,7 +39,7 @@ class Tuning:
     shortlist_pairs: int = 1800
     """For each candidate, up to k = 2,500."""
     rows_per_pick: int = 400
-    least_rows: int = 262_144
+    least_rows: int = 131_072
     """With few picks, candidates differ by less than a smaller sample's noise."""
     settling_pairs: int = 2500
     """For each row, and half of k. The last graph must miss few pairs, or swaps chase its gaps."""
@@ -49,6 +49,15 @@ class Tuning:
     """Candidates near the mean of each pick's rows. Where clusters are wide they gain 0.14 of the gap."""
     swap_passes: int = 2
     """One leaves second picks in piles of copies."""
+
+    # A small k.
+    few_picks: int = 300
+    """Up to here candidates race. At 1,000 a heat sees too few edges, and loses up to 0.2 of the gap."""
+    turns: int = 2
+    """Of swaps on a small sample, each with new candidates. They gain up to 0.04 of the gap."""
+    lloyd_steps: int = 3
+    threshold_effort: int = 4
+    """For a race under `coverage`, as a multiple. On even data it gains 0.1 of the gap."""
 
     # The search for hubs.
     rows_per_hub: int = 12

@@ -13,6 +13,7 @@ import numpy as np
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned
+from medoid.greedy.race import raced_shortlist
 from medoid.greedy.shortlist import possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
@@ -137,7 +138,7 @@ def leaf_picks(
     effort = problem.effort(_pairs(k, len(candidates), leaves))
     stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // GREEDY.rows_per_stand_in)
     stand, left = stand_ins(candidates, demand, stand_in_count, 2 * GREEDY.rows_per_entry * count, effort)
-    chosen = shortlist(candidates, left, k, count, effort)
+    chosen = raced_shortlist(candidates, left, k, count, effort)
     best = chosen
     if len(chosen) > 2 * k:
         # Rivals for one place serve the same rows.

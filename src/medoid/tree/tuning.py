@@ -18,7 +18,7 @@ class Tuning:
     rows_per_pick: tuple[int, int] = (150, 800)
     """Sampled demand: the least, and what a job takes while that comes to no more than `small_rows`."""
     small_rows: int = 2_000_000
-    rows: tuple[int, int] = (262_144, 16_000_000)
+    rows: tuple[int, int] = (131_072, 16_000_000)
     """With few picks, candidates differ by less than a smaller sample's noise. The root can take no more."""
     judge_rows: int = 65_536
     """Compare the finalists, and rank the head of the list."""
