@@ -28,7 +28,8 @@ def ceilings(
 ) -> np.ndarray:
     """`picks` are rows of `opening`, best first, and `rough` has codes of all that are cheaper to search."""
     # Past a sixth of the share, picks begin to be copies of each other.
-    picks, codes = picks[: min(min(k, len(opening) // 6) + 64, _MOST_PICKS)], opening.codes
+    usual = min(k + 64, _MOST_PICKS)
+    picks, codes = picks[: min(len(opening) // 6 + 64, usual)], opening.codes
     if len(picks) <= _RANKS or not len(rows) or not opening.objective.smooth:
         return opening.loss[rows]
 
@@ -52,7 +53,8 @@ def ceilings(
     # A gap between clusters spoils one step of a row, and a median does not see it.
     steps = (trial[:, 1:] / trial[:, :-1].astype(np.float64) - 1) * np.arange(1, _RANKS)
     step = 1 + min(float(np.sort(steps, axis=None)[steps.size // 2]), 2) / 2  # for a rank of √2 times as much
-    rank, wanted = 1.5, depth * len(picks) / k
+    # A small share guesses from further away, and a low ceiling costs more than a high one.
+    rank, wanted = 1.5, depth * len(picks) / k * min(math.sqrt(usual / len(picks)), 1.5)
     while rank > 1.19 * wanted:
         rank, stretch = rank / math.sqrt(2), stretch / step
     while rank < wanted / 1.19:
