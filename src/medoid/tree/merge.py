@@ -33,6 +33,7 @@ OFFER = np.dtype(
 _HOME_ROWS_PER_OFFER, _HOME_PAIRS = 4, 1200
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
+_FAINT, _MANY_EDGES = 0.7, 400  # a faint edge has under that share of the mean, and under one part in so many
 
 
 class Wanted(msgspec.Struct, frozen=True, array_like=True):
@@ -74,7 +75,8 @@ def offers(
     sites = np.arange(len(codes))
     if (listed := count * 3 // 2) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
-        effort = problem.effort(max(len(codes), least_rows // 2, len(demand) // 8) * TUNING.merger_pairs)
+        for_rows = min(len(demand) // 8, 3 * len(codes))
+        effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)
         sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
@@ -104,11 +106,18 @@ def offers(
     place = np.empty(len(codes), np.int64)
     place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
     graph = graph.joined(more).only(place[index])
-    gains = (
-        np.maximum(demand.loss[graph.row] - graph.loss, 0)
-        * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
-    )
-    return Offers(index, facts, graph.end - graph.begin, sample.rows["number"].copy().take(graph.row), gains)
+    gains, counts = np.maximum(demand.loss[graph.row] - graph.loss, 0), graph.end - graph.begin
+    weighted = gains * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
+    # Either alone would let one far row, or one heavy one, outweigh the rest.
+    sent = np.flatnonzero(_is_telling(gains, counts) | _is_telling(weighted, counts))
+    counts = np.diff(sent.searchsorted(graph.end), prepend=0)
+    return Offers(index, facts, counts, sample.rows["number"].copy().take(graph.row[sent]), weighted[sent])
+
+
+def _is_telling(gains: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    """All but the faint edges: half of a busy offer's, whose rows nearly always go to other picks."""
+    sums = np.diff(np.append(0, gains.cumsum(dtype=np.float64))[counts.cumsum()], prepend=0)
+    return gains >= (sums / np.maximum(counts / _FAINT, _MANY_EDGES)).astype(np.float32).repeat(counts)
 
 
 def _checked(
