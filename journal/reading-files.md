@@ -210,7 +210,8 @@ Two get a note: rows or IDs in a hidden folder. Three showed only in the line th
 - Logits. A model's output often has them beside a vector for each token, and they were taken. They must now be named.
 - A transposed array. Past 4,096 points, or beside any IDs or metadata, it was always refused. Columns of length 1 give away most of the rest, and a shape such
   as 768 by 2,003 is refused if its rows' means vary ten times as much as its columns', and else gets a note. On four sets of real sentence and token embeddings that ratio was at most 0.03, and at least 31
-  when transposed. On centred data it is near 1 either way. Refusing by shape alone would refuse 64 vectors of 300.
+  when transposed. Vectors that were centred have no column means at all, and all 80 such files cut from those sets were refused. So the rows' means must also vary
+  ten times as much as chance gives: then none is, and all of 80 transposed ones still are. Refusing by shape alone would refuse 64 vectors of 300.
 - A last dimension under another name is an attribute, as its header says. Nothing tells it from a score.
 
 The readers grew from 1,660 lines to 2,700, more than was hoped. Arrow's formats and Hive's columns took under 100 of those. Most went to the shapes of JSON,

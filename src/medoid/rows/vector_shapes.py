@@ -37,9 +37,10 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
     way_out = "take the rows as they are with --vector-column '*'"
     if end := odd_end(first[:256]):
         doubt = f"the {end} value of each vector is an integer, as an ID or a label would be"
-        # Large floats are all integers, and float16's soon are. Two values may be a flag.
-        is_rounded = np.abs(first if first.itemsize == 2 else first[:, 1:-1]).max() > 256
-        if not (is_named or is_rounded) and len(np.unique(first[:256, -(end == "last")])) > 2:
+        # Large floats are all integers, and those that have had 16 bits soon are. Two values may be a flag.
+        values, is_half = first[:256, -(end == "last")], not (first.astype("f4").view("u4") & 0x1FFF).any()
+        is_rounded = np.abs(first[:, 1:-1]).max() > 256 or (is_half and np.abs(values).min() >= 128)
+        if not (is_named or is_rounded) and len(np.unique(values)) > 2:
             raise BadRequest(f"{doubt}; leave it out, or {way_out}")
         yield doubt
     dim, advice = first.shape[1], "each row must be one vector"
@@ -49,7 +50,9 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
         raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {advice}")
     if bare_rows % 64 == 0 and dim % 16:  # as widths nearly always are, and counts seldom
         # Each dimension of real embeddings has a mean of its own, and each point has about the same.
-        if not is_named and first.mean(1, np.float64).var() > 10 * first.mean(0, np.float64).var():
+        # Centred vectors have none, so the rows' means must also differ by more than chance.
+        usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim)
+        if not is_named and first.mean(1, np.float64).var() > 10 * usual:
             raise BadRequest(f"its shape and its means say that it is transposed; {advice}, or {way_out}")
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
 

@@ -181,8 +181,9 @@ def test_an_array_in_python_is_doubted_as_one_in_a_file_is(caplog):
         np.c_[X, np.arange(12) % 2],
         np.c_[1e9 * X[:, :5], X[:, 5], X[:, 0]].astype("f4"),
         np.c_[3000.5 + 10 * np.arange(12), X].astype("f2"),
+        (np.c_[X, 150.5 + 3 * np.arange(12)].astype("f4").view("u4") & 0xFFFF0000).view("f4"),
     ],
-    ids=["a flag", "large values", "an outlier in float16"],
+    ids=["a flag", "large values", "an outlier in float16", "an outlier that was bfloat16"],
 )
 def test_integers_that_are_no_ids_stay_in_an_array(array):
     npy("d/a.npy", array)
@@ -198,6 +199,13 @@ def test_an_array_whose_rows_differ_as_dimensions_do_is_transposed():
     assert len(read(vector_column="*")[ID]) == 64
     npy("d/a.npy", random.normal(size=(64, 101)) + 0.5 * random.normal(size=101))
     assert len(read()[ID]) == 64
+
+
+@pytest.mark.parametrize("shape", [(64, 100), (256, 300), (128, 1000)])
+def test_centred_vectors_are_not_taken_for_transposed(shape):
+    vectors = np.random.default_rng(0).normal(size=shape)
+    npy("d/a.npy", vectors - vectors.mean(0))
+    assert len(read()[ID]) == shape[0]
 
 
 def test_a_row_of_totals_is_no_point():
