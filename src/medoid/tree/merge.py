@@ -33,7 +33,7 @@ OFFER = np.dtype(
 _HOME_ROWS_PER_OFFER, _HOME_PAIRS = 4, 1200
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
-_FAINT, _MANY_EDGES = 0.7, 400  # a faint edge has under that share of the mean, and under one part in so many
+_FAINT = 0.7  # of the mean gain of an offer's edges
 
 
 class Wanted(msgspec.Struct, frozen=True, array_like=True):
@@ -80,7 +80,8 @@ def offers(
         sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
-    pairs = max(int(np.count_nonzero(is_home)), least_rows) * 2 * TUNING.merger_pairs
+    homes = int(np.count_nonzero(is_home))
+    pairs = max(homes, least_rows) * 2 * TUNING.merger_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
     def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:
@@ -107,17 +108,18 @@ def offers(
     place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
     graph = graph.joined(more).only(place[index])
     gains, counts = np.maximum(demand.loss[graph.row] - graph.loss, 0), graph.end - graph.begin
-    weighted = gains * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
-    # Either alone would let one far row, or one heavy one, outweigh the rest.
-    sent = np.flatnonzero(_is_telling(gains, counts) | _is_telling(weighted, counts))
-    counts = np.diff(sent.searchsorted(graph.end), prepend=0)
-    return Offers(index, facts, counts, sample.rows["number"].copy().take(graph.row[sent]), weighted[sent])
+    rows, weighted = graph.row, gains * (thinned.weight * np.float64(scale)).astype(np.float32)[graph.row]
+    # With fewer rows an offer's own outweighs the others, and those would all seem faint.
+    if homes >= 2 * least_rows:
+        sent = np.flatnonzero(~(_is_faint(gains, counts) & _is_faint(weighted, counts)))
+        counts, rows, weighted = np.diff(sent.searchsorted(graph.end), prepend=0), rows[sent], weighted[sent]
+    return Offers(index, facts, counts, sample.rows["number"].copy().take(rows), weighted)
 
 
-def _is_telling(gains: np.ndarray, counts: np.ndarray) -> np.ndarray:
-    """All but the faint edges: half of a busy offer's, whose rows nearly always go to other picks."""
+def _is_faint(gains: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    """About half of an offer's edges, whose rows nearly always go to other picks."""
     sums = np.diff(np.append(0, gains.cumsum(dtype=np.float64))[counts.cumsum()], prepend=0)
-    return gains >= (sums / np.maximum(counts / _FAINT, _MANY_EDGES)).astype(np.float32).repeat(counts)
+    return gains < (sums * _FAINT / np.maximum(counts, 1)).astype(np.float32).repeat(counts)
 
 
 def _checked(
