@@ -111,6 +111,24 @@ def test_copies_that_outweigh_all_other_rows_are_warned_of(objective):
     assert len({row % 10 for row in advised.ids if row < 40}) == 10 and not advised.warnings
 
 
+def loose_piles(dim, blur, piles, topics):
+    """Of Zipf sizes, beside small topics; and each row's pile or topic."""
+    random, share = np.random.default_rng(1), 1 / np.arange(3, piles + 3)
+    label = np.r_[random.choice(piles, 40_000, p=share / share.sum()), piles + np.arange(400) % topics]
+    centres, noise = (random.normal(size=(rows, dim)) for rows in (piles + topics, len(label)))
+    centres, noise = (each / np.linalg.norm(each, axis=1, keepdims=True) for each in (centres, noise))
+    return centres[label] + blur * noise, label
+
+
+@pytest.mark.parametrize(
+    ("dim", "blur", "piles"), [(64, 0.1, 30), (64, 0.2, 30), (16, 0.15, 40), (16, 0.2, 100), (16, 0.25, 300)]
+)
+def test_auto_gives_each_pile_a_pick_if_there_are_about_as_many(dim, blur, piles):
+    vectors, label = loose_piles(dim, blur, piles, 10)
+    result = medoid.select(vectors, piles + 10, partitions=2, threads=2, **AUTO[1])
+    assert len(set(label[result.ids])) >= 0.97 * (piles + 10)
+
+
 @pytest.mark.parametrize("auto", AUTO)
 @pytest.mark.parametrize("k", [10, 100])
 def test_auto_tells_apart_rows_that_are_all_copies(auto, k):

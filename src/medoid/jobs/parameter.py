@@ -17,7 +17,7 @@ from medoid.jobs.parts import Parts
 from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, has_target, objective_of, quota_column
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
-from medoid.kernels.codes import total
+from medoid.kernels.codes import scramble, total
 from medoid.kernels.exact import Cover, Groups, cover, cover_bytes
 from medoid.kernels.objectives import Cosine, Objective, Rbf
 from medoid.rows.schema import HASH, VECTOR, to_matrix
@@ -32,8 +32,10 @@ _NEAR_COPIES = ((0.9, 32), (0.99, 1e5))
 """A near copy of a pick is so many times nearer, in squared distance, than that quantile of the points."""
 _PILE = 0.1
 """However many, points are near copies if they lie within this 1 - cosine of a pick, before a gap."""
+_GAP_WIDTHS = (4, 2)
+"""It ends at so many times the squared distance. Many piles in few dimensions leave only the narrower."""
 _GAP = 4
-"""It ends at so many times the squared distance. So many times more points lie beyond it than in it."""
+"""So many times more points lie beyond it than in it."""
 _PICKS_FOR_A_ROW = 16  # fewer points beyond it than one for so many picks are outliers, and not the data
 _CENTRES = 256  # of a share's piles
 _TIMES, _IS_EXTRA = "$times", "$extra"
@@ -236,10 +238,13 @@ def _gap(distance: np.ndarray, times: np.ndarray, widest: float, least: float) -
     order = np.argsort(distance, kind="stable")
     distance, before = distance[order], times[order].cumsum()
     after = before[-1] - before
-    beyond = after[distance.searchsorted(_GAP * distance, "right") - 1]
-    is_gap = (before > after) & (distance > 0) & (distance <= widest)
-    is_gap &= beyond >= np.maximum(_GAP * np.maximum(after - beyond, 1), least)
-    return _GAP * float(distance[is_gap][0]) if is_gap.any() else 0.0
+    for width in _GAP_WIDTHS:
+        beyond = after[distance.searchsorted(width * distance, "right") - 1]
+        is_gap = (before > after) & (distance > 0) & (distance <= widest)
+        is_gap &= beyond >= np.maximum(_GAP * np.maximum(after - beyond, 1), least)
+        if is_gap.any():
+            return width * float(distance[is_gap][0])
+    return 0.0
 
 
 def _spacing(
@@ -274,8 +279,8 @@ def _spacing(
         have = np.bincount(group[others], minlength=len(quota))
         probes = probes[have[group[probes]] > 0]
         found = to_random_picks(probes, quota)
-        if not len(found) or (len(rows) < len(points) and total(times[rows]) <= quota.sum()):
-            # But for copies, every point can be picked. The job should just tell them apart.
+        if not len(found) or (len(rows) < len(points) and total(times[rows]) <= 2 * quota.sum()):
+            # But for copies, half of the points can be picked. The job should just tell them apart.
             usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
             return max(least, usual / _NEAR_COPIES[0][1]) or None
         gap = 0.0
@@ -292,7 +297,8 @@ def _spacing(
             ratio = total(times[rows]) / total(times[rows[is_kept]])
             spread = min(spread * ratio, _quantile(apart[is_kept], 0.5))
         least = max(least, spread, gap / 2)
-        drawn = rows = rows[is_kept]
+        rows = rows[is_kept]
+        drawn = rows[np.argsort(scramble(rows))]  # or the extra rows would all be picks, and none a probe
 
     # Past the sample's size, each doubling shrinks the distance as the last two did. Only + - * / and sqrt
     # are used, which give the same bits on any CPU.
