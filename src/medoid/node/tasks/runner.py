@@ -52,7 +52,7 @@ log = logging.getLogger(__name__)
 
 # Answering peers comes first, and a quick task gets six times a long one's part of a core.
 _QUICK_NICENESS, _LONG_NICENESS = 6, 14
-_SECOND_THREAD_FROM = 0.25
+_SPARE_THREADS_FROM = 0.25
 """Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
 _UNCLAIMED_SECONDS = 30  # for which an output, or a task's inputs, wait for a caller to come back
 
@@ -147,8 +147,8 @@ class Runner:
 
         pulling = time.monotonic() - began
         threads = self._board.threads_for(task.memory, order.quick, start.threads)
-        if task.seconds >= _SECOND_THREAD_FROM and self._config.cores > 1:
-            threads = max(threads, 2)
+        if task.seconds >= _SPARE_THREADS_FROM:
+            threads = min(2 * threads, self._config.cores)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
             need = Need(task.memory, 0 if crews else threads, order.team, order.quick, order.due)
