@@ -66,6 +66,18 @@ def test_the_tasks_that_fit_in_memory_together_take_all_the_cores(tmp_path, memo
     assert box.threads_for(memory << 30, quick=False, asked=6) == max(threads, 6)
 
 
+async def test_the_last_task_to_get_its_turn_takes_all_the_cores(tmp_path):
+    box, threads = Board(tmp_path, cores=8, memory=100 << 30), []
+
+    async def task():
+        async with box.turn(Need(60 << 30, 1)):
+            await asyncio.sleep(0)
+            threads.append(box.threads_for_a_latecomer())
+
+    await asyncio.gather(*(task() for _ in range(4)))
+    assert threads == [2, 2, 4, 8]
+
+
 def test_a_task_waits_for_memory_but_an_idle_box_always_starts_one():
     assert admit(board({"state": RUNNING, "memory": 50}, {"memory": 30}), cores=8, memory=100) == []
     assert admit(board({"memory": 90}, {"memory": 1}), cores=8, memory=100) == [0]

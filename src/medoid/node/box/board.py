@@ -134,6 +134,11 @@ class Board:
     def threads_for(self, memory: int, quick: bool, asked: int) -> int:
         return max(asked, least_threads(memory, quick, self._cores, self._for_work()))
 
+    def threads_for_a_latecomer(self) -> int:
+        """The running tasks will end before it, so it shares the cores with those that still wait."""
+        waiting = np.count_nonzero(self._rows["state"][self._live()] != RUNNING)
+        return self._cores // (1 + int(waiting))
+
     def is_full(self) -> bool:
         """Whether every core has work, or is about to."""
         return bool(self._rows["threads"][self._live()].sum() >= self._cores)

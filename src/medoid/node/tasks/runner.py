@@ -163,6 +163,8 @@ class Runner:
                 pulling += time.monotonic()
                 await turn.take_cores(threads)
             started = time.monotonic()
+            if started - began - pulling > _SPARE_THREADS_FROM:
+                threads = max(threads, self._board.threads_for_a_latecomer())
             self._meter.computes(account, threads)
             pulled = [
                 later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
