@@ -85,7 +85,8 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
     centres = few[np.union1d(stand, shortlist(few, left, cells, max(cells - len(stand), 1), effort))[:cells]]
     for rows in few, codes, codes:
         cell, distance = near(rows, centres, len(rows) * _PAIRS, threads)
-        centres = recentred(rows, cell, distance, threads)
+        # Where lengths vary, short rows do lie near the middle, and a long row's best pick is a shorter one.
+        centres = recentred(rows, cell, distance * unit, threads)
     counts = np.unique(cell, return_counts=True)[1]
     order = np.array(_joined(centres, counts, threads))
     assert space.centre is not None

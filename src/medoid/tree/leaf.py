@@ -97,6 +97,8 @@ def coreset(
 
     urn = opening.fair_urn(problem.k, threads, rough)
     count = max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves))
+    if not problem.objective.smooth:  # a row that is not covered tells nothing
+        count = max(count, min(2 * budget.rows, TUNING.small_rows // budget.leaves))
     draws = urn.draw(count, problem.salt(5)), urn.draw(budget.judges, problem.salt(6))
     sampled, times = map(np.concatenate, zip(*draws, strict=True))
     rows, home = np.zeros(len(sampled), ROW), slice(len(draws[0][0]))
