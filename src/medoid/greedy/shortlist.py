@@ -81,19 +81,27 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
 
 
 def possible_hubs(
-    candidates: Codes, demand: Demand, picks: np.ndarray, hubs: Hubs, effort: Effort
+    candidates: Codes, demand: Demand, picks: np.ndarray, hubs: Hubs, effort: Effort, least: int = 0
 ) -> np.ndarray:
-    """The candidates that may add as much to the picks as a hub would, as far as a sample shows."""
-    rows = int(min(TUNING.rows_per_hub * demand.left / hubs.gain + 1, len(demand)))
-    sample, sites = demand.drawn(rows, effort.salt), np.arange(len(candidates))
+    """The candidates that may add as much to the picks as a hub would, as far as a sample shows.
+
+    If they are fewer than the `least`, the next best follow.
+    """
+    sample, sites = demand.drawn(hub_rows(demand, hubs), effort.salt), np.arange(len(candidates))
     if len(picks):
         sample = sample.capped(near(sample.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
     # Every candidate has a row of its own, so that is no sign of a hub.
     sample = replace(sample, own_weight=np.zeros(len(sample), np.float32))
     sample, graph = sampled_graph(candidates, sites, sample, effort, hubs.radius)
     # A hub must not lose its few rows to one lucky neighbour, so each place gets two rivals.
-    price = TUNING.price * hubs.gain
-    return graph.greedy(sample.weight, sample.loss, len(sites), effort.threads, ROUGH, 1 / 2, price).index
+    state, price = (sample.weight, sample.loss), TUNING.price * hubs.gain
+    found = graph.greedy(*state, len(sites), effort.threads, ROUGH, 1 / 2, price).index
+    return found if len(found) >= least else graph.greedy(*state, least, effort.threads, ROUGH, 1 / 2).index
+
+
+def hub_rows(demand: Demand, hubs: Hubs) -> int:
+    """The sample that shows them."""
+    return int(min(TUNING.rows_per_hub * demand.left / hubs.gain + 1, len(demand)))
 
 
 def sampled_graph(

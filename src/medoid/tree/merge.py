@@ -14,7 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.settle import edges_within, rescuers
-from medoid.greedy.shortlist import Effort, possible_hubs, shortlist
+from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels.codes import Codes
 from medoid.tree.coreset import Candidates, Role, Sample
@@ -77,9 +77,12 @@ def offers(
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
         effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)
-        sites = np.sort(shortlist(codes, demand, wanted.places, listed, effort))
+        # Under a threshold a search for hubs on all rows lists every edge, and leaves a shortlist none.
+        is_all = not problem.objective.smooth and hubs.radius and hub_rows(demand, hubs) == len(demand)
+        sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
-            sites = np.union1d(sites, possible_hubs(codes, demand, sites[:0], hubs, effort))
+            found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
+            sites = np.union1d(sites, found)
     homes = int(np.count_nonzero(is_home))
     pairs = max(homes, least_rows) * 2 * TUNING.merger_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
