@@ -1,7 +1,9 @@
 """Runs a job in this process, with the same plan and the same tasks as a cluster."""
 
 import os
+import tempfile
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -14,9 +16,11 @@ from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
 from medoid.kernels.threads import map_in_threads
+from medoid.rows.ipc import decode_table, write_table
 
 _LOCKED_SECONDS = 0.008
 _LEAST_FREE = 1 << 30
+_LEAST_ON_DISK = 1 << 20
 
 Shares = Callable[[int], pa.Table]
 
@@ -45,13 +49,13 @@ def run(
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}
+    held: list[int] = []
 
     def run_task(stage: Stage, sharing: tuple[int, int], task: Task) -> Output:
-        # Outputs pile up here, where a cluster would put them on disk.
         if psutil.virtual_memory().available < min(task.memory, _LEAST_FREE):
             raise TooLarge(
-                f"this machine's memory ran out in the stage {stage.name!r}; run the job on a cluster "
-                "(`medoid up`), which can use the disk"
+                f"this machine's memory ran out in the stage {stage.name!r}; free some, set "
+                "TMPDIR to a disk with more room, or run the job on a cluster"
             )
         inputs = Inputs(
             share=None if task.partition is None else shares(task.partition),
@@ -64,6 +68,10 @@ def run(
         )
         output = plan.run_task(job, stage.name, task, inputs)
         on_task()
+        if (size := output.table.nbytes) >= _LEAST_ON_DISK:
+            if sum(held) + size > psutil.virtual_memory().available:  # so outputs take half at most
+                return _on_disk(output)
+            held.append(size)
         return output
 
     while (stage := plan.next_stage(job, reports)) is not None:
@@ -79,6 +87,7 @@ def run(
         if stage.name in plan.CHECKPOINTS:
             for name in outputs.keys() - plan.CHECKPOINTS:
                 del outputs[name]
+            held.clear()
     return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
 
 
@@ -87,6 +96,18 @@ def frame_of(
 ) -> pa.Table:
     frame_job = Job(kind="frame", request=Request(), schema=job.schema, rows=job.rows)
     return run(frame_job, shares, None, threads, on_stage).table
+
+
+def _on_disk(output: Output) -> Output:
+    """In a file that goes when the table does, unless the disk has no room."""
+    try:
+        with tempfile.NamedTemporaryFile(prefix="medoid-") as file:
+            with pa.OSFile(file.name, "wb") as sink:
+                write_table(output.table, sink)
+            with pa.memory_map(file.name) as mapped:
+                return replace(output, table=decode_table(mapped.read_buffer()))
+    except OSError:
+        return output
 
 
 def _workers(stage: Stage, threads: int) -> tuple[int, int]:
