@@ -156,7 +156,7 @@ def test_quotas_add_up_and_are_fair(seed, most_held):
     random = np.random.default_rng(seed)
     claims, room = random.integers(0, 4, 30) ** (9 if seed % 2 else 1), random.integers(0, 9, 30) ** 2
     held = random.integers(0, most_held + 1, 30)
-    picks = apportion.quotas(k := int(random.integers(1, 900)), claims, room, held)
+    picks = apportion.allotments(k := int(random.integers(1, 900)), claims, room, held)
     assert picks.sum() == min(k, room.sum()) and (picks >= 0).all() and (picks <= room).all()
     # No group with room left would still be below another's rate after taking a pick from it.
     wanting, total = (picks < room) & (claims > 0), picks + held

@@ -13,7 +13,7 @@ import pytest
 
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import by_quota, plan
+from medoid.jobs import by_group, plan
 from medoid.jobs.select import leaves
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, from_matrix
@@ -100,7 +100,7 @@ def run(snapshot, job, threads):
         tuned(GREEDY, least_pairs=1 << 24, least_rows=8192, exact_pairs=1 << 16),
         mock.patch.object(plan, "run_task", task_on_threads),
         mock.patch.object(leaves, "coreset", watched_coreset),
-        mock.patch.object(by_quota, "coreset", watched_coreset),
+        mock.patch.object(by_group, "coreset", watched_coreset),
         mock.patch.object(target, "trial", watched_trial),
     ):
         snapshot.run(job, min(threads, 2), stages.append)

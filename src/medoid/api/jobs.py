@@ -135,7 +135,7 @@ class Result(msgspec.Struct, kw_only=True):
     matched: dict[str, int] = {}
     """Rows of the snapshot that the lists `candidates_ids` and `represent_ids` name."""
     groups_left_out: int = 0
-    """Under quotas: groups with neither a pick nor a given point."""
+    """Groups with neither a pick nor a given point."""
     crowded: bool = False
     """Most picks are near copies of another pick, while some points are far from all."""
     near_copies: int | None = None

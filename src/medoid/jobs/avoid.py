@@ -1,7 +1,7 @@
 """`avoid`: no pick is near a row that passes that filter.
 
 A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
-only rows that it has checked exactly. So the mergers know nothing of it, nor does a root without quotas.
+only rows that it has checked exactly. So the mergers know nothing of it, nor does a root without groups.
 """
 
 from collections.abc import Callable
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import quota_column
+from medoid.jobs.request import group_column
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
@@ -46,7 +46,7 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
     count, dim = _count(reports), job.schema.dim
 
     def with_rows(task: Task) -> Task:
-        if task.partition is None and not (stage.name == "root" and quota_column(job.request)):
+        if task.partition is None and not (stage.name == "root" and group_column(job.request)):
             return task
         rows = 2 * stage.picks // len(stage.tasks) if task.partition is None else job.rows[task.partition]
         return replace(

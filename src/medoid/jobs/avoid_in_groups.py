@@ -1,4 +1,4 @@
-"""`avoid` under quotas, when checking every row is dear. Each row comes with its group's number."""
+"""`avoid` with groups, when checking every row is dear. Each row comes with its group's number."""
 
 from collections.abc import Callable
 
@@ -12,7 +12,7 @@ from medoid.tree import apportion
 from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 
-_SPARE = 8  # rows of each group that a share finds beyond twice its part of the quota
+_SPARE = 8  # rows of each group that a share finds beyond twice its part of the allotment
 _NEIGHBOURS, _ENOUGH = (128, 1024, 8192), 32  # checked in turn around a failed pick, until so many pass
 _KEPT = 0.9  # of a group's value. With less, better rows may lie elsewhere
 
@@ -20,10 +20,10 @@ Picker = Callable[[np.ndarray, np.ndarray], np.ndarray]
 """From the rows of some groups, and a mark on each row that may be picked, to the rows picked."""
 
 
-def check_for_quotas(screen: Screen, number: np.ndarray, claims: np.ndarray | None, picks: int) -> None:
+def check_for_allotments(screen: Screen, number: np.ndarray, claims: np.ndarray | None, picks: int) -> None:
     """Checks a share until each group has ample rows for its part of so many picks, or none unchecked.
 
-    Shares are uniform samples, so counting the unchecked rows as candidates then gives the true quotas.
+    Shares are uniform samples, so counting the unchecked rows as candidates then gives the true allotments.
     Without `claims`, any one group may get all the picks.
     """
     count, times = number.max(initial=-1) + 1, 2
@@ -32,7 +32,7 @@ def check_for_quotas(screen: Screen, number: np.ndarray, claims: np.ndarray | No
             np.bincount(number[marks], minlength=count) for marks in (screen.is_open, screen.has_passed)
         )
         lacking = (
-            (2 * picks if claims is None else apportion.quotas(2 * picks, claims, room)) + _SPARE - found
+            (2 * picks if claims is None else apportion.allotments(2 * picks, claims, room)) + _SPARE - found
         )
         rows = np.flatnonzero(screen.is_unchecked)
         if not len(rows := rows[ranks(number[rows]) < times * lacking[number[rows]]]):

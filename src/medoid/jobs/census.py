@@ -1,4 +1,4 @@
-"""The first round of a select with quotas: count each group, fix its quota, and deal the groups to tasks."""
+"""The first round of a select with groups: count each, fix its allotment, and deal them to tasks."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -9,9 +9,9 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import avoid, eligible, strata
-from medoid.jobs.avoid_in_groups import check_for_quotas
+from medoid.jobs.avoid_in_groups import check_for_allotments
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import has_target, objective_of, quota_column
+from medoid.jobs.request import group_column, has_target, objective_of
 from medoid.jobs.select.common import costs_of, flat_sizes
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
@@ -106,7 +106,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
 
 
 def _not_avoided(job: Job, inputs: Inputs, candidates: np.ndarray) -> np.ndarray:
-    """As far as that matters to the quotas."""
+    """As far as that matters to the allotments."""
     assert inputs.share is not None
     screen, request, shares = avoid.screen(job, inputs, candidates), job.request, len(job.rows)
     if not avoid.is_dear(job, inputs, len(screen.is_open) * shares):
@@ -114,7 +114,7 @@ def _not_avoided(job: Job, inputs: Inputs, candidates: np.ndarray) -> np.ndarray
     groups = inputs.share.select([GROUP]).filter(candidates)
     number = strata.numbers(groups, pa.chunked_array([groups[GROUP].unique()]))
     claims = None if has_target(request) or request.weight else np.bincount(number) ** bool(request.stratify)
-    check_for_quotas(screen, number, claims, -(-(request.k + job.attachments.get("given", 0)) // shares))
+    check_for_allotments(screen, number, claims, -(-(request.k + job.attachments.get("given", 0)) // shares))
     return screen.is_open
 
 
@@ -132,18 +132,18 @@ def _by_group(table: pa.Table, functions: dict[str, str]) -> pa.Table:
 def _check_count(job: Job, counts: pa.Table) -> None:
     if len(counts) > MAX_GROUPS:
         raise TooLarge(
-            f"the column {quota_column(job.request)!r} has more than {MAX_GROUPS:,} values, "
-            "which is the limit for quotas"
+            f"the column {group_column(job.request)!r} has more than {MAX_GROUPS:,} values, "
+            "which is the limit for groups"
         )
 
 
-def _quotas(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
+def _allotments(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
     """Each group's picks, and how many groups are left out. Refuses a job whose picks would be arbitrary."""
-    request, column = job.request, quota_column(job.request)
+    request, column = job.request, group_column(job.request)
     points, weighty, allowed, candidates, given, rows = (counts[name].to_numpy() for name in _SUMS)
     eligible.check_matched(job, points.sum(), allowed.sum())
     claims = (weighty > 0) * (1 if request.balance else points)
-    picks = apportion.quotas(request.k, claims, candidates, given)
+    picks = apportion.allotments(request.k, claims, candidates, given)
     if (most := candidates[points > 0].sum()) < request.k < candidates.sum():
         advice = f"Lower k to {most}, or run" if most else "Run"
         raise BadRequest(
@@ -156,7 +156,7 @@ def _quotas(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
     if left_out and 2 * picks[is_single].sum() > request.k and is_single.sum() > _MOST_SINGLES * rows.sum():
         raise BadRequest(
             f"most picks would go by lot to values of {column!r} that only one row has; "
-            "quotas need a column whose values repeat"
+            "groups need a column whose values repeat"
         )
     return picks, int(left_out)
 
@@ -167,7 +167,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     # Among groups of one size the seed decides, not their names.
     lots = scramble(scramble(np.array([job.request.seed])) + np.arange(len(counts), dtype=np.uint64))
     counts = counts.take(np.lexsort([lots, -counts["points"].to_numpy()]))
-    picks, left_out = _quotas(job, counts)
+    picks, left_out = _allotments(job, counts)
     served = counts.append_column("picks", pa.array(picks)).filter(picks > 0)
 
     is_whole, sent, seconds = (

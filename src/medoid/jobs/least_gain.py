@@ -4,7 +4,7 @@ That takes exact gains, and then a round to score what stays.
 
 - A job that is scored in round 2 scores what stays in round 3. A plain one has `select.folded` for that.
   Under `coverage`, rows that the search has missed then take the freed places.
-- A job with quotas or a target has no round to spare. Its leaves send every point that counts, and its root
+- A job with groups or a target has no round to spare. Its leaves send every point that counts, and its root
   reads them in pieces, so it knows the exact gains and hands on only what stays.
 """
 

@@ -14,7 +14,7 @@ import pyarrow as pa
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, has_target, objective_of, quota_column
+from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, group_column, has_target, objective_of
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.kernels.codes import scramble, total
@@ -188,7 +188,7 @@ def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None
         for name in ("points", "candidates")
     )
     allowed, given = (sum(column.to_pylist()) for column in sample["spacing"].columns)
-    values = pa.chunked_array([points[strata.GROUP].unique()]) if quota_column(request) else None
+    values = pa.chunked_array([points[strata.GROUP].unique()]) if group_column(request) else None
 
     def groups(table: pa.Table) -> np.ndarray:
         return np.zeros(len(table), int) if values is None else strata.numbers(table, values).astype(int)
@@ -202,9 +202,9 @@ def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None
     own, pool = (groups(each.filter(~each[_IS_EXTRA].to_numpy())) for each in (points, candidates or points))
     seen = np.bincount(own, minlength=groups(points).max() + 1)
     room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
-    quota = np.maximum(apportion.quotas(k + given, seen > 0 if request.balance else seen, room), 1)
+    allotment = np.maximum(apportion.allotments(k + given, seen > 0 if request.balance else seen, room), 1)
     points = points.take(rows)
-    distance = _spacing(objective, points, to_matrix(picks[VECTOR]), groups(points), quota, threads)
+    distance = _spacing(objective, points, to_matrix(picks[VECTOR]), groups(points), allotment, threads)
     if distance is None:
         return None
     return (
@@ -252,7 +252,7 @@ def _spacing(
     points: pa.Table,
     picks: np.ndarray,
     group: np.ndarray,
-    quota: np.ndarray,
+    allotment: np.ndarray,
     threads: int,
 ) -> float | None:
     """`picks` has a random pick for each point. Near copies of one make way for the extra rows."""
@@ -276,17 +276,19 @@ def _spacing(
     least, widest = 0.0, _widest_pile(objective, vectors)
     while True:
         probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2)])
-        have = np.bincount(group[others], minlength=len(quota))
+        have = np.bincount(group[others], minlength=len(allotment))
         probes = probes[have[group[probes]] > 0]
-        found = to_random_picks(probes, quota)
-        if not len(found) or (len(rows) < len(points) and total(times[rows]) <= 2 * quota.sum()):
+        found = to_random_picks(probes, allotment)
+        if not len(found) or (len(rows) < len(points) and total(times[rows]) <= 2 * allotment.sum()):
             # But for copies, half of the points can be picked. The job should just tell them apart.
             usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
             return max(least, usual / _NEAR_COPIES[0][1]) or None
         gap = 0.0
         if np.mean(found <= widest) > 0.5:
-            rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(quota)[0])
-            gap = _gap(to_random_picks(rest, quota), times[rest], widest, quota.sum() / _PICKS_FOR_A_ROW)
+            rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(allotment)[0])
+            gap = _gap(
+                to_random_picks(rest, allotment), times[rest], widest, allotment.sum() / _PICKS_FOR_A_ROW
+            )
         near = max(gap, *(_quantile(found, share) / ratio for share, ratio in _NEAR_COPIES))
         if 2 * np.count_nonzero(found <= near) <= len(found):
             break
@@ -303,8 +305,8 @@ def _spacing(
     # Past the sample's size, each doubling shrinks the distance as the last two did. Only + - * / and sqrt
     # are used, which give the same bits on any CPU.
     distance = _quantile(found[found > near], 0.5)
-    if (short := _quantile((quota / np.maximum(have, 1))[group[probes]], 0.5)) > 1:
-        fewer = to_random_picks(probes, np.maximum(np.minimum(quota, have) // 4, 1))
+    if (short := _quantile((allotment / np.maximum(have, 1))[group[probes]], 0.5)) > 1:
+        fewer = to_random_picks(probes, np.maximum(np.minimum(allotment, have) // 4, 1))
         shrink = math.sqrt(distance / _quantile(np.append(fewer[fewer > near], distance), 0.5))
         while short > 1:
             distance, short = distance * (1 + min(shrink - 1, 0) * min(short - 1, 1)), short / 2

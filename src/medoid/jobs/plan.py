@@ -4,7 +4,7 @@ frame      draw, frame
 frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
 select     [find ... find.end,] [avoid ... avoid.end,] leaf, [merge,] root, score ... score.end
            [, rescore ... rescore.end]
-           with a target or quotas, the stages up to root are those of `select.for_target` or `by_quota`
+           with a target or groups, the stages up to root are those of `select.for_target` or `by_group`
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
@@ -19,7 +19,7 @@ import msgspec
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import (
     avoid,
-    by_quota,
+    by_group,
     census,
     describe,
     eligible,
@@ -29,7 +29,7 @@ from medoid.jobs import (
     score,
     strata,
 )
-from medoid.jobs.request import has_target, quota_column
+from medoid.jobs.request import group_column, has_target
 from medoid.jobs.select import common, route
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
@@ -96,7 +96,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _select(job: Job, reports: Reports) -> Stage | None:
-    is_plain, given = not quota_column(job.request) and not has_target(job.request), common.given_pulls(job)
+    is_plain, given = not group_column(job.request) and not has_target(job.request), common.given_pulls(job)
     if not reports and is_plain:
         route.check_capacity(job)
     if given:
@@ -108,8 +108,8 @@ def _select(job: Job, reports: Reports) -> Stage | None:
     if common.OUTPUT.stage not in reports:
         stage = picker_of(job).next_stage(job, reports)
         return avoid.supplied(job, reports, stage) if job.request.avoid else stage
-    if quota_column(job.request):
-        round, finalists = by_quota.finalists(job, reports)
+    if group_column(job.request):
+        round, finalists = by_group.finalists(job, reports)
     else:
         round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
     if not given and is_plain:
@@ -121,4 +121,4 @@ def _select(job: Job, reports: Reports) -> Stage | None:
 
 def picker_of(job: Job) -> ModuleType:
     """The module with a select's `next_stage` and `run_task`, up to its stage "root"."""
-    return by_quota if quota_column(job.request) else route
+    return by_group if group_column(job.request) else route

@@ -92,7 +92,7 @@ def has_target(request: Request) -> bool:
     return bool(request.candidates or request.represent)
 
 
-def quota_column(request: Request) -> str | None:
+def group_column(request: Request) -> str | None:
     return request.balance or request.stratify or None
 
 
@@ -131,7 +131,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
     request = _check_types(request)
     for expression in filters(request):
         check_filter(expression, schema)
-    _check_quotas(request, schema)
+    _check_groups(request, schema)
     for column in attribute_columns(request, schema):
         _check_attribute(column, schema)
     if request.weight is not None:
@@ -200,7 +200,7 @@ def _check_attribute(name: str, schema: Schema) -> None:
         raise BadRequest(f"unknown column {name!r}; the columns are: {known}")
 
 
-def _check_quotas(request: Request, schema: Schema) -> None:
+def _check_groups(request: Request, schema: Schema) -> None:
     columns = [each for each in (request.balance, request.stratify) if isinstance(each, str)]
     if len(columns) > 1:
         raise BadRequest("balance and stratify each share out all of k, so give only one of them")
@@ -208,7 +208,7 @@ def _check_quotas(request: Request, schema: Schema) -> None:
         _check_attribute(column, schema)
         if not can_group(found := schema.attributes[column]):
             raise BadRequest(
-                f"quotas need a column of text, numbers, dates or booleans, but {column!r} is {found}"
+                f"groups need a column of text, numbers, dates or booleans, but {column!r} is {found}"
             )
 
 

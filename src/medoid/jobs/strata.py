@@ -1,6 +1,6 @@
-"""A job with quotas scores each point only against the picks of its own group.
+"""A job with groups scores each point only against the picks of its own group.
 
-Its tables of points and of picks carry the quota's column under the name GROUP. Null is a group too.
+Its tables of points and of picks carry that column under the name GROUP. Null is a group too.
 """
 
 from collections.abc import Iterator
@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.jobs.groups import labels
-from medoid.jobs.request import Request, quota_column
+from medoid.jobs.request import Request, group_column
 from medoid.kernels import exact
 from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Objective
@@ -23,7 +23,7 @@ RANK = ("$turn", "$number")
 
 
 def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
-    column = quota_column(request)
+    column = group_column(request)
     return share if share is None or column is None else share.append_column(GROUP, labels(share[column]))
 
 

@@ -1,4 +1,4 @@
-"""A target under quotas, for a group that is too large to go whole.
+"""A target with groups, for a group that is too large to go whole.
 
 No round is left to send its target to the leaves. So the root reads their candidates in pieces, and does for
 each piece what a leaf would.

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from medoid.api.jobs import Result
-from medoid.jobs.request import NEAR_COPY, quota_column
+from medoid.jobs.request import NEAR_COPY
 from medoid.report import charts
 from medoid.report.pictures import group_tables, pictures
 
@@ -41,7 +41,7 @@ def render(
         frame=charts,
         columns={name: values for name, values in result.columns.items() if isinstance(values, list)},
         near_copy=NEAR_COPY,
-        quota=quota_column(result.request),
+        grouped=group_column(result.request),
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=msgspec.to_builtins(result.request)

@@ -5,7 +5,7 @@ import heapq
 import numpy as np
 
 
-def quotas(k: int, claims: np.ndarray, candidates: np.ndarray, held: np.ndarray | int = 0) -> np.ndarray:
+def allotments(k: int, claims: np.ndarray, candidates: np.ndarray, held: np.ndarray | int = 0) -> np.ndarray:
     """Picks that top up what the groups hold, in proportion to the claims, by largest remainder.
 
     Earlier groups win ties. A group with too few candidates hands the rest on. Those with no claim get only

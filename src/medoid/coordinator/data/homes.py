@@ -17,9 +17,9 @@ def fingerprint(nodes: Sequence[Target]) -> str:
     return digest_of(sorted(node.name for node in nodes))
 
 
-def deal(old: Sequence[Homes], nodes: Sequence[Target], seed: str) -> list[Homes]:
+def deal(old: Sequence[Homes], nodes: Sequence[Target], salt: str) -> list[Homes]:
     """Each partition's homes, on different machines. Dealing the result again changes nothing."""
-    draw = random.Random(seed)
+    draw = random.Random(salt)
     nodes = _interleaved(nodes, draw)
     numbers = {node.name: number for number, node in enumerate(nodes)}
     machines = np.unique([node.machine for node in nodes], return_inverse=True)[1]

@@ -38,10 +38,10 @@ class Stuck(Unavailable):
 
 
 class Driver:
-    def __init__(self, plan: Callable[[Reports], Stage | None], world: World, seed: str) -> None:
+    def __init__(self, plan: Callable[[Reports], Stage | None], world: World, salt: str) -> None:
         self._plan = plan
         self._world = world
-        self._seed = seed
+        self._salt = salt
         self._fleet = world.fleet()
         self._stages: dict[str, StageRun] = {}
         self._reports: dict[str, list[bytes]] = {}
@@ -177,8 +177,8 @@ class Driver:
             return
         fleet = self._world.fleet().with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
-        seed, paces = (planned.name, {}) if is_adding_up(planned) else (self._seed, self._paces)
-        placement = Placement(fleet, self._world.is_up, seed, len(planned.tasks), paces)
+        salt, paces = (planned.name, {}) if is_adding_up(planned) else (self._salt, self._paces)
+        placement = Placement(fleet, self._world.is_up, salt, len(planned.tasks), paces)
         if paces and planned.tasks[0].partition is not None:
             placement.relieve_slow_boxes(planned.tasks, self._world.holders)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)

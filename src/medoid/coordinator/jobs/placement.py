@@ -40,11 +40,11 @@ class Fleet:
 
 
 class Placement:
-    """Spreads one stage's tasks over the boxes. The same seed and paces make the same choices, so that a
+    """Spreads one stage's tasks over the boxes. The same salt and paces make the same choices, so that a
     coordinator that adopts a job asks the nodes that already hold its outputs."""
 
     def __init__(
-        self, fleet: Fleet, is_up: Callable[[str], bool], seed: str, tasks: int, paces: Mapping[str, float]
+        self, fleet: Fleet, is_up: Callable[[str], bool], salt: str, tasks: int, paces: Mapping[str, float]
     ) -> None:
         """`paces` says how many times slower than usual some boxes have been in this job."""
         self._paces = defaultdict(lambda: 1.0, paces)
@@ -52,7 +52,7 @@ class Placement:
         self._nodes = fleet.nodes
         self._is_up = is_up
         self._crews = defaultdict[str, list[list[NodeInfo]]](list)
-        for crew in random.Random(seed).sample(fleet.crews, len(fleet.crews)):
+        for crew in random.Random(salt).sample(fleet.crews, len(fleet.crews)):
             self._crews[crew[0].box].append(crew)
         self._turns: dict[str, deque[NodeInfo]] = {}
         self._loads = dict.fromkeys(self._crews, 0.0)

@@ -1,6 +1,6 @@
 """The plan and the tasks of a select with `balance` or `stratify`. Each group is a selection of its own.
 
-census ... census.end   fixes each group's quota
+census ... census.end   fixes each group's allotment
 leaf                    a core-set of each large group, or a sample of its target, and every row of the others
 root                    several tasks, each of which picks for some of the groups
 
@@ -178,7 +178,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     buckets = _buckets_in(pa.concat_tables(inputs.pulled[0]))
     (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
-    number, quota = whole["number"].to_numpy(), groups["picks"].to_numpy()
+    number, allotment = whole["number"].to_numpy(), groups["picks"].to_numpy()
     sizes, due = np.bincount(number, minlength=len(groups)), groups["rows"].to_numpy()
     if len(wrong := own[(sizes != due * groups["is_whole"].to_numpy())[own]]):
         raise Error(f"a group came with {sizes[wrong[0]]:,} rows where the census counted {due[wrong[0]]:,}")
@@ -191,7 +191,9 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     held = groups["given"].to_numpy()[of_picks]
     turn = held + strata.ranks(of_picks) + 0.5
     table = table.append_column(GROUP, groups[GROUP].take(of_picks))
-    table = table.append_column(RANK[0], [turn if job.request.balance else turn / (held + quota[of_picks])])
+    table = table.append_column(
+        RANK[0], [turn if job.request.balance else turn / (held + allotment[of_picks])]
+    )
     parts = {"root": table.append_column(RANK[1], [of_picks.astype(np.int64)])}
     if job.request.min_gain:
         large = own[~groups["is_whole"].to_numpy()[own]]
@@ -263,7 +265,7 @@ def _picks(
         else:
             picks = _of_rows(problem, rows[some], weight[some], allowed[some])
         if len(picks) != group.picks:
-            raise Error(f"a group got {len(picks):,} picks where its quota is {group.picks:,}")
+            raise Error(f"a group got {len(picks):,} picks where its allotment is {group.picks:,}")
         tables.append(picks.to_table())
         numbers.append(np.full(len(picks), place))
     return pa.concat_tables(tables), np.concatenate(numbers)
@@ -296,7 +298,7 @@ def _given_numbers(job: Job, inputs: Inputs, groups: pa.Table) -> np.ndarray:
 def _groups(
     job: Job, inputs: Inputs, groups: pa.Table, numbers: np.ndarray
 ) -> Iterator[tuple[int, Group, Problem]]:
-    """Each of these groups, with a problem that has its quota and its given points."""
+    """Each of these groups, with a problem that has its allotment and its given points."""
     problem, some = problem_of(job, inputs), groups.take(numbers)
     given: Sequence[np.ndarray | None] = [None] * len(some)
     if problem.given is not None:
