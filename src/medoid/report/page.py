@@ -41,7 +41,7 @@ def render(
         frame=charts,
         columns={name: values for name, values in result.columns.items() if isinstance(values, list)},
         near_copy=NEAR_COPY,
-        grouped=group_column(result.request),
+        grouped=result.request.balance or result.request.stratify,
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=msgspec.to_builtins(result.request)
