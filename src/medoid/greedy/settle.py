@@ -127,7 +127,7 @@ def swapped(
 def rescuers(candidates: Codes, rows: Demand, picks: np.ndarray, count: int, effort: Effort) -> Picks:
     """Up to `count` more picks, for what the `picks` have left the rows above their floors."""
     drawn = rows.fair_urn(count, effort.threads).draw(count + _SPARE_DRAWS, effort.salt)[0]
-    sites = np.setdiff1d(nearest_candidates(candidates, rows, drawn, effort.times(1 / 8)), picks)
+    sites = np.setdiff1d(nearest_candidates(candidates, rows, drawn, effort.times(1 / 32)), picks)
     if not len(sites):
         return Picks(sites, np.empty(0), rows.loss)
     rows, graph = sampled_graph(candidates, sites, rows, effort.times(1 / 4))
@@ -147,9 +147,15 @@ def checked(
     some = np.arange(len(rows))
     while len(some) and (room := k - len(rescued)):
         part = effort.times(max(len(some) / len(rows), 1 / 16))
-        if len(index):
-            found, distance[some] = near(rows.codes[some], candidates[index], part.pairs / 8, part.threads)
-            owner[some] = index[found]
+        sites, unsure = candidates[index], some if len(index) else some[:0]
+        distance[some] = np.inf
+        # A rough search settles most rows. The rest get a closer look, as a false alarm costs a good pick.
+        for pairs in (part.pairs / 64, part.pairs / 24):
+            if len(unsure):
+                found, to_found = near(rows.codes[unsure], sites, pairs, part.threads)
+                nearer = to_found <= distance[unsure]
+                owner[unsure[nearer]], distance[unsure[nearer]] = index[found[nearer]], to_found[nearer]
+                unsure = unsure[rows.capped(distance).at_stake[unsure] > 0]
         some = some if len(rescued) else np.flatnonzero(is_missed)
         left = rows.take(some).capped(distance[some])
         more = rescuers(candidates, left, index, room, part)

@@ -30,7 +30,7 @@ OFFER = np.dtype(
     ]
 )
 
-_HOME_ROWS_PER_OFFER, _HOME_PAIRS = 4, 1200
+_HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = 4, 1200, 16
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
 _FAINT = 0.7  # of the mean gain of an offer's edges
@@ -99,7 +99,7 @@ def offers(
     # The ceilings are only promises. What the region's own rows lose above them counts too.
     home = replace(opening, floor=demand.loss).take(np.flatnonzero(is_home))
     home = home.take(*home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER * count))
-    index, facts = _checked(codes, index, home, count, effort)
+    index, facts = _with_facts(codes, index, home, count, effort)
     facts["worth"][: len(gain)] += gain
     facts["worth"], facts["weight"] = facts["worth"] * scale, facts["weight"] * scale
     order = np.argsort(-facts["worth"], kind="stable")[:kept]
@@ -125,7 +125,7 @@ def _is_faint(gains: np.ndarray, counts: np.ndarray) -> np.ndarray:
     return gains < (sums * _FAINT / np.maximum(counts, 1)).astype(np.float32).repeat(counts)
 
 
-def _checked(
+def _with_facts(
     codes: Codes, index: np.ndarray, home: Demand, count: int, effort: Effort
 ) -> tuple[np.ndarray, np.ndarray]:
     """At least `count` offers: those, any that the rows still need, and then the first. And their facts.
@@ -139,13 +139,13 @@ def _checked(
     def serve(start: int) -> None:
         nonlocal rows
         while start < len(index):
-            some = codes[index[start : 4 * start + 1]]
+            some = codes[index[start : _GROWTH * start + 1]]
             nearest, distance = near(home.codes, some, len(home) * _HOME_PAIRS, effort.threads)
             after = rows.capped(distance)
             facts["worth"] += np.bincount(nearest + start, rows.at_stake - after.at_stake, len(facts))
             np.copyto(owner, nearest + start, "unsafe", distance < least)
             np.minimum(distance, least, out=least)
-            start, rows = 4 * start + 1, after
+            start, rows = _GROWTH * start + 1, after
 
     serve(0)
     picked, index = len(index), np.append(index, rescuers(codes, rows, index, count, effort).index)
