@@ -2,7 +2,8 @@
 
     python -m bench.job --points 20000000 --nodes 100 -k 50000
 
-The last line is the median of the runs' seconds, as the client sees them.
+The last line is the median of the runs' seconds, as the client sees them. An earlier release's interpreter
+can run this too.
 """
 
 import argparse
@@ -16,6 +17,9 @@ import medoid
 from bench import check
 from bench.cluster import load, local_cluster
 from bench.corpus import Corpus
+from bench.generators.topics import LongTail
+
+DATA = {"corpus": Corpus, "long-tail": LongTail}
 
 
 @contextmanager
@@ -39,14 +43,12 @@ def print_trace(result: medoid.Result) -> None:
 
 
 def time_jobs(
-    collection: medoid.Collection, options: argparse.Namespace
+    collection: medoid.Collection, k: int, options: argparse.Namespace
 ) -> tuple[medoid.Result, list[float]]:
     results, seconds = [], []
     for _ in range(options.repeats):
         started = time.perf_counter()
-        results.append(
-            collection.select(options.k, snapshot="bench", routing=options.routing, recompute=True)
-        )
+        results.append(collection.select(k, snapshot="bench", routing=options.routing, recompute=True))
         seconds.append(time.perf_counter() - started)
         print_trace(results[-1])
         print(f"run: {seconds[-1]:.2f} s, {results[-1].rounds} rounds", flush=True)
@@ -60,10 +62,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--points", type=int, default=4_000_000)
     parser.add_argument("--dim", type=int, default=64)
     parser.add_argument("--dtype", choices=("float32", "float16"), default="float32")
+    parser.add_argument("--data", choices=DATA, default="corpus")
     parser.add_argument("--data-seed", type=int, default=0)
     parser.add_argument("--partitions", type=int, help="default: one for each 200,000 points")
     parser.add_argument("--nodes", type=int, help="default: one for each partition, and at least 3")
-    parser.add_argument("-k", type=int, default=50_000)
+    parser.add_argument("-k", type=int, nargs="+", default=[50_000])
     parser.add_argument("--routing", choices=("hash", "region"))
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--existing", action="store_true", help="use the cluster that the command line would")
@@ -78,8 +81,8 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    data = Corpus(options.points, options.dim, options.data_seed, options.dtype)
-    print(f"{len(data):,} x {data.dim} {data.dtype} in {options.partitions} partitions, k = {options.k:,}")
+    data = DATA[options.data](options.points, options.dim, options.data_seed, options.dtype)
+    print(f"{len(data):,} x {data.dim} {data.dtype} in {options.partitions} partitions")
     with nullcontext() if options.existing else local_cluster(options.nodes):
         client, name = medoid.Client(), f"bench-{secrets.token_hex(4)}"
         collection = client.create_collection(
@@ -90,15 +93,17 @@ def main() -> None:
                 load(name, data)
             with timed("snapshot"):
                 collection.snapshot("bench")
-            result, seconds = time_jobs(collection, options)
+            runs = {k: time_jobs(collection, k, options) for k in options.k}
         finally:
             if options.existing:
                 collection.drop()
-    if not options.no_check:
-        with timed("independent check"):
-            check.require(result, min(options.k, len(data)), check.value(data, data[result.ids]))
-    print(f"value: {result.value:.4f} ({'not checked' if options.no_check else 'checked'})")
-    print(f"main job: {statistics.median(seconds):.2f} s")
+    for k, (result, seconds) in runs.items():
+        if not options.no_check:
+            with timed("independent check"):
+                check.require(result, min(k, len(data)), check.value(data, data[result.ids]))
+        print(f"value: {result.value:.4f} ({'not checked' if options.no_check else 'checked'})")
+        stages = ", ".join(f"{stage.name} {stage.seconds:.1f}" for stage in result.trace)
+        print(f"k = {k:,} ({stages}), main job: {statistics.median(seconds):.2f} s")
 
 
 if __name__ == "__main__":
