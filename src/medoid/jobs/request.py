@@ -23,6 +23,8 @@ AUTO: Final = "auto"
 PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}
 DEFAULTS: dict[str, Any] = {"gamma": 1.0, "threshold": 0.9}
 DEFAULT_ROUTING: Routing = "region"
+"""By hash the tree has a proved bound, and no borders. But it is several times dearer, as each merger takes
+the whole sample: it suits a few thousand picks from tens of partitions (journal/routing-by-region.md)."""
 DEFAULT_CAPACITY = 1_000_000
 NEAR_COPY = 0.95
 """The least cosine at which a pick counts as a near copy of a row of the target."""
