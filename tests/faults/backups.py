@@ -41,8 +41,11 @@ class Backups(threading.Thread):
             self._tries[-1] = reply["op"], file, snapshots
         return reply
 
-    def restore(self):
-        """The restored rows go into the history as a snapshot that was taken during the backup."""
+    def restore(self, away):
+        """The restored rows go into the history as a snapshot that was taken during the backup.
+
+        The nodes `away` stay down, for the caller to start.
+        """
         rig, workload, rng = self._rig, self._workload, random.Random(self._workload.seed)
         # A try that failed may have been kept all the same, in place of an earlier one.
         kept = list(filter(None, self._tries[-_KEPT:])) or list(filter(None, self._tries))[-1:]
@@ -50,8 +53,8 @@ class Backups(threading.Thread):
         rig.kill(rig.seats())
         for seat in rig.seats("etcd"):
             shutil.rmtree(seat.data)
-        rig.start(rig.seats())
-        rig.wait_healthy(only_up=True)
+        rig.start([seat for seat in rig.seats() if seat not in away])
+        rig.wait_healthy(only_up=True, away=away)
         rig.run("catalog", "restore", file, "--with-tokens")
         workload.eraser.check_restored()
         for shape in workload.shapes:
@@ -61,4 +64,3 @@ class Backups(threading.Thread):
             for each in name, earlier[-1], rng.choice(earlier):
                 until_done(lambda user=user, each=each: user.export(each))
                 until_done(lambda user=user, each=each: user.job(draw_request(rng, user.shape), each))
-        rig.wait_healthy()

@@ -81,7 +81,7 @@ class Eraser:
 
         user.expect("a restore lacks the purged rows, and no others", list(range(PERMANENT)), numbers)
 
-    def purge_after_restore(self):
+    def purge_after_restore(self, away):
         """The restore has undone writes, so these are left out of the history. `search` is the check."""
         user, rows = self._user, self._shape.make(PURGED, 0)
 
@@ -94,6 +94,14 @@ class Eraser:
 
         self._vectors.update(map(bytes, _unique(self._shape, rows)))
         user.expect("a purge after a restore counts its rows", len(PURGED), matched)
+        if away:
+            user.expect("a purge waits for the nodes that have not joined", sorted(away), self._awaited)
+
+    def _awaited(self):
+        deadline = time.monotonic() + _SEARCH_LIMIT
+        while (info := self._info(self._purges[-1])).state == "collecting" and time.monotonic() < deadline:
+            time.sleep(1)
+        return sorted(info.waits_for_nodes)
 
     def _kept(self, job):
         result = self._user.client.job(job).wait()

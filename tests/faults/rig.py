@@ -56,7 +56,7 @@ class Rig:
     """With `isolated`, each process has its own network namespace and tmpfs; see `network`.
 
     With `postal`, the requests of nodes and coordinators can be held back; see `late`.
-    With `wide`, the coordinators act as they would in a large cluster; see `wide`.
+    With `wide`, coordinators and nodes act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
     Each start of a node takes the next of the numbers of `cores`, and of the `kernels`.
@@ -146,7 +146,7 @@ class Rig:
         program = MEDOID
         if self._shrunk and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.shrunk", self.switch(seat.name)]
-        elif self._wide and seat.role == "coordinator":
+        elif self._wide and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.wide", self.switch(seat.name)]
         elif self._postal and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.late", self.switch(seat.name)]
@@ -173,12 +173,12 @@ class Rig:
             if seat.process:
                 seat.process.wait()
 
-    def wait_healthy(self, only_up=False):
+    def wait_healthy(self, only_up=False, away=()):
         """Until the cluster says, twice in a row, that all is up and everything has all its copies."""
         deadline, streak = time.monotonic() + HEAL_LIMIT, 0
         while streak < 2:
             time.sleep(0.3)
-            problems = self._problems(only_up)
+            problems = self._problems(only_up, [seat for seat in self.seats() if seat not in away])
             streak = 0 if problems else streak + 1
             if problems and time.monotonic() > deadline:
                 raise NotHealed(problems)
@@ -197,8 +197,8 @@ class Rig:
             )
         return True
 
-    def _problems(self, only_up):
-        if ended := {seat.name: code for seat in self.seats() if (code := seat.process.poll()) is not None}:
+    def _problems(self, only_up, seats):
+        if ended := {seat.name: code for seat in seats if (code := seat.process.poll()) is not None}:
             raise NotHealed(f"ended by themselves, with these codes: {ended}")
         try:
             status = self._transport.call("GET", "/v1/status", patience=2, limit=15)
@@ -206,5 +206,5 @@ class Rig:
             return [str(error)]
         up = sum(process["up"] for process in status["processes"])
         self.spares = [each["url"] for each in status["processes"] if each["spare"]]
-        well = up == len(self.seats()) and (only_up or status["healthy"])
+        well = up == len(seats) and (only_up or status["healthy"])
         return [] if well else [f"{up} up", *status["problems"]]

@@ -22,7 +22,7 @@ from tests.faults.draws import tight_capacity
 from tests.faults.faults import FAULTS, NEED_ISOLATION, back_up
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
-from tests.faults.rig import Rig
+from tests.faults.rig import MACHINES, Rig
 from tests.faults.schedule import draw_schedule
 from tests.faults.user import Access
 from tests.faults.workload import Workload
@@ -116,6 +116,19 @@ def take_step(rig, workload, step, rng):
     probe.join()
 
 
+def restore(rig, workload, backups, steps, args):
+    """Every other one is made without a machine's nodes. If one has damaged disks, it is that one."""
+    rotting = (strike.machine for step in steps for strike in step.strikes if strike.kind.startswith("flip"))
+    away = rig.seats("node", next(rotting, MACHINES[0])) * (args.seed // 2 % 2)
+    backups.restore(away)
+    if not args.quick:
+        workload.eraser.purge_after_restore([f"{seat.name}-0" for seat in away])
+    rig.start(away)
+    rig.wait_healthy()
+    if not args.quick:
+        workload.eraser.search([seat.disk for seat in rig.seats()])
+
+
 def run(args, steps):
     folder, seed, kinds = args.folder.resolve(), args.seed, {s.kind for step in steps for s in step.strikes}
     modes = {"postal": "late" in kinds, "spare": "unseat" in kinds, "wide": args.wide, "shrunk": args.shrunk}
@@ -145,14 +158,10 @@ def run(args, steps):
             for seat in rig.seats():
                 rig.switch(seat.name).write_text(FLUSH)
         workload.finish()
-        disks = [seat.disk for seat in rig.seats()]
         if not args.quick and not (args.restore and seed % 2):  # else the last purges are left unfinished
-            workload.eraser.search(disks)
+            workload.eraser.search([seat.disk for seat in rig.seats()])
         if args.restore:
-            backups.restore()
-            if not args.quick:
-                workload.eraser.purge_after_restore()
-                workload.eraser.search(disks)
+            restore(rig, workload, backups, steps, args)
         found = rig.tracebacks()
         recorder.note("logs", tracebacks=len(found), first=found[:3])
 

@@ -7,8 +7,10 @@ change, so the checker replays such a run with the same numbers.
 import contextlib
 from unittest import mock
 
+from medoid.greedy import settle
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import avoid
+from medoid.tree import merge
 from medoid.tree.costs import Costs
 from medoid.tree.tuning import TUNING
 from tests.faults import late, wide
@@ -29,7 +31,9 @@ def shrunk():
             rows=(2000, 16_000),
             judge_rows=1024,
         ),
-        tuned(GREEDY, exact_pairs=1 << 16, least_pairs=1 << 22, least_rows=4096),
+        tuned(GREEDY, exact_pairs=1 << 16, least_pairs=1 << 22, least_rows=4096, few_picks=30),
+        mock.patch.object(settle, "_MOST_EDGES", 100_000),
+        mock.patch.object(merge, "_MOST_EDGES", 100_000),
         mock.patch.object(Costs, "room", lambda _, picks: max(1500, 2 * picks)),
         mock.patch.object(Costs, "most_visits", lambda _, rows, *__: rows % 2 * 10**9),
         mock.patch.object(avoid, "is_dear", lambda _, inputs, rows: bool(inputs.avoided) and rows > 2000),

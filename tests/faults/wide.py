@@ -1,7 +1,8 @@
 """`python -m tests.faults.wide SWITCH ARGUMENTS...` is `tests.faults.late`, as if the cluster were large.
 
-A coordinator starts twins, sets boxes aside, relays outputs and uses the long lane only among many boxes or
-for large tasks. No fault run is that large, so this lowers the thresholds. None may change a result.
+A coordinator starts twins, sets boxes aside, relieves slow ones, relays outputs and uses the long lane only
+among many boxes or for large tasks. A node spills outputs, and fetches a table in pieces, only if they are
+large. No fault run is that large, so this lowers the thresholds. None may change a result.
 """
 
 import contextlib
@@ -11,10 +12,14 @@ from tests.faults import late
 
 THRESHOLDS = {
     "coordinator.jobs.placement._MANY_BOXES": 4,
+    "coordinator.jobs.placement._LEAST_GAIN": 0,
+    "coordinator.jobs.state._TELLING": 1e-4,
     "coordinator.jobs.driver._TWIN_FROM": 0,
     "coordinator.jobs.driver._RELAY_FROM": 4,
     "coordinator.jobs.execution._QUICK_PAIRS": 50_000,
     "coordinator.jobs.execution._BRIEF": 0.01,
+    "node.tasks.broadcast._LEAST_PIECE": 4096,
+    "node.tasks.cache._FOR_BUCKETS": 0.001,
 }
 
 
