@@ -292,16 +292,18 @@ def test_ordinary_data_gets_int8_codes(objective):
     assert fit_space(embed(vectors[np.arange(20_000) % 50], True), objective, 2000).centre is not None
 
 
-@pytest.mark.parametrize("seed", [3, 4, 5])
-def test_the_search_finds_the_lucky_balls_in_even_data(seed):
-    """With an effort that leaves 12,000 rows as small a share of their pairs as 48,000 have."""
+@pytest.mark.parametrize(("seed", "cut"), [(3, 1), (3, 2), (3, 4), (4, 4), (5, 4)])
+def test_the_search_finds_the_lucky_balls_in_even_data(seed, cut):
+    """A cut of 4 leaves 12,000 rows as small a share of their pairs as 48,000 have."""
     vectors, objective, k = (
         unit(np.random.default_rng(seed).standard_normal((12_000, 16))),
         Coverage(0.62),
         10,
     )
     low, high = (value(vectors, index, objective) for index in (np.arange(k), exact(vectors, objective, k)))
-    with tuned(TUNING, least_pairs=TUNING.least_pairs // 16, shortlist_pairs=TUNING.shortlist_pairs // 4):
+    with tuned(
+        TUNING, least_pairs=TUNING.least_pairs // cut**2, shortlist_pairs=TUNING.shortlist_pairs // cut
+    ):
         reached = value(vectors, pick(vectors, objective, k), objective)
     assert (reached - low) / (high - low) > 0.95
 
