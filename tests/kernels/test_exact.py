@@ -117,10 +117,11 @@ def some_off_the_main_axes(rng, rows):
         (near_a_subspace(12, 0, 130), COSINE),
         (near_a_subspace(24, 1.5, 131), COSINE),
         (near_a_subspace(70, 0, 136), COSINE),
+        (near_a_subspace(20, 1, 64), COSINE),
         (near_a_subspace(12, 0.3, 100), Request(objective="rbf", gamma=0.01)),
         (some_off_the_main_axes, Request(objective="rbf", gamma=0.5)),
     ],
-    ids=["flat", "noisy", "sums are kept", "rbf", "off the axes"],
+    ids=["flat", "noisy", "wide", "short codes", "rbf", "off the axes"],
 )
 def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
     rng = np.random.default_rng(8)
@@ -137,6 +138,19 @@ def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
         np.testing.assert_allclose(result.gains, expected, 1e-9, 1e-12)
         seen.add(result.gains.tobytes() + result.nearest.tobytes())
     assert len(seen) == 1
+
+
+def test_narrow_screens_of_several_spans(monkeypatch):
+    """AVX2 takes 128 dimensions at a time. Passes of a few points are too short for a narrow screen."""
+    rng = np.random.default_rng(10)
+    points, picks = np.split(near_a_subspace(176, 0, 400)(rng, 48_000).astype(np.float16), [32_000])
+    weights = 1.0 * (np.arange(len(points)) % 16 == 0)
+    expected = cover(objective_of(COSINE), points[::16], picks, None)
+    for kernel in KERNELS[:-2] or KERNELS[:1]:  # the portable loop is slow
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        result = cover(objective_of(COSINE), points, picks, weights)
+        np.testing.assert_array_equal(result.gains, expected.gains)
+        np.testing.assert_array_equal(result.nearest[::16], expected.nearest)
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -79,7 +79,8 @@ struct Pass {
       if (waiting + count > int(std::size(steps))) flush();
       int changes = 0, waits = waiting;
       // Copies, since the compiler cannot tell that no store changes them.
-      const auto [closeness, scores, nearest, weights, in_turn] = std::tuple(pass.closeness, pass.scores, pass.nearest, pass.weights, pass.in_turn);
+      const auto [closeness, scores, nearest, weights, in_turn] =
+          std::tuple(pass.closeness, pass.scores, pass.nearest, pass.weights, pass.in_turn);
       for (int i = 0; i < count; i++) {
         const int32_t point = points[places[hits[i].lane]], pick = picks[hits[i].pick];
         const double close = reinterpret_cast<const double*>(measured)[i], best = closeness[point];

@@ -86,7 +86,8 @@ struct Picks {
       }
       low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
       pairs += products[0] + products[1] + products[2] + products[3];
-      terms[level * rows + pick] = crossed ? uint16_t(low + high) * 0x10001u : kHalves ? uint16_t(low) | high << 16 : low + high;
+      terms[level * rows + pick] = crossed   ? uint16_t(low + high) * 0x10001u
+                                   : kHalves ? uint16_t(low) | high << 16 : low + high;
       if (paired) paired_terms[level * rows + pick] = low + high - pairs;
     }
   }

@@ -51,7 +51,8 @@ MEDOID_INLINE int store_nonzero(Ints bits, Ints places, int32_t* to_bits, int32_
     return orders;
   }();
   const unsigned zeros = negative(bits == 0), some = zeros ^ 255;
-  const auto close_up = [&](Ints lanes) { return (Ints)_mm256_permutevar8x32_epi32((__m256i)lanes, (__m256i)load(&kOrders[zeros][0])); };
+  const __m256i order = (__m256i)load(kOrders[zeros].data());
+  const auto close_up = [&](Ints lanes) { return (Ints)_mm256_permutevar8x32_epi32((__m256i)lanes, order); };
 #else
   const unsigned some = negative(bits != 0);
   const auto close_up = [&](Ints lanes) {
@@ -110,7 +111,8 @@ template <bool Small>
 MEDOID_INLINE Ints add_squared_gaps(Ints sum, const int8_t* x, const int8_t* s) {
 #if defined(MEDOID_VNNI)
   const __m512i a = _mm512_load_si512(x), b = _mm512_load_si512(s);
-  const Ints gap = (Ints)(Small ? _mm512_abs_epi8(_mm512_sub_epi8(a, b)) : _mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b)));
+  const Ints gap = (Ints)(Small ? _mm512_abs_epi8(_mm512_sub_epi8(a, b))
+                                : _mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b)));
   // Otherwise a gap needs all 8 bits, and one side of a product has a sign: g * g = g * (g - 128) - g * -128.
   const Ints shift = (Ints)in_parts(128);
   return Small ? multiply_add(sum, gap, gap) : multiply_add(sum, gap, gap ^ shift) - multiply_add(Ints{}, gap, shift);
@@ -118,9 +120,12 @@ MEDOID_INLINE Ints add_squared_gaps(Ints sum, const int8_t* x, const int8_t* s) 
   const __m256i gap = _mm256_abs_epi8(_mm256_sub_epi8(*(const __m256i*)x, *(const __m256i*)s));
   return sum + join_halves((Ints)_mm256_maddubs_epi16(gap, gap));
 #else
-  int32_t squares = 0;
-  MEDOID_PRAGMA(GCC unroll 1) for (size_t i = 0; i < sizeof(Ints); i++) squares += int16_t(x[i] - s[i]) * int16_t(x[i] - s[i]);
-  return sum + Ints{squares};
+  typedef int8_t Bytes __attribute__((vector_size(sizeof(Ints) / sizeof(Part))));
+  MEDOID_UNROLL for (size_t i = 0; i < sizeof(Part); i++) {
+    const Parts gap = __builtin_convertvector(((const Bytes*)x)[i], Parts) - __builtin_convertvector(((const Bytes*)s)[i], Parts);
+    sum = multiply_add(sum, (Ints)gap, (Ints)gap);
+  }
+  return sum;
 #endif
 }
 

@@ -24,7 +24,9 @@ MEDOID_INLINE Floats to_floats(const uint16_t* from) {
 #elif defined(MEDOID_AVX2)
   return _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
 #else
-  return Floats{widen(from[0]), widen(from[1]), widen(from[2]), widen(from[3])};
+  const Ints half{from[0], from[1], from[2], from[3]}, size = half & 0x7fff;  // as in `widen`, whose branches mispredict
+  const Floats value = size < 0x400 ? __builtin_convertvector(size, Floats) * 0x1p-24f : (Floats)((size << 13) + (112 << 23));
+  return half != size ? -value : value;
 #endif
 }
 

@@ -50,7 +50,8 @@ class Screen {
   void run(const int32_t* places, int64_t count, AnyVisitor& visitor) {
     const int64_t lanes = divide_up(count, kTilePoints) * kTilePoints;
     if (has_rungs_) places = by_reach(places, count, visitor);
-    for (int64_t lane = 0; lane < lanes; lane += kTilePoints) tiles_[lane / kTilePoints].pack(points_, places + lane, count - lane);
+    for (int64_t lane = 0; lane < lanes; lane += kTilePoints)
+      tiles_[lane / kTilePoints].pack(points_, places + lane, count - lane);
     for (int64_t lane = 0; lane < lanes; lane++) reaches_[lane] = lane < count ? in_steps(visitor.reach(places[lane])) : -1;
 
     // Reaches shrink only between runs. A run adds a quarter to the picks seen, so stale ones let few more through.
@@ -106,7 +107,8 @@ class Screen {
     const double misses = (listed - kept) * check_cost(points_.stride) / pairs;
     const int words = picks_.ends[last] - picks_.ends[last - 1], rung = words * kWordParts;
     const double fall = kFall * words / picks_.ends[tile.level], factor = 1 + fall + fall * fall / 2;
-    tile.level = std::clamp(tile.level + (misses - misses / factor > rung) - (misses * factor - misses < rung), picks_.lowest, last);
+    const int move = (misses - misses / factor > rung) - (misses * factor - misses < rung);
+    tile.level = std::clamp(tile.level + move, picks_.lowest, last);
     return hits;
   }
 
@@ -124,7 +126,8 @@ class Screen {
         const uint64_t pair = uint32_t(pairs[i]), lane = pair % kTilePoints;
         return Pair{tile.codes[lane], picks + pair / kTilePoints * stride, terms[lane]};
       });
-      for (near &= (1u << std::min(listed - next, kLanes)) - 1; near; near &= near - 1) listed_[kept++] = pairs[__builtin_ctz(near)];
+      for (near &= (1u << std::min(listed - next, kLanes)) - 1; near; near &= near - 1)
+        listed_[kept++] = pairs[__builtin_ctz(near)];
     }
     return kept;
   }

@@ -24,7 +24,7 @@ class Trial {
   Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
         double points, double picks, int threads) {
     std::vector<std::vector<double>> costs(rungs, std::vector<double>(kPoints)), limits = costs;  // if the ladder ends there
-    std::vector<double> firsts(kPoints), lengths;
+    std::vector<double> firsts(kPoints), lengths;  // the rung that each point's tile would best start at
     parallel(kPoints, threads, [&](Tasks& tasks) {
       for (int64_t i; tasks.next(i);) {
         std::vector<double> squares(kPicks), passing;
@@ -40,9 +40,10 @@ class Trial {
           }
           passing.push_back(passed);
           double spent = (rung + 1) * unit;
+          firsts[i] = rung;
           for (int64_t first = 0; first < rung; first++)
-            spent = std::min(spent, (first + 1) * unit + passing[first] * check_cost((rung + 1) * unit));
-          firsts[i] += passed * 2 * kLanes >= 1;
+            if (const double cost = (first + 1) * unit + passing[first] * check_cost((rung + 1) * unit); cost < spent)
+              spent = cost, firsts[i] = first;
           // More will pass than that, early in the pass.
           costs[rung][i] = std::min<double>(spent + 3 * passed * hit_cost(full), full);
           limits[rung][i] = std::sqrt(quantile(squares, (full - spent) / hit_cost(full)));
@@ -50,7 +51,7 @@ class Trial {
       }
     });
 
-    const int64_t lowest = std::min<int64_t>(quantile(firsts, 0.25), rungs - 1);
+    const int64_t lowest = quantile(firsts, 0.125);
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
@@ -88,10 +89,10 @@ class Sketch {
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
 
     const Rows tried = spread(open, Trial::kPoints), later = rows_between(first, last);
-    std::vector<double> reaches;  // halfway, with the point's error, a pick's, and one more for a coarser step
+    std::vector<double> reaches;  // halfway, with about the errors of two narrow codes
     screen(points.gridded, tried, picks.gridded, first, first + ahead / 2, threads, make_judge);
     for (int32_t place : tried)
-      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3. * points.gridded.box / 127 * points.gridded.errors[place]);
+      reaches.push_back(make_judge().reach(place) / points.gridded.step + 3. * kBox / 127 * points.gridded.errors[place]);
     screen(points.gridded, tried, picks.gridded, first + ahead / 2, last, threads, make_judge);
     Rows others;
     std::set_difference(open.begin(), open.end(), tried.begin(), tried.end(), std::back_inserter(others));
