@@ -268,3 +268,98 @@ screens of a few points each, took up to 1.3 times as long with VNNI. The AVX2 c
 By arithmetic, these cannot pay. A table of two dimensions in 7 bits loses a third of each squared distance. Signs alone prove a squared
 distance of about 0.5 between unit vectors, where 0.7 is needed. Strassen's scheme saves an eighth and costs a bit. So at 64 dimensions about 36 of
 them must be multiplied, and they are now half of the pass. With few picks, float64 and encoding the rows are most of it.
+
+## The roofline, and single pairs
+
+The main job needed scoring to halve. **With 50,000 picks it reached 0.77 to 0.89 with VNNI and 0.79 to 0.94 with AVX2,** and we see no way to a half.
+Times are from a busy Zen 5 at 3.4 GHz. Ratios are of two builds that ran at once on one core. The picks were selected from 8M rows of the
+corpus at 64 dimensions, 6.4M of the long tail, and 150,000 to 1.5M of the others.
+
+### The roofline
+
+| instructions, timed alone | multiply-adds a cycle | seconds for 1e10 pairs of 64 dimensions |
+|---|---|---|
+| VNNI: two `vpdpbusd` a cycle | 128 | 1.4 |
+| with Winograd's product for half the registers: 3.7 instructions a cycle, of four ports | 188 | 1.0 |
+| AVX2: `vpmaddubsw` and `vpaddw`, 3.3 instructions a cycle | 53 | 3.6 |
+
+Bytes are no limit: a batch streams 3 MB of picks for 58M pairs, and the rows are 51 MB. A tile's start and its signs cost as much as 4
+dimensions with VNNI. The loop in the pass runs at the rate of that loop alone, so the floor is set by the dimensions that the bound needs.
+
+| benchmark corpus, VNNI | 64 | 768 |
+|---|---|---|
+| dimensions that all pairs are taken to | 34.5 | 168 |
+| those products at the peak rate, seconds | 0.6 | 2.6 |
+| the whole pass on a quiet core, roughly: before; now | 1.3; 1.1 | 6.5; 5.8 |
+| pairs that pass the first level; the last narrow one; reach float64 | 50M; 1.6M; 2.6M | 70M; 13M; 2.6M |
+
+The float64 count includes the first 1,024 picks, which have no narrow screen. So a half would need all else to be nearly free. At 64
+dimensions that is float64 (9%), checking pairs (9%), listing them (5%), and ten parts of 2% or less. At 768 the full screen, for the first picks and
+the far points, is 11%, checking and sifting pairs 16%, projecting 6% and float64 5%.
+
+### Fewer products, which we did not find
+
+We simulated tiles of 64 points with the reaches at rank 16,384, each with its best width. The figures are dimensions for each pair, misses included.
+
+| | corpus, 64 | long tail, 64 | long tail, 768 | tokens, 384 |
+|---|---|---|---|---|
+| tiles of like reach, as built | 44.2 | 34.3 | 148 | 138 |
+| the product of the remainders' lengths, as one more dimension | 43.7 | 33.6 | 146 | 137 |
+| a width for each of 8 classes of picks, by their length | 43.8 | 33.9 | 145 | 132 |
+| tiles from 256 cells and 8 bands of reach, the remainders centred on the tile | 43.4 | 32.4 | 150 | 131 |
+| the same tiles, 8 classes of picks by their distance from the tile | 40.0 | 28.6 | 136 | 116 |
+| those classes, with tiles from a k-d tree | 38.4 | 25.9 | 129 | 114 |
+
+We had expected centring to save a third at 64 dimensions and more at 768. But a cell of 64 points holds only a quarter of their variance, mostly on
+the main axes, and the far points that cost most gain least. Centring the picks too saved 1 to 4% more. No tile can be skipped whole.
+
+The last row was built, with a batch as the cell and four classes. It multiplied 7% less on the corpus, 11% on the long tail and 10% on the tokens, and
+took **1.05 to 1.29 times as long**: sorting the picks for each batch and reading scattered points cost more than that. It is out.
+
+A better start for each point cannot help, since a gain needs the best of the earlier picks, not of all. By arithmetic, two products in a lane, bit planes
+with `vpopcnt`, and tables of 4 or 6 bits all rule out no more for each instruction than the byte product does.
+
+### What was kept
+
+A pick that passed the first level had gone on with a whole register, in which one point mattered. Now the pairs are listed and checked one by one, on
+the longest narrow codes. That needs no kept sums, and the picks' codes are read in place, since only the points carry Winograd's shift.
+
+| change, in the order made | time with it / without |
+|---|---|
+| single pairs, listed by a scalar loop | 0.90 at 64, 0.91 at 768; with AVX2 0.92 and 0.96 |
+| listing in vectors, a bit of every word in each round, and Winograd's product for two registers in four, not three | 0.92 at 64; a listed pair costs 1.4 ns, not 2.7 |
+| sorting hits into rank order after the full codes have sifted them, not before | 1.00 at 64, 0.96 at 384, 0.94 at 768 |
+| checking 16 pairs side by side, a register of each at a time | 0.98 to 0.99 at 384 and 768 |
+| float64 for a register of pairs at a time, and deciding without a branch | 0.85 to 0.90 at k = 1 to 100 and 64 dimensions; little at 768 |
+| AVX2, up to 64 dimensions: each point's whole sum in 16 bits | 0.92 to 0.97 |
+
+| time against b3966d8's pass, 200,000 points, k = 50,000 | VNNI | AVX2 |
+|---|---|---|
+| corpus, 64; 768 | 0.85; 0.89 | 0.85; 0.91 |
+| long tail, 64; 768 | 0.79; 0.88 | 0.82; 0.94 |
+| tokens, 384; 768 | 0.84; 0.77 | 0.89; 0.91 |
+| sentences, 384 | 0.81 | 0.93 |
+| not tuned on: `Taxonomy`, 64; `Subspaces`, 128; `Documents`, 256 | 0.84; 0.84; 0.84 | 0.79; 0.86; 0.93 |
+| near copies of 10, 300 and 20,000 vectors; no clusters, 64 | 0.93 to 0.98; 0.98 | 0.89 to 0.99; 0.84 |
+| corpus, 64: under `rbf`; under `coverage`; on two threads | 0.84; 0.73; 0.86 | |
+| k = 10 to 2,500: corpus, 64; 768 | 0.83 to 0.94; 0.96 to 1.01 | 0.84 to 0.93; 0.97 to 1.00 |
+
+Each is one run, and the corpus at 64 dimensions gave 0.72 to 0.85 in the course of an hour. Every gain and nearest pick kept its bits. The loops
+are 200 lines longer. No Intel CPU was timed.
+
+| also tried | result |
+|---|---|
+| 7-bit full codes, for Winograd's product on the full screen | 0.99 at k = 2,500, 1.03 at 50,000, and 1.05 to 1.10 up to 500: 40% more pairs reach float64 |
+| AVX2: the bar folded into the sums' start | 0.95 in the loop alone; in the pass GCC spilled the sums, and it lost |
+| AVX2 with Winograd's product, the loop alone | 0.93 to 0.98 on a quiet core, and no gain on a shared one |
+| a compare in place of packing signs; no permutation of them (the loop alone, 32 dimensions) | 0.94 to 1.06; 0.97 |
+| batches and runs of half or twice the size, other costs of a miss, clipping at 2.8 deviations | 0.99 to 1.03 |
+| narrow screens from pick 256; twice the sample for the axes | 0.99 to 1.02; 1.00 to 1.02 |
+| a ladder as long as the axes allow | 0.97 on the tokens, 1.08 on the long tail, whose far points, we think, lose to the rounding of 7 bits |
+| prefetching the stored rows a tile earlier; runs of 4 picks at the start | 1.01; 0.97 to 1.00, and once 0.87 |
+| widening float16 products with integer shifts (that loop alone, a third of a pass at k = 100) | 0.80, left for its obscurity |
+
+A long tail's far points still take a quarter of its pass at 768 dimensions, on the full screen. A second ladder with a finer step might save a third of that.
+
+Around the pass there is still little. A task spends under 10 ms outside it at 64 dimensions, and 0.16 s at 768, nearly all on the axes. The last task
+takes 0.08 and 0.54 s on one thread, mostly for the random subset.
