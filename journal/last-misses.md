@@ -1,4 +1,4 @@
-# Four misses of algorithm 3
+# Five misses of algorithm 3
 
 Each was traced by changing one thing at a time. Figures are from one seed unless said, and CPU seconds from a shared box.
 
@@ -11,7 +11,7 @@ cheaper search that graph had compared all pairs, by luck of its size.
 | | share |
 |---|---|
 | more pairs in the leaves, and for the check's candidates (**wrong guess**) | 0.89 |
-| **each row also visits the cell of its nearest pick** | 1.00 |
+| **each row also visits the cell of its nearest pick** | 0.997 to 1.000 |
 
 Three siblings, with k up to 20,000 and each objective, reach 0.96 to 0.98. Their leaves lose up to an eighth of such candidates to the same cells.
 
@@ -53,3 +53,8 @@ in 4 partitions the job fell from 142 to 112 CPU s. That is still 4.6 times the 
 
 With shares of 200,000 the leaves have no room to route such rows, so each of 16 mergers reads, routes and sifts them all. That is 85% of its time. Larger mergers do not fit in 3 GB.
 Not tried: sending the rows as stored, which for float16 would halve them and let the leaves route.
+
+## `corpus1m-capacity`
+
+With 20 rows for each pick it closes 0.941 of the gap, and the borders are the cause. Visits to 1.6 times as many regions give 0.951. Twice the mergers' pairs, a pool
+of 5 k and ceilings at a depth of 3.5 each give 0.003 or less. More visits mean more traffic for every job of that many regions, which we did not time.
