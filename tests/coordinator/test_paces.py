@@ -18,11 +18,11 @@ def stage(name, count, reads=False):
     return Stage(name=name, round=1, tasks=tuple(tasks))
 
 
-def run(cpu_seconds, cached=False):
+def run(cpu_seconds, cached=False, paces=None):
     """Each stage's attempts, and the trace. A partition's second holder is on the next box."""
     wide = BOXES * CORES
     stages = stage("leaf", wide, True), stage("merge", 36), stage("root", 1), stage("score", wide, True)
-    job, attempts = Job(*stages, nodes=make_nodes(wide, CORES), second=CORES), {}
+    job, attempts = Job(*stages, nodes=make_nodes(wide, CORES), second=CORES, paces=paces), {}
     while started := job.step():
         attempts[started[0].stage] = started
         for each in started:
@@ -47,6 +47,12 @@ def test_a_slow_box_gets_fewer_tasks_and_never_the_root(slow):
 def test_boxes_that_are_alike_and_tasks_too_short_to_tell_move_nothing(cpu_seconds):
     attempts, _ = run(cpu_seconds)
     assert all(each.node.name == f"n{each.task.partition}" for each in attempts["score"])
+
+
+def test_the_last_jobs_paces_place_the_leaves_and_then_the_jobs_own_count():
+    attempts, _ = run(lambda box: 2 if box == "m7" else 1, paces={"m3": 2.0})
+    leaves, scores = counts(attempts["leaf"]), counts(attempts["score"])
+    assert (leaves["m3"], leaves["m7"], scores["m3"], scores["m7"]) == (5, 8, 8, 5)
 
 
 def test_a_driver_that_adopts_a_job_asks_the_same_nodes_and_counts_no_time_twice():

@@ -48,6 +48,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Of all that the picks depend on, then "-" and that of the columns."""
     request_in_file: bool = False
     """`info` has only an outline of the request, which is long."""
+    paces: dict[str, float] = {}
+    """While it runs: the slow boxes of the job before it. Whoever drives it then places its leaves alike."""
 
     @property
     def least_format(self) -> int:

@@ -1,8 +1,9 @@
 """A coordinator's way to the nodes that run its jobs: one line to each crew."""
 
 import asyncio
+import heapq
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from medoid.coordinator.context import Context
 from medoid.coordinator.jobs.placement import Fleet
@@ -10,6 +11,8 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.nodes import NodeInfo
+
+_MOST_PACES = 40  # each job's record holds them
 
 
 class Crews:
@@ -21,6 +24,8 @@ class Crews:
         self._known: dict[str, NodeInfo] | None = None
         self._fleet = Fleet({})
         self._by_crew: dict[int, list[str]] = {}
+        self.paces: dict[str, float] = {}
+        """The slowest boxes of the last job that showed any difference."""
         self.cancel = self._dispatcher.cancel
 
     async def run(self) -> None:
@@ -47,6 +52,10 @@ class Crews:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
             return False
         return node.url not in self._peers.silent or name not in self.silent()
+
+    def remember(self, paces: Mapping[str, float]) -> None:
+        slowest = heapq.nlargest(_MOST_PACES, paces, key=paces.__getitem__)
+        self.paces = {box: round(paces[box], 2) for box in slowest}
 
     def start(self, crew: int, slips: list[Slip]) -> None:
         self._dispatcher.start(self._gateway(crew) or slips[0].start.node, slips)

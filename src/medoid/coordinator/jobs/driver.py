@@ -5,7 +5,7 @@ pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.locations import Locations
@@ -38,7 +38,14 @@ class Stuck(Unavailable):
 
 
 class Driver:
-    def __init__(self, plan: Callable[[Reports], Stage | None], world: World, salt: str) -> None:
+    def __init__(
+        self,
+        plan: Callable[[Reports], Stage | None],
+        world: World,
+        salt: str,
+        paces: Mapping[str, float] | None = None,
+    ) -> None:
+        """`paces` serve until the job has shown its own."""
         self._plan = plan
         self._world = world
         self._salt = salt
@@ -48,7 +55,8 @@ class Driver:
         self._wanted = Wanted()
         self._queues = Queues()
         self._locations = Locations(world)
-        self._paces: dict[str, float] = {}
+        self._first_paces = paces or {}
+        self.paces: dict[str, float] = {}
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
         self._next_review = self._last_success = 0.0
@@ -170,14 +178,16 @@ class Driver:
         for name, done in self._stages.items():
             if name not in self._reports:
                 self._reports[name] = done.close(now)
-                self._paces = done.paces() or self._paces
+                self.paces = done.paces() or self.paces
         planned = self._plan(self._reports)
         if planned is None:
             self._plan_ended = True
             return
         fleet = self._world.fleet().with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
-        salt, paces = (planned.name, {}) if is_adding_up(planned) else (self._salt, self._paces)
+        salt, paces = (
+            (planned.name, {}) if is_adding_up(planned) else (self._salt, self.paces or self._first_paces)
+        )
         placement = Placement(fleet, self._world.is_up, salt, len(planned.tasks), paces)
         if paces and planned.tasks[0].partition is not None:
             placement.relieve_slow_boxes(planned.tasks, self._world.holders)

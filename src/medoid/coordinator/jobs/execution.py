@@ -6,7 +6,7 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Self
 
@@ -59,6 +59,8 @@ class Work:
     snapshot: Snapshot
     attachments: Mapping[str, str]
     """The name of each one's blob."""
+    paces: Mapping[str, float] = field(default_factory=dict)
+    """For its first stage."""
 
     @property
     def pairs(self) -> int:
@@ -95,7 +97,7 @@ class Execution:
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
         world = World(crews.fleet, crews.answers, lambda index: self._partitions[index].holders)
-        self.driver = Driver(partial(next_stage, work.job), world, work.digest)
+        self.driver = Driver(partial(next_stage, work.job), world, work.digest, work.paces)
 
     async def __aenter__(self) -> Self:
         await self._locate()
@@ -106,6 +108,8 @@ class Execution:
             self._crews.cancel(slip)
         for check in self._checks:
             check.cancel()
+        if self.driver.paces and self._work.job.kind == "select":  # other kinds may read only a few boxes
+            self._crews.remember(self.driver.paces)
         self.driver.close()
         if not self.keep_outputs:  # the result goes out first
             asyncio.get_running_loop().call_later(

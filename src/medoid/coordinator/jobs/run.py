@@ -50,7 +50,7 @@ async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: p
     unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
     async with data.blobs.staged(files) as (in_time, named):
-        await catalog.end(msgspec.structs.replace(record, info=info), in_time, unpin + useless + named)
+        await catalog.end(replace(record, info=info, paces={}), in_time, unpin + useless + named)
 
 
 class Run:
@@ -158,7 +158,13 @@ class Run:
         record, info = self._record, self._record.info
         digest = digest_of(record.digest, part, (info.job, info.submitted) if record.recompute else None)
         work = Work(
-            id=info.job + part, team=info.team, digest=digest, job=job, snapshot=snapshot, attachments=blobs
+            id=info.job + part,
+            team=info.team,
+            digest=digest,
+            job=job,
+            snapshot=snapshot,
+            attachments=blobs,
+            paces=record.paces,
         )
         async with self._executor.execute(work) as execution:
             self._execution, self._obstacle = execution, None

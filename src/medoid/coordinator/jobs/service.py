@@ -254,6 +254,7 @@ class Jobs:
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
             timeout=asked.timeout,
+            paces=self._executor.crews.paces,
             request_in_file=long_request is not None,
             digest="-".join(
                 map(digest_of, [(ALGORITHM_VERSION, rows, kind, picking, contents), request.columns])
