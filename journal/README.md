@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [core-sets.md](core-sets.md), [cheaper-tree.md](cheaper-tree.md) | algorithm 2: greedy at the leaves, and what made it cheaper |
 | [random-placement.md](random-placement.md), [routing-by-region.md](routing-by-region.md) | why rows are spread at random, and picks are not |
 | [large-k-greedy.md](large-k-greedy.md), [kernel-speed.md](kernel-speed.md), [settling.md](settling.md) | one machine's greedy, and the race with k-means |
+| [around-the-products.md](around-the-products.md) | the native loops against their rooflines: greedy waited for memory |
 | [quotas-and-targets.md](quotas-and-targets.md), [parameters.md](parameters.md) | groups and targets in three rounds; `auto` and the least gain |
 | [avoiding.md](avoiding.md) | who checks that no pick is near a row to avoid, and what replaces one that is |
 | [arithmetic.md](arithmetic.md), [exact-scoring.md](exact-scoring.md), [certificate.md](certificate.md) | the same bytes on any CPU; the last round; what a value is worth |
