@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest
-from medoid.jobs.request import PARAMETERS, group_column, has_target, with_default_parameter
+from medoid.jobs.request import PARAMETERS, allotted_by, has_target, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import as_list
@@ -121,7 +121,7 @@ def _warnings(result: Result) -> Iterator[str]:
         return
     if result.groups_left_out:
         yield (
-            f"{result.groups_left_out:,} of the groups of {group_column(request)!r} got no pick: "
+            f"{result.groups_left_out:,} of the groups of {allotted_by(request)!r} got no pick: "
             "k is too small for them, or they have no candidate, or no row that counts"
         )
     if request.avoid and picks < request.k and not request.min_gain:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import group_column
+from medoid.jobs.request import allotted_by
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
@@ -46,7 +46,7 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
     count, dim = _count(reports), job.schema.dim
 
     def with_rows(task: Task) -> Task:
-        if task.partition is None and not (stage.name == "root" and group_column(job.request)):
+        if task.partition is None and not (stage.name == "root" and allotted_by(job.request)):
             return task
         rows = 2 * stage.picks // len(stage.tasks) if task.partition is None else job.rows[task.partition]
         return replace(

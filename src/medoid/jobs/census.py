@@ -11,7 +11,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import avoid, eligible, strata
 from medoid.jobs.avoid_in_groups import check_for_allotments
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import group_column, has_target, objective_of
+from medoid.jobs.request import allotted_by, has_target, objective_of
 from medoid.jobs.select.common import costs_of, flat_sizes
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
@@ -132,14 +132,14 @@ def _by_group(table: pa.Table, functions: dict[str, str]) -> pa.Table:
 def _check_count(job: Job, counts: pa.Table) -> None:
     if len(counts) > MAX_GROUPS:
         raise TooLarge(
-            f"the column {group_column(job.request)!r} has more than {MAX_GROUPS:,} values, "
+            f"the column {allotted_by(job.request)!r} has more than {MAX_GROUPS:,} values, "
             "which is the limit for groups"
         )
 
 
 def _allotments(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
     """Each group's picks, and how many groups are left out. Refuses a job whose picks would be arbitrary."""
-    request, column = job.request, group_column(job.request)
+    request, column = job.request, allotted_by(job.request)
     points, weighty, allowed, candidates, given, rows = (counts[name].to_numpy() for name in _SUMS)
     eligible.check_matched(job, points.sum(), allowed.sum())
     claims = (weighty > 0) * (1 if request.balance else points)

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from medoid.jobs import strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import Request, group_column, has_target, objective_of
+from medoid.jobs.request import Request, allotted_by, has_target, objective_of
 from medoid.kernels.codes import spread
 from medoid.kernels.exact import cover, gains_over
 from medoid.rows.schema import HASH, VECTOR, to_matrix
@@ -115,7 +115,7 @@ def _earned(
 
 def is_plain(request: Request) -> bool:
     """Whether any point could be picked, and would then serve any other."""
-    return not (has_target(request) or group_column(request))
+    return not (has_target(request) or allotted_by(request))
 
 
 def random_picks(share: pa.Table, candidates: np.ndarray, picks: int, in_all: int) -> pa.Table:

@@ -14,7 +14,7 @@ import pyarrow as pa
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, group_column, has_target, objective_of
+from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, allotted_by, has_target, objective_of
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.kernels.codes import scramble, total
@@ -188,7 +188,7 @@ def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None
         for name in ("points", "candidates")
     )
     allowed, given = (sum(column.to_pylist()) for column in sample["spacing"].columns)
-    values = pa.chunked_array([points[strata.GROUP].unique()]) if group_column(request) else None
+    values = pa.chunked_array([points[strata.GROUP].unique()]) if allotted_by(request) else None
 
     def groups(table: pa.Table) -> np.ndarray:
         return np.zeros(len(table), int) if values is None else strata.numbers(table, values).astype(int)

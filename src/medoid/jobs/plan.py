@@ -29,7 +29,7 @@ from medoid.jobs import (
     score,
     strata,
 )
-from medoid.jobs.request import group_column, has_target
+from medoid.jobs.request import allotted_by, has_target
 from medoid.jobs.select import common, route
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
@@ -96,7 +96,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _select(job: Job, reports: Reports) -> Stage | None:
-    is_plain, given = not group_column(job.request) and not has_target(job.request), common.given_pulls(job)
+    is_plain, given = not allotted_by(job.request) and not has_target(job.request), common.given_pulls(job)
     if not reports and is_plain:
         route.check_capacity(job)
     if given:
@@ -108,7 +108,7 @@ def _select(job: Job, reports: Reports) -> Stage | None:
     if common.OUTPUT.stage not in reports:
         stage = picker_of(job).next_stage(job, reports)
         return avoid.supplied(job, reports, stage) if job.request.avoid else stage
-    if group_column(job.request):
+    if allotted_by(job.request):
         round, finalists = by_group.finalists(job, reports)
     else:
         round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
@@ -121,4 +121,4 @@ def _select(job: Job, reports: Reports) -> Stage | None:
 
 def picker_of(job: Job) -> ModuleType:
     """The module with a select's `next_stage` and `run_task`, up to its stage "root"."""
-    return by_group if group_column(job.request) else route
+    return by_group if allotted_by(job.request) else route

@@ -94,7 +94,7 @@ def has_target(request: Request) -> bool:
     return bool(request.candidates or request.represent)
 
 
-def group_column(request: Request) -> str | None:
+def allotted_by(request: Request) -> str | None:
     return request.balance or request.stratify or None
 
 

@@ -17,7 +17,7 @@ import pyarrow as pa
 from medoid.jobs import eligible, estimates, examples, groups, least_gain, lookup, parameter, strata
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
-from medoid.jobs.request import ID_LISTS, NEAR_COPY, attribute_columns, group_column, has_target, objective_of
+from medoid.jobs.request import ID_LISTS, NEAR_COPY, allotted_by, attribute_columns, has_target, objective_of
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -198,7 +198,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
 
 def _copies(job: Job, target: pa.Table, picks: pa.Table, covered: Cover, threads: int) -> pa.Table:
     """1 for each pick that is a near copy of one of these rows of the target."""
-    if objective_of(job.request).unit and not group_column(job.request):
+    if objective_of(job.request).unit and not allotted_by(job.request):
         target = target.filter(covered.closeness >= NEAR_COPY)
     is_copy = has_neighbour(to_matrix(picks[VECTOR]), to_matrix(target[VECTOR]), NEAR_COPY, threads)
     return pa.table({"shares": is_copy.astype(np.int32)})
@@ -206,7 +206,7 @@ def _copies(job: Job, target: pa.Table, picks: pa.Table, covered: Cover, threads
 
 def _grouped(job: Job) -> list[str]:
     columns = dict.fromkeys(
-        filter(None, (*attribute_columns(job.request, job.schema), group_column(job.request)))
+        filter(None, (*attribute_columns(job.request, job.schema), allotted_by(job.request)))
     )
     return [column for column in columns if groups.can_group(job.schema.attributes[column])]
 

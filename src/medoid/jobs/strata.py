@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.jobs.groups import labels
-from medoid.jobs.request import Request, group_column
+from medoid.jobs.request import Request, allotted_by
 from medoid.kernels import exact
 from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Objective
@@ -23,7 +23,7 @@ RANK = ("$turn", "$number")
 
 
 def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
-    column = group_column(request)
+    column = allotted_by(request)
     return share if share is None or column is None else share.append_column(GROUP, labels(share[column]))
 
 

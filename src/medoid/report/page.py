@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from medoid.api.jobs import Result
-from medoid.jobs.request import NEAR_COPY
+from medoid.jobs.request import NEAR_COPY, allotted_by
 from medoid.report import charts
 from medoid.report.pictures import group_tables, pictures
 
@@ -41,7 +41,7 @@ def render(
         frame=charts,
         columns={name: values for name, values in result.columns.items() if isinstance(values, list)},
         near_copy=NEAR_COPY,
-        grouped=result.request.balance or result.request.stratify,
+        grouped=allotted_by(result.request),
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=msgspec.to_builtins(result.request)
