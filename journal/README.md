@@ -16,6 +16,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [large-k-greedy.md](large-k-greedy.md), [kernel-speed.md](kernel-speed.md), [settling.md](settling.md) | one machine's greedy, and the race with k-means |
 | [around-the-products.md](around-the-products.md) | the native loops against their rooflines: greedy waited for memory |
 | [quotas-and-targets.md](quotas-and-targets.md), [parameters.md](parameters.md) | groups and targets in three rounds; `auto` and the least gain |
+| [least-gain.md](least-gain.md) | a least gain that is exact at any size, in three rounds |
 | [avoiding.md](avoiding.md) | who checks that no pick is near a row to avoid, and what replaces one that is |
 | [arithmetic.md](arithmetic.md), [exact-scoring.md](exact-scoring.md), [certificate.md](certificate.md) | the same bytes on any CPU; the last round; what a value is worth |
 

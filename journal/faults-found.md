@@ -406,3 +406,6 @@ Running tasks:
 | Paces and early extra attempts gained nothing on 16 machines | They judged whole boxes, and single cores differ as much | A mechanism that was never timed | The simulation's boxes were slow as a whole |
 | A frame's tasks stated up to 4.3 GB | The estimate kept a table of all pairs of cells that the fit no longer makes | An estimate that outlived its code | No test planned a frame of 8,192 cells at 256 dimensions |
 | After a restore, a running client's writes were all refused for six minutes | A restore ends every ticket, and the client renewed its own only by age or after a success | A cache that no failure empties | A fault run found it, once its writers outlasted a restore |
+| `--min-gain` gave a quarter of the picks that gain enough ([least-gain.md](least-gain.md)) | Past one task's memory the list ended at its first weak pick | A wrong result, described by a warning | The test asked for that prefix |
+| Under `coverage`, 8,657 of 1.5M rows had no pick while 56,094 picks were idle | A full graph was thinned evenly, lone rows with the piles | Unbiased thinning of what must not be lost | No job on near copies had a k above their number |
+| With about as many piles as picks, `auto` left up to half of them out ([parameters.md](parameters.md#about-as-many-piles-as-picks)) | Probes and random picks came from unlike rows, and the gap looked for was too wide | A sample that was not uniform | The tests' piles were equal and tight |

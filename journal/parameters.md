@@ -63,6 +63,24 @@ with noise up to 0.2 of the vectors' length. In 4 dimensions such piles run into
 Under `rbf` no gamma may do. As gamma falls the objective becomes the sum of squared distances, which is the best case for the other rows, and 40,000 copies blurred by 0.1
 hold more of that than 40 rows do. The same is true of `cosine`. Those picks are right for their objective, so the result warns, and names `coverage`.
 
+## About as many piles as picks
+
+140 jobs had 10 to 1,000 piles, equal or of Zipf sizes, blurred by 0.1 to 0.3 in 16 or 64 dimensions, beside small topics, with a pick for each.
+A job failed if `coverage` with `auto` gave a tenth of them none.
+
+| change, each on top of the last | failed, of 4 x 140 | why |
+|---|---|---|
+| before | 82 | |
+| shuffle what is left after the piles | 46 | The first rows were the probes and the extra rows the random picks. They had nothing in common, so the threshold fell to 0.2, and a few picks covered everything |
+| also take a gap of twice the squared distance | 16 | 300 piles in 16 dimensions leave no gap of four. The threshold lay inside the piles, and half of the picks were second copies, with no warning |
+| only tell rows apart if half of what is left can be picked | 14 on fresh seeds, where the old code failed 72 | Twenty rows are too few to measure. Three tests had passed by the luck of their order |
+
+The 14 are piles in 16 dimensions whose rows have a cosine of 0.92, so that many lie outside the 0.9 of a pile. They are taken for topics. On 38 ordinary
+sets at three k, the first two changes moved two numbers, both of `Duplicates`, by 3% at most.
+
+Under `rbf`, ten loose piles can take two picks each while small topics get none, which is that objective's optimum and too few for the warning. **Tried and dropped:** warning from a
+quarter of the picks, at 16 times nearer. It also warned on four of those ordinary jobs.
+
 ## Refusing a default
 
 The spacing could predict a bad default before the job runs. But it cannot see a filter, or the few dense clusters that make a threshold of 0.9 useful on data where
@@ -92,7 +110,7 @@ every large one, and quotas were refused. Ways out:
 | drop by the root's estimate | A sample of 150 rows a pick leaves some picks below the least gain, and the result would show that |
 | each point reports the doubtful picks that would serve it | Exact for any later choice, but by a rough count 11 bytes a point, all to one task: 2 GB at 200M |
 
-Prefixes remain for what one task cannot hold.
+Prefixes remained for what one task could not hold, and ended lists far too early. [least-gain.md](least-gain.md) has what replaced them.
 
 ## What given points cost
 

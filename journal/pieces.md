@@ -75,12 +75,21 @@ A load above 1.7 times the median of that is taken apart: into its regions, and 
 
 `python -m experiments.region_loads corpus 1e8 768 5e4` plans 100M x 768 from one real leaf. The leaves send 38 GB, and 33 GB on the long tail. Picks are 19 GB of each.
 
+## Groups, and jobs in process
+
+| what | before | after |
+|---|---|---|
+| two groups with a target, 800,000 x 384 | Every group went whole: 3.8 GB stated, growing with the rows | The root reads a large group's candidates in pieces, and does a leaf's work on each: 1.5 GB. The gain is 0.998 and 1.010 of what it was, at k = 200 and 4,000 |
+| many whole groups | A task took 2^28 numbers, which is stated at 6 to 11 GB | They are dealt by memory if dealing by time does not fit |
+| stars in two domains, 1.1M x 256, in process | A row visited 24 of 50 regions, and the leaves' outputs were 27 GB | A leaf sends each row once past 16 visits and a third of the regions. The process peaks at 8.5 GB, and reaches 0.999. Its time was not compared |
+
+Outputs also go to disk once they fill half of the free memory. Alone, that held the last job to 14 GB of memory with 18 GB on disk, as far as its mergers, where the run was stopped.
+
 ## Not done
 
 - The root of edges takes at least 2 k offers. At k = 200,000 it is stated at 4.4 GB for 64 dimensions, and about 9 GB for 768.
 - A target's root takes fewer candidates than it did. At 768 dimensions and k = 20,000 that costs 0.012 of the gain, for 0.4 of its time.
-  Its sample is not read in pieces, so a search for hubs in a large target can pass 3 GB, and so can a group that goes whole.
+  Its sample is not read in pieces, so a search for hubs in a large target can pass 3 GB, and so can one in a large group.
 - Every task holds all the given points.
 - On long vectors with no clusters the frame gives one region nearly all rows, which wastes the routing.
-- Only tasks are bounded. In process all the leaves' outputs stay in memory, and stars in two domains of 1.1M x 256 passed 30 GB. With the leaves
-  made to send each row once, that job reached 0.997 in 11 CPU minutes. So a leaf should perhaps stop routing sooner.
+- Three refusals depend on what picks earn, so they come after the leaves: past 8,192 mergers, a target whose sample may hide hubs, and a group whose leaves drop nothing.

@@ -213,7 +213,12 @@ def test_groups_are_cut_to_the_room_that_a_task_has(monkeypatch, options):
     result = points.select(200, **options)
     (root,) = (stage for stage in stages if stage.name == "root")
     assert max(task.memory for task in root.tasks) <= costs.USUAL_MEMORY
-    assert result.value - usual.random_value_estimate >= 0.97 * (usual.value - usual.random_value_estimate)
+    value = usual.value
+    if "represent" in options:  # as good as a job for each group, whose root has as little room
+        value = sum(
+            points.select(100, where=f"two = {n}", **options | {"balance": None}).value for n in (0, 1)
+        )
+    assert result.value - usual.random_value_estimate >= 0.98 * (value - usual.random_value_estimate)
 
 
 @pytest.mark.parametrize("options", REQUESTS)

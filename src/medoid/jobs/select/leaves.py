@@ -38,6 +38,7 @@ PIECES = 8
 
 _NONE = np.empty(0, np.int64)
 _TRIAL_ROWS = 8192
+_MOST_VISITS = 16  # of a row, unless the regions are very many
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
 
@@ -301,6 +302,8 @@ def _routed(
 
     margin = router.margin(sample.codes, core.evidence, room / max(len(rows), 1))
     codes = placed(core.sampled)
+    # Past this, one copy for all mergers to read takes far less room, and at most thrice the traffic.
+    room = min(room, len(rows) * max(_MOST_VISITS, regions // 3))
     visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
     region, row, role = visits or (router.home(codes), slice(None), rows["role"])
     need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
