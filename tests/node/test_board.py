@@ -49,6 +49,15 @@ def test_long_tasks_take_the_cores_that_quick_ones_leave_and_always_a_few(quick,
     assert (sum(row < 20 for row in admitted), len(admitted)) == (long, long + min(quick, 10))
 
 
+@pytest.mark.parametrize(
+    ("task", "long"), [({"due": -40}, 4), ({"due": -20}, 2), ({"due": -40, "quick": True}, 2)]
+)
+def test_a_long_task_that_is_overdue_for_longer_than_a_burst_wins_its_lane_half_of_the_cores(task, long):
+    rows = board(task, *[{}] * 20, *[{"quick": True}] * 30)
+    admitted = turns.admit(rows, 8, 100, turns.is_starved(rows, now=0)).admitted
+    assert np.count_nonzero(~rows["quick"][admitted]) == long
+
+
 def test_beside_long_tasks_quick_ones_get_half_of_the_memory():
     long = [{"state": RUNNING, "memory": 10}] * 5 + [{"memory": 10}]
     assert admit(board(*long, *[{"quick": True, "memory": 10}] * 6), cores=8, memory=100) == [6, 7, 8, 9, 10]

@@ -176,8 +176,10 @@ class Execution:
             return packed.get(id(source), source)
 
         work, first = self._work, attempts[0]
-        spent = sum(stage.cpu_seconds for stage in self.driver.trace)
-        quick = first.box_seconds <= work.quick_seconds(self._crews.fleet().cores, spent)
+        spent, cores = sum(stage.cpu_seconds for stage in self.driver.trace), self._crews.fleet().cores
+        quick = first.box_seconds <= work.quick_seconds(cores, spent)
+        # In a burst of small jobs the oldest finishes first. A long job is owed half of the cores.
+        due = self._began + (first.box_seconds if quick else 2 * (first.box_seconds + spent / cores))
         order = Order(
             job=work.id,
             team=work.team,
@@ -189,8 +191,7 @@ class Execution:
             relays=first.relays,
             keeper=first.keeper,
             quick=quick,
-            # In a burst of small jobs the oldest finishes before the next takes its cores.
-            due=first.box_seconds - (first.started - self._began) * quick,
+            due=due - first.started,
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node

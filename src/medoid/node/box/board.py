@@ -23,7 +23,7 @@ import numpy as np
 
 from medoid.errors import Busy
 from medoid.node.box.memory import Heap
-from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit, least_threads
+from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit, is_starved, least_threads
 from medoid.protocol.memory import KEPT_SHARE
 
 _NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
@@ -139,6 +139,9 @@ class Board:
         waiting = np.count_nonzero(self._rows["state"][self._live()] != RUNNING)
         return self._cores // (1 + int(waiting))
 
+    def is_starved(self) -> bool:
+        return is_starved(self._rows[self._live()], time.monotonic())
+
     def is_full(self) -> bool:
         """Whether every core has work, or is about to."""
         return bool(self._rows["threads"][self._live()].sum() >= self._cores)
@@ -193,7 +196,7 @@ class Board:
 
     def _dispatch(self, ring: bool = True) -> None:
         live = self._live()
-        admitted, short = admit(self._rows[live], self._cores, self._for_work())
+        admitted, short = admit(self._rows[live], self._cores, self._for_work(), self.is_starved())
         ports = set[int]()
         for index in live[admitted].tolist():
             if index in self._mine:

@@ -29,6 +29,7 @@ ROW = np.dtype(
 )
 _SHARE = 0.5
 """Of the memory, while both lanes ask. With less, a small box's quick lane could not fill its cores."""
+_BURST = 30.0  # seconds for which quick work may keep a long task past its time
 _MOST_LONG = 0.75
 """Long tasks do not end soon, so some memory stays free for a quick one."""
 
@@ -86,7 +87,12 @@ def _most(memory: int, quick: bool) -> float:
     return memory if quick else memory * _MOST_LONG
 
 
-def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
+def is_starved(rows: np.ndarray, now: float) -> bool:
+    """Whether a long task is so far overdue that quick ones must share the cores evenly with its lane."""
+    return bool((~rows["quick"] & (rows["threads"] > 0) & (rows["due"] < now - _BURST)).any())
+
+
+def admit(rows: np.ndarray, cores: int, memory: int, starved: bool = False) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
     lanes = [_Lane(memory * _SHARE, _most(memory, quick)) for quick in (False, True)]
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
@@ -100,7 +106,8 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
             lane.add(task)
 
     long, quick = lanes
-    asked, few = quick.cores.total() + sum(task.threads for task in quick.waiting), max(cores // 4, 1)
+    asked = quick.cores.total() + sum(task.threads for task in quick.waiting)
+    few = max(cores // (2 if starved else 4), 1)
     # With a few too many, the task that a failed machine adds to a full box does not wait for a whole turn.
     long.width, quick.width = max(cores + cores // 4 - asked, few), cores + cores // 4
     admitted, set_aside, blocked = [], 0, set[_Lane]()

@@ -229,7 +229,7 @@ class Runner:
     def _is_quick(self, order: Order, task: Task, turn: Turn, account: Account) -> bool:
         """One that takes far longer than its plan said, as a search for hubs does, leaves the lane."""
         if order.quick and self._meter.seconds(account) < 1 + 2 * task.seconds:
-            return True
+            return not self._board.is_starved()  # it then keeps its lane, but not its priority
         turn.move_to_long_lane()
         return False
 
