@@ -31,10 +31,14 @@ PLANNED = {
 }
 
 
+def seconds_of(run: dict, stage: str) -> float:
+    """Scoring's include adding up its sums."""
+    return sum(each[2] for name, each in run["stages"].items() if name.startswith(stage))
+
+
 def measured(run: dict, stage: str) -> tuple[float, float, float]:
-    """Seconds, CPU seconds and bytes. Scoring's seconds include adding up its sums."""
-    seconds = sum(each[2] for name, each in run["stages"].items() if name.startswith(stage))
-    return seconds, run["stages"][stage][3], run["stages"][stage][5] * 1e6
+    """Seconds, CPU seconds and bytes."""
+    return seconds_of(run, stage), run["stages"][stage][3], run["stages"][stage][5] * 1e6
 
 
 def sizes(run: dict, stage: str) -> list[float]:
@@ -87,8 +91,7 @@ def plot(runs: list[dict], path: Path) -> None:
         names, bottom = [f"{value:,}" for value in values], np.zeros(len(values))
         for stage in STAGES:
             seconds = [
-                np.median([run["stages"].get(stage, [0, 0, 0])[2] for run in chosen if run[key] == value])
-                for value in values
+                np.median([seconds_of(run, stage) for run in chosen if run[key] == value]) for value in values
             ]
             panel.bar(names, seconds, 0.6, bottom, label=stage)
             bottom += seconds

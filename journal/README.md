@@ -25,6 +25,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [running-jobs.md](running-jobs.md), [driving.md](driving.md) | the contract between plan and cluster; fewer calls |
 | [sharing-a-box.md](sharing-a-box.md) | memory as a limit, and turns that always come |
 | [slow-cores-and-bursts.md](slow-cores-and-bursts.md) | which help for slow tasks pays; small jobs beside large ones |
+| [outside-the-tasks.md](outside-the-tasks.md) | what a job loses to slow boxes, lost packets, full memory and idle cores |
 | [baseline.md](baseline.md), [full-size.md](full-size.md) | the first timed version; from 100 nodes to 1,000 |
 
 | Storing rows | |
