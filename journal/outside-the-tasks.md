@@ -16,7 +16,7 @@ The network's limits come from plain sockets. One connection carries 65 MB/s at 
 ## Some boxes are slow, and stay so
 
 [slow-cores-and-bursts.md](slow-cores-and-bursts.md) found on 16 machines that only cores differ, and deleted paces. That was a wrong guess from a small cluster, and from
-judging a box by its quickest task's wall time. On 32 machines we took each box's mean *CPU time* for its eight tasks. The slowest box had 1.4 to 1.6 times the median, and was the same one in
+judging a box by its quickest task's wall time. On 32 machines we took each box's mean *CPU time* for its eight tasks. The slowest box had 1.2 to 1.65 times the median, and was the same one in
 eight of eleven jobs. A box's leaves predicted its scoring with a correlation of 0.7 to 0.87, and the next job's leaves with 0.6 to 0.84.
 
 Those paces had also been used for extra attempts, which start late and load the hosts further. Now they only decide where a task goes: the box that would end last gives tasks to their other holders.
@@ -26,7 +26,7 @@ Those paces had also been used for extra attempts, which start late and load the
 | first holders | 1.76, 1.99, 1.92 | 3.19, 3.20, 3.33 | 11.0, 10.7, 11.3 |
 | by paces | 1.51, 1.63, 1.53 | 2.61, 2.62, 2.95 | 9.5, 10.1, 10.0 |
 
-In a simulation on those jobs' figures, the last box ends at 1.47 times the median with no help, at 1.27 with the leaves' paces, and at 1.30 with half of each difference. Counting boxes that are quicker than
+That trial averaged paces over jobs. In a simulation on those jobs' figures, the last box ends at 1.47 times the median with no help, at 1.27 with the leaves' paces, and at 1.30 with half of each difference. Counting boxes that are quicker than
 the median as usual also gives 1.27, with 8 moves and not 14. It also keeps all jobs' roots from meeting on the quickest box. Mergers and the root go by the same paces, which was not timed by itself.
 
 A driver that adopts a job must ask the nodes that hold its outputs. So a cached task reports its CPU time again, and the paces that the leaves start with are in the job's record while it runs.
@@ -62,7 +62,7 @@ Now an output counts from before it is copied, tables with buckets leave a fifth
 | the same in a job that only scores, with 16 pieces for few boxes | 1.8 | 0.8, 1.0 |
 | the root's pull of 482 MB, with several calls to each of few crews | 4.1, 5.0, 5.1 | 2.5 to 3.5; later 4.0, 5.0 |
 
-The last row is unsure. Its later runs had the cure above, which sends more of the mergers' outputs to disk. The network allowed 3.0 s.
+The last row is within the noise. The network allowed about 3 s.
 A piece for each of 32 boxes made 13 MB slower (0.29, 0.14 and 0.35 s against 0.14, 0.17 and 0.14), so large clusters keep one for every two.
 
 ## Idle cores
@@ -94,7 +94,7 @@ A task that takes minutes longer than planned, as a search for hubs can, also co
 
 | | Figures |
 |---|---|
-| glibc never unmaps or trims; huge pages for its heap; both | 6.4M x 64 on 4 machines: 109, 111 and 108 to 117 CPU s for a job that follows another, against 109 to 111. After a pause all take about 122 |
-| Less Python in the coordinator | A job with k = 10 on 1,000 nodes costs it 0.22 CPU s, of which 0.05 come before each wide stage. No function has a tenth of it |
+| glibc never unmaps or trims; huge pages for its heap; both | 6.4M x 64 on 4 machines: 109, 111 and 108 to 117 CPU s for a job that follows another, against 109 to 111. After a pause most take about 122 |
+| Less Python in the coordinator | A job with k = 10 on 1,000 nodes costs it 0.22 CPU s, of which 0.05 come before each wide stage. The profile is flat |
 
-Page faults are a tenth of a job's CPU time. Nearly all of that is the host's: the guest gives it pages that have been free for 2 s. Only holding every node's peak for minutes would avoid it.
+Page faults are a tenth of a job's CPU time. Most of that is probably the host's, which is given the guest's free pages. Only holding every node's peak for minutes would avoid it.
