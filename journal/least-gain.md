@@ -30,6 +30,8 @@ In process on four cores of a busy box, one run each. Before is f00d4ff, and aft
 | a long tail of 6.4M x 64, k = 50,000, least 10 | 15,547; 15,267 | 5,084,134; 5,083,762 | 4.7; 3.0 | 179; 155 |
 | a long tail of 800,000 x 384, k = 25,000, least 1 | 24,250; 23,739 | 605,996; 605,276 | 4.4; 3.0 | 114; 110 |
 
+At 1.2M x 768 and k = 20,000 the root that runs the mergers, on eight threads, was stated at 3.0 GB and took 1.9.
+
 So a plain job that the large root could hold loses up to 0.016 of the gap, as the tree does against one machine. `python -m experiments.least_gain` compares with exact greedy on
 30,000 rows. The gap closed is 0.97 or more if k is a quarter above the stop, and 0.93 at worst if it is many times as much, as the picks were chosen for all k.
 On 1M rows with k = 50,000, against reference greedy stopping at 500, 5,000 and 25,000, the lengths were 0.95, 1.10 and 1.01, and the gaps closed 0.92, 1.00 and 1.00 (at f00d4ff).
