@@ -219,6 +219,7 @@ def test_groups_are_cut_to_the_room_that_a_task_has(monkeypatch, options):
             points.select(100, where=f"two = {n}", **options | {"balance": None}).value for n in (0, 1)
         )
     assert result.value - usual.random_value_estimate >= 0.98 * (value - usual.random_value_estimate)
+    assert result.value - usual.random_value_estimate >= 0.95 * (usual.value - usual.random_value_estimate)
 
 
 @pytest.mark.parametrize("options", REQUESTS)

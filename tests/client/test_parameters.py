@@ -144,7 +144,8 @@ def test_a_tree_with_little_room_stops_about_where_greedy_would(monkeypatch, dat
     result = points.select(1000, min_gain=least, merge_capacity=4000, routing=routing, **objective)
     assert "the root runs them itself" in " ".join(stage.reason for stage in result.trace)
     assert min(result.gains) >= least and result.rounds == 3 and not result.warnings
-    assert len(gains) < 900 and len(result.ids) == pytest.approx(len(gains), rel=0.12)
+    assert len(gains) < 900
+    assert len(result.ids) == pytest.approx(len(gains), rel=0.12 if routing == "hash" else 0.07)
     assert result.value >= 0.98 * gains.sum()
 
 
