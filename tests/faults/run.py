@@ -119,7 +119,7 @@ def take_step(rig, workload, step, rng):
 def restore(rig, workload, backups, steps, args):
     """Every other one is made without a machine's nodes. If one has damaged disks, it is that one."""
     rotting = (strike.machine for step in steps for strike in step.strikes if strike.kind.startswith("flip"))
-    away = rig.seats("node", next(rotting, MACHINES[0])) * (args.seed // 2 % 2)
+    away = rig.seats("node", next(rotting, MACHINES[0])) * (args.seed // 8 % 2)
     backups.restore(away)
     if not args.quick:
         workload.eraser.purge_after_restore([f"{seat.name}-0" for seat in away])

@@ -18,6 +18,7 @@ THRESHOLDS = {
     "coordinator.jobs.driver._RELAY_FROM": 4,
     "coordinator.jobs.execution._QUICK_PAIRS": 50_000,
     "coordinator.jobs.execution._BRIEF": 0.01,
+    "node.box.turns._BURST": 0.5,
     "node.tasks.broadcast._LEAST_PIECE": 4096,
     "node.tasks.cache._FOR_BUCKETS": 0.001,
 }
