@@ -10,6 +10,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from medoid.jobs.tasks import Inputs, Outgrown
 from medoid.net.loops import running
 from medoid.node.box import turns
 from medoid.node.box.board import Board, Need
@@ -187,3 +188,22 @@ async def test_a_paused_node_does_not_keep_the_cores(tmp_path):
     finally:
         paused.kill()
         paused.join()
+
+
+def test_running_work_grows_into_free_memory_and_keeps_others_out_of_it(tmp_path):
+    async def check():
+        shared, gib = Board(tmp_path, cores=4, memory=8 << 30), 1 << 30
+        async with shared.turn(Need(gib, 1)) as first, shared.turn(Need(gib, 1)) as second:
+            assert await shared.grow(first, 4 * gib)
+            assert not await shared.grow(second, 4 * gib)
+            assert (first.memory, second.memory) == (4 * gib, gib)
+        assert not await shared.grow(first, 2 * gib)
+
+    asyncio.run(check())
+
+
+def test_a_task_starts_over_only_if_it_cannot_grow():
+    inputs = Inputs(None, [], {}, memory=10, grow=lambda memory: memory <= 20)
+    inputs.require(20)
+    with pytest.raises(Outgrown):
+        inputs.require(21)

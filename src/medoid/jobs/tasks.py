@@ -10,7 +10,7 @@ last stage has a task for each partition, and their tables, in order, are the re
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -86,10 +86,12 @@ class Inputs:
     """The bytes that are set aside for it."""
     avoided: pa.Table | None = None
     """The rows to avoid. The plan takes them out of `pulled`."""
+    grow: Callable[[int], bool] = lambda _: False
+    """Sets so many bytes aside instead, if they are free now."""
 
     def require(self, memory: int) -> None:
         """For a task that only learns as it runs how much it needs."""
-        if memory > self.memory:
+        if memory > self.memory and not self.grow(memory):
             raise Outgrown(memory)
 
 

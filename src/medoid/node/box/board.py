@@ -23,7 +23,17 @@ import numpy as np
 
 from medoid.errors import Busy
 from medoid.node.box.memory import Heap
-from medoid.node.box.turns import FREE, READY, ROW, RUNNING, WAITING, admit, is_starved, least_threads
+from medoid.node.box.turns import (
+    FREE,
+    READY,
+    ROW,
+    RUNNING,
+    WAITING,
+    admit,
+    is_starved,
+    lane_memory,
+    least_threads,
+)
 from medoid.protocol.memory import KEPT_SHARE
 
 _NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
@@ -64,6 +74,14 @@ class Turn:
         self.granted.clear()
         self._dispatch()
         await self.granted.wait()
+
+    @property
+    def memory(self) -> int:
+        return int(self._row["memory"][0])
+
+    @memory.setter
+    def memory(self, memory: int) -> None:
+        self._row["memory"] = memory
 
     def move_to_long_lane(self) -> None:
         self._row["quick"] = False
@@ -124,6 +142,14 @@ class Board:
             if not self._mine:
                 self._in_use.clear()
             self._dispatch()
+
+    async def grow(self, turn: Turn, memory: int) -> bool:
+        """Let running work have that much memory, if the box can spare it without waiting."""
+        rows = self._rows[self._live()]
+        taken = int(rows["memory"][rows["state"] != WAITING].sum()) - turn.memory
+        if fits := not turn.over and taken + memory <= lane_memory(self._for_work(), quick=False):
+            turn.memory = max(turn.memory, memory)
+        return fits
 
     def room(self, memory: int, quick: bool = True) -> contextlib.AbstractAsyncContextManager[object]:
         """A turn for work on files, which needs memory but is not worth a core."""

@@ -80,10 +80,10 @@ class Turns(NamedTuple):
 
 def least_threads(task: int, quick: bool, cores: int, memory: int) -> int:
     """For a task of so many bytes: where memory lets only a few run at once, those few take all the cores."""
-    return cores // max(int(_most(memory, quick) // max(task, 1)), 1)
+    return cores // max(int(lane_memory(memory, quick) // max(task, 1)), 1)
 
 
-def _most(memory: int, quick: bool) -> float:
+def lane_memory(memory: int, quick: bool) -> float:
     return memory if quick else memory * _MOST_LONG
 
 
@@ -94,7 +94,7 @@ def is_starved(rows: np.ndarray, now: float) -> bool:
 
 def admit(rows: np.ndarray, cores: int, memory: int, starved: bool = False) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
-    lanes = [_Lane(memory * _SHARE, _most(memory, quick)) for quick in (False, True)]
+    lanes = [_Lane(memory * _SHARE, lane_memory(memory, quick)) for quick in (False, True)]
     for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
         task, lane = _Waiter(due, row, size, team, min(threads, 1)), lanes[quick]
         if state == READY:

@@ -170,9 +170,12 @@ class Runner:
                 later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
                 for pull, of_pull in zip(task.pulls, slices, strict=True)
             ]
-            inputs = Inputs(
-                None, pulled, dict(zip(task.attachments, attachments, strict=True)), threads, task.memory
-            )
+            named, loop = dict(zip(task.attachments, attachments, strict=True)), asyncio.get_running_loop()
+
+            def grow(memory: int) -> bool:
+                return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
+
+            inputs = Inputs(None, pulled, named, threads, task.memory, grow=grow)
             # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(
