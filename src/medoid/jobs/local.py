@@ -11,7 +11,7 @@ import psutil
 import pyarrow as pa
 
 from medoid.errors import TooLarge
-from medoid.jobs import plan
+from medoid.jobs import blas, plan
 from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
@@ -25,6 +25,7 @@ _LEAST_ON_DISK = 1 << 20
 Shares = Callable[[int], pa.Table]
 
 
+@blas.on_one_thread()
 def run(
     job: Job,
     shares: Shares,
