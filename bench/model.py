@@ -108,8 +108,10 @@ def main() -> None:
     parser.add_argument("--plot", type=Path)
     options = parser.parse_args()
     runs = [json.loads(line) for line in RUNS.read_text().splitlines()]
-    runs = [run for run in runs if "where" not in run and "fault" not in run]
-    today = [run for run in runs if run.get("algorithm") == ALGORITHM_VERSION and run["k"] == K]
+    runs = [
+        run for run in runs if run["algorithm"] == ALGORITHM_VERSION and not run.keys() & {"where", "fault"}
+    ]
+    today = [run for run in runs if run["k"] == K]
     models = {stage: StageModel(stage, [run for run in today if run["fit"]]) for stage in STAGES}
     print("points      dim  cores  fitted   the run and the model: seconds, CPU seconds, GB merged")
     for run in today:
@@ -127,7 +129,7 @@ def main() -> None:
             f"{model.moved(PLANNED) / 1e9:.1f} GB"
         )
     if options.plot:
-        plot([run for run in runs if run.get("algorithm", 1) == 1], options.plot)
+        plot(runs, options.plot)
 
 
 if __name__ == "__main__":
