@@ -129,3 +129,31 @@ the median start too late to beat a machine that is 1.7 times slower. Smaller ta
 **Failures.** A machine paused in the merge added 3 s, over the 2 s allowed; the other five cases added at most 1.2 s. We meant to pause the
 root's own machine, found by its incoming traffic, but the test matched 12 machines in turn. That job took 28.6 s, and returned the same IDs.
 43c146e logged no traceback, in the collapse or afterwards.
+
+## Algorithm 3 beside 0.2.0, twice
+
+Each column ran in turns with 8bbf326, whose figure is in brackets. The two columns had different machines. [outside-the-tasks.md](outside-the-tasks.md) has some of what changed between them.
+
+| Seconds, by medians | b3966d8 | b79f2f7 |
+|---|---|---|
+| the main job on 1,000 cores | 13.6 (12.1) | 10.5 (12.9) |
+| its leaf, merge, root and score | 3.0, 2.2, 3.3, 4.1 | 2.0, 1.7, 2.5, 3.3 |
+| its CPU seconds | 3,990 (4,090) | 3,320 (4,140) |
+| k = 10; 100; 1,000 | 3.4 (4.0); 3.1 (2.8); 4.4 (4.6) | 2.5 (4.3); 2.3 (3.6); 3.8 (5.1) |
+| a snapshot after 20,000 rows were replaced | 4.3 (8.0) | 4.1 (8.9) |
+| a machine paused in leaf; merge; score | 13.9; 13.9; 14.3 | 10.9 (13.6); 11.7 (14.5); 12.0 (12.2) |
+| killed in merge; the root's machine paused; the coordinator paused | 14.4; 13.6; 13.7 | |
+| in a burst of 50, the slowest job with k up to 1,000 | 18.3, with a machine paused | 11.3 |
+| 20M x 768 on 16 machines | 46.8 (110) | 41.6 (73.5) |
+| its snapshot | 6.3 (2.9) | 2.3 (3.4) |
+| 99M x 768 on 125 machines, imported at 800 MB/s | 30.1 | |
+| one box, 28 jobs: the slowest small one on each of three machines | 22, 47, 16 (33, 43, 24) | 8, 8, 9 (11, 27, 26) |
+| predicted for 2B x 768 | 48 | 47 |
+
+On one 8-core machine k = 50,000 had taken 8.2 and 6.3 s at f321d83, against 11.2 and 10.6 in 0.1.0. At b79f2f7 it takes longer than 0.2.0: its mergers take 929 MB and 29 to 34 CPU s, against 572 and 20 to 24.
+
+**The aims were 5 s, and 0.6 of 0.2.0.** Paces did less on 125 machines than on 32. Scoring's slowest task takes 1.5 times its median, where it took 1.6 to 1.7, and a leaf's still 1.7. The mergers' median pull did
+not fall, and their slowest still takes 0.7 to 1.2 s, as in 0.2.0. Those machines had a round trip of 3 ms, at which the tunnels carry less. The root pulls for 0.9 s, and then keeps 2.4 of its 8 cores busy for 1.6 s.
+It is also 1.1 s of a job with k = 10. Scoring alone is 2.0 s of every core.
+
+In the burst one filtered job with k = 20,000 took 37 s, of which its stages explain 20. It may have waited for admission, where a job counts as big by all of its snapshot's rows. We did not check.
