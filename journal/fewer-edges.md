@@ -73,6 +73,15 @@ A share of 20,000 rows guesses a ceiling among 50,000 picks from 3,000 of its ow
 
 The bold row was run with the first rule for faint edges, which is the 0.004 in its last column. **Wrong guess:** that the number of picks mattered. It was the depth that the guess ended at.
 
+## Work that was done twice, or fought over
+
+| found by | cause | change, alone |
+|---|---|---|
+| 3 to 7 s of "dispatch" in every wide job's leaves | A leaf learns its output's size after its greedy. If that passed the memory set aside, it started over | It takes free memory in place. Four leaves of 200,000 x 768: 79 to 53 CPU s, one run each. Eight on a quiet box, with another seed, were no faster: 7.0 s against 6.0 |
+| BLAS threads that spun for minutes on a full box | In a user's Python process, each task's `eigh` had a pool as wide as the box | One BLAS thread during a job. Scoring 800,000 x 384 on 32 cores: 2.5 to 3.6 s, then 0.7 to 1.1, four runs each |
+
+The panel had hidden the second, as it limits BLAS itself. So does the command line.
+
 ## What buys time only with quality
 
 On 6.4M rows of the corpus, where leaves run a shortlist twice. The corpus at k = 2,500 is at 0.98 of 0.2.0 already, so we kept none.
