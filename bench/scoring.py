@@ -67,23 +67,25 @@ def faiss_maxima(points: np.ndarray, picks: np.ndarray) -> np.ndarray:
     return faiss.knn(points, picks, 1, metric=faiss.METRIC_INNER_PRODUCT)[0]
 
 
-def timed(function: Callable, *arguments: object) -> tuple[float, object]:
-    start = time.thread_time()
+def timed(
+    function: Callable, *arguments: object, clock: Callable = time.perf_counter
+) -> tuple[float, object]:
+    start = clock()
     result = function(*arguments)
-    return time.thread_time() - start, result
+    return clock() - start, result
 
 
 def measure(points: np.ndarray, picks: np.ndarray, kernels: list[str], peer_points: int) -> dict[str, float]:
     """A peer's time is in proportion to its points, so it gets only some of them and is scaled up."""
     some, unit_picks = unit(points[:peer_points].astype(np.float32)), unit(picks.astype(np.float32))
     seconds = {
-        name: timed(peer, some, unit_picks)[0] * len(points) / len(some)
+        name: timed(peer, some, unit_picks, clock=time.thread_time)[0] * len(points) / len(some)
         for name, peer in (("numpy", numpy_maxima), ("faiss", faiss_maxima))
     }
     expected = check.scores(points[:CHECKED_POINTS], picks)
     for kernel in kernels:
         os.environ["MEDOID_KERNEL"] = kernel
-        seconds[kernel], result = timed(cover, Cosine(), points, picks, None)
+        seconds[kernel], result = timed(cover, Cosine(), points, picks, None, clock=time.thread_time)
         np.testing.assert_allclose(result.similarity[:CHECKED_POINTS].clip(0), expected, rtol=1e-12)
         np.testing.assert_allclose(result.gains.sum(), result.similarity.clip(0).sum(), rtol=1e-12)
     return seconds
