@@ -7,7 +7,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [one-search.md](one-search.md) | today's tree, algorithm 3: one search at every level, judged by its worst job |
 | [cheaper-search.md](cheaper-search.md) | which cells a row visits, what ceilings buy, and why fewer pairs are not enough |
-| [fewer-edges.md](fewer-edges.md) | the root's faint edges, a check in two searches, and what buys time only with quality |
+| [fewer-edges.md](fewer-edges.md) | the root's faint edges, a check in two searches, what buys time only with quality, and whole jobs from commit to commit |
 | [small-k.md](small-k.md), [last-misses.md](last-misses.md) | a race with no graph, for k up to 300; swaps that lost picks, `rbf` with uneven lengths, and `coverage` |
 | [ablation.md](ablation.md) | which of the tree's numbers and mechanisms earn their place |
 | [pieces.md](pieces.md) | tasks of 3 GB, and even mergers |

@@ -101,3 +101,90 @@ A quarter of a leaf's time costs about 0.01, however it is taken. Elsewhere:
 - A root that has every row, with 0.55 of its shortlist's pairs: -0.003 to -0.008, for about a seventh.
 - A third of a merger's cells, or a shortlist of 1.1 times its offers: up to -0.007, and no time saved that we could see.
 - `documents`, which closes 0.94 of the gap, has no one cause. A pool of 6 k gains 0.006, a recall of 0.97 gains 0.005, and more pairs or visits nothing.
+
+## Whole jobs
+
+[performance.md](../docs/performance.md#one-box) has the final code (b79f2f7) against 0.2.0. These are the other comparisons, on a quiet 32-core AMD EPYC with AVX2 only unless stated.
+
+**Against [the baseline](baseline.md),** in turns: `python -m bench.job --points 6400000 --data-seed 90817 -k 50000 --no-check`. The job takes 0.42 of the baseline's time, by medians.
+The baseline's leaves and its snapshot are faster. The values were not checked separately.
+
+| | Seconds | leaf, merge, root, score: medians | CPU seconds: median | Snapshot | Value |
+|---|---|---|---|---|---|
+| b79f2f7 | 14.3, 13.7, 13.6 | 2.8, 3.2, 1.3, 6.3 | 358 | 1.5, 1.8, 1.7 s | 4,458,415 |
+| 8754b56 | 35.3, 31.8, 32.6 | 0.8, 9.9, 4.4, 17.3 | 861 | 1.4, 1.1, 0.7 s | 4,442,358 |
+
+**Another seed.** With `--data-seed 4417`, 9f642b3 took 0.58, 0.56, 0.49, 0.54 and 0.58 of 0.2.0's time for k = 100, 1,000, 2,500, 10,000 and 50,000.
+At 768 dimensions it took 0.61: 32.9, 36.9 and 27.2 s, against 53.6, 65.9 and 50.7. With seed 90817 0.2.0 needs 67 to 71 s, so its wide job varies much with the data.
+
+**A wrong clock.** From 9caa822 to f443d20, `bench.rivals` read the calling thread's CPU time, which says nothing of a cluster's job. The three comparisons
+in the next table are older than that. For the jobs of `centres`, on one core, the two clocks agreed within 0.03 s.
+
+### Earlier commits
+
+The first table ran on an 8-core AMD EPYC with VNNI.
+
+`python -m bench.rivals scoring|kmeans|apricot`, on one machine, with the peers' BLAS on AVX-512. Every value is checked.
+
+| Task | medoid | Peer | Peer's time / ours | Peer's value / ours |
+|---|---|---|---|---|
+| The main job on 8 x 200,000 points, against NumPy float32 only scoring its answer (8479dfd) | 9.0, 9.5, 9.6 s | 13.4, 14.4, 14.7 s | 1.5 | |
+| 4M points, k = 20,000, against FAISS k-means, the nearest points and scoring (891833a) | 15.1, 18.4, 18.7 s | 797 s | 43 | 0.989 |
+| 200,000 points, k = 5,000, in process on one core, against apricot on a FAISS graph of 100 neighbours (8479dfd) | 2.8 s | 62 s | 22 | 0.998 |
+
+On 32 cores with AVX2 only, and 32 x 200,000 points, the first comparison is close: the job took 27.4, 26.4 and 23.0 s, and NumPy
+28.2, 28.0 and 25.4 s (010660f). The k-means and apricot figures are single runs.
+
+**In process, against k-means** followed by the point nearest to each centre: the jobs of `python -m bench.rivals centres`, with k = 1,000, each on one
+core of a 32-core AMD EPYC with AVX2 only. The nine jobs of medoid and the peers ran side by side, in turns with the three of 0.2.0.
+The peers neither rank nor score their picks, of which SuperKMeans repeats 2 to 5%, and FAISS up to 1.2%.
+
+| Seconds | 200,000 x 64 | 100,000 x 768 | 1M x 384 | Share of medoid's gain over random |
+|---|---|---|---|---|
+| medoid (1069480) | 6.3, 5.0, 4.4 | 15.3, 15.0, 15.8 | 51.5, 50.9, 48.6 | 1 |
+| medoid 0.2.0 | 3.6, 3.4, 3.2 | 15.0, 12.4, 12.3 | 76.5, 72.4, 71.4 | 1.00, 0.97, 1.01 |
+| hierarchical SuperKMeans 0.2.0 | 0.9, 0.8, 0.8 | 4.6, 4.8, 4.5 | 20.0, 21.6, 21.2 | 0.59, 0.53, 0.60 |
+| FAISS 1.16.1 k-means | 10.6, 11.4, 11.9 | 45.4, 47.1, 46.6 | 68.8, 68.9, 68.2 | 0.81, 0.86, 0.93 |
+
+**SuperKMeans is faster at every size, and 0.2.0 at the two smaller ones.** SuperKMeans was ahead with VNNI too: on a busy machine it took 0.5 and 4.0 s
+at those two, medoid 1.7 and 5.7 s, and FAISS 6.2 and 26 s (5e39ad2, medians of three).
+
+**One box, against 0.2.0.** A cluster on one quiet AMD EPYC with 32 cores and AVX2 only, with a node for each partition. The two took turns, with the seeds 4101 to 4103.
+The values were not checked separately. First b6bbfff, on `Corpus(6_400_000, 64, 738291)` in 32 partitions. **k = 100 is slower,** in its leaves.
+
+| k | | Seconds | Ratio of medians | leaf, merge, root, score: medians | Value against 0.2.0's |
+|---|---|---|---|---|---|
+| 50,000 | b6bbfff | 16.9, 17.0, 16.9 | 0.71 | 3.4, 4.0, 1.4, 7.8 | 1.0000 |
+| | 0.2.0 | 25.6, 23.3, 23.8 | | 6.4, 6.6, 1.6, 8.9 | |
+| 10,000 | b6bbfff | 11.2, 10.9, 9.8 | 0.80 | 4.4, 2.3, 1.6, 2.3 | 1.0000 |
+| | 0.2.0 | 14.7, 13.4, 13.6 | | 5.3, 3.6, 1.9, 2.8 | |
+| 2,500 | b6bbfff | 6.9, 6.7, 6.5 | 0.64 | 2.6, 2.1, 1.0, 0.9 | 0.9989 |
+| | 0.2.0 | 10.5, 10.5, 11.0 | | 3.0, 1.4, 5.0, 1.0 | |
+| 1,000 | b6bbfff | 4.2, 3.8, 3.9 | 0.85 | 1.9, 0.9, 0.5, 0.6 | 1.0002 |
+| | 0.2.0 | 4.6, 4.7, 4.8 | | 1.7, 0.5, 1.7, 0.6 | |
+| 100 | b6bbfff | 2.6, 2.6, 2.4 | 1.18 | 1.1, none, 1.0, 0.3 | 1.0004 |
+| | 0.2.0 | 2.2, 2.2, 2.4 | | 0.7, none, 1.2, 0.3 | |
+
+Then k = 50,000 on `LongTail(1_600_000, 768, 90210, "float16")` of `bench.generators.topics`, a seed and size that nothing was tuned on, in 8 partitions.
+A random subset has 1,149,315, so the gain over it is twice 0.2.0's.
+
+| | Seconds | Ratio of medians | leaf, merge, root, score: medians | Value: median |
+|---|---|---|---|---|
+| aac1081 | 45.1, 40.4, 43.9 | 0.73 | 14.7, 17.5, 3.2, 7.5 | 1,216,506 |
+| 0.2.0 | 61.3, 48.4, 60.4 | | 12.7, 26.9, 3.6, 13.5 | 1,182,988 |
+
+**`select --from`** of 1M x 64 with k = 1,000, on that 32-core machine (`python -m bench.threads`). The median of three, in seconds, from the start of the command to its end:
+
+| Cores | 1 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| 5e39ad2 | 14.2 | 5.8 | 5.2 | 4.3 | 4.0 |
+| 0.1.0 | 19.9 | 5.9 | 5.1 | 4.9 | 5.1 |
+
+Starting and reading take about 1.5 s of each. One process gains little past 16 cores, also on 6.4M rows.
+
+**A cluster on 32 cores** with AVX2 only: `python -m bench.job --points 6400000 -k 50000 --no-check`, each commit in turns with f321d83.
+
+| Commit | Runs | Snapshot | Value |
+|---|---|---|---|
+| f321d83 | 23.2, 22.0, 23.1 s | 2.9 s | 4,447,360 |
+| 0.1.0 | 27.3, 27.1, 25.3 s | 1.2 s | 4,443,648 |
