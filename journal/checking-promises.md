@@ -31,6 +31,7 @@ faults or none, so they miss the races that nobody thought of.
 | A purge retires snapshots and results, spares other snapshots, and clears the disks | Yes; the nodes' files are searched for the vectors | IDs, attributes and backups: `tests/data/test_purge.py` |
 | `--avoid`, `near_copies`, and refusals | Yes: recomputed from the rows. A refusal must be due, and one that is due must be made | The limit on rows to avoid: `tests/client/test_avoid.py` |
 | A restore goes by the roll: purged rows stay out, and later purges reach the kept backups | Yes: any of the three kept backups is restored, a purge follows, and the disks are searched | Files out of reach, and a purge stopped at each step: `tests/data/test_purge_restores.py` |
+| After a restore, a purge waits for the nodes that have not joined | Yes: half of the restores lack a machine | Refusals for two machines' disks: `tests/data/test_restore_nodes.py` |
 | A kept job outlives expiry and a restore | Partly: it stays listed, holds its snapshot and reads the same, and a deleted one stays gone | Expiry and restores: `tests/cluster/test_kept_jobs.py` |
 | Assignments name each point's nearest pick | Yes, for kept jobs | The similarities are not compared |
 | A cancelled job has ended for good | Yes | |
@@ -45,7 +46,7 @@ faults or none, so they miss the races that nobody thought of.
 | Stored data opens in later releases | No: every process runs one commit | `tests/golden/`; `tests/release` upgrades under this workload |
 | An export holds its snapshot's rows and digest | Yes, also when interrupted | |
 | A traceback in a log is a fault | Yes | |
-| Twins, lanes and second threads change no result | Yes: `--wide` lowers their thresholds | That small jobs go first: `tests/node/test_lanes.py`, `bench.sharing` |
+| Twins, lanes, threads, paces, spilled outputs and tables in pieces change no result | Yes: `--wide` lowers their thresholds | That small jobs go first: `tests/node/test_lanes.py`, `bench.sharing` |
 | A task that reads in pieces gives the same subset | Yes: `--shrunk` | Its memory: `tests/tree/test_tree_plan.py` |
 | A job that cannot fit is refused, not answered badly | No | `tests/cluster/test_memory.py`, `tests/tree/test_sieve.py` |
 
@@ -85,7 +86,11 @@ the traces of 245 of its requests, none read in pieces or ran its leaves again, 
 | Lower the tree's numbers in the cluster and in the replay (`--shrunk`) | Chosen, for two seeds in five. The others keep the numbers that users have |
 
 Two kinds of request were added: a weight that is heavy in one row of 120, and a list that excludes all but one partition. Each report now counts its
-routes, and a test without a cluster requires that the workload's requests take all twelve.
+routes, and a test without a cluster requires that the workload's requests take all thirteen.
+
+A route's name hides its branches. Line coverage of 500 requests in process was 96% of `jobs/`, `tree/` and `greedy/`. Most of the rest is refusals and other kinds of job.
+It showed that no graph ever had too many edges, so `--shrunk` now lowers that limit, and lets only a k up to 30 race. Still unreached: a leaf's search on the frame's axes, and
+`auto` where most rows are near copies. Nothing counts how often the thresholds of `--wide` are passed.
 
 ## Cutting the network
 
@@ -154,31 +159,58 @@ Each was read against the one before by someone who had written neither.
 The last is a real loss. On 60,000 unit normals of 16 numbers, under `coverage` at 0.62 with k = 10, two seeds gain 0.90 and 0.83 of what 0.2.0 gains over
 random picks, for an eighth of its CPU time. At 12,000 and 200,000 rows (threshold 0.75 there) they gain 1.00 to 1.08.
 
+## Tests that were replaced after 5127a4d
+
+No test was deleted, and no fault test had its limits, timing, workload or seed changed for the easier.
+
+| Test | Verdict |
+|---|---|
+| IDs among an array's values: a warning became a refusal | Stricter. The warning is still tested for arrays in Python |
+| The least gain, where no task could know the gains | Stricter: the very picks, for a prefix of about the right length |
+| The searches' groups became runs | Right: other groups are now refused, and that is tested. The order of visits is no longer sorted away |
+| Room in a node's cache; the driver's simulation | The same assertions |
+| Lucky balls in even data | Stricter: a sixteenth of the pairs, on three seeds. But the usual effort was no longer run, and is back |
+| A least gain in a tree: the count within 7% of greedy's became 12% | Looser. By hash it keeps 156 picks for greedy's 143, at 1.005 of the value. By region 7% is back |
+| Groups with a target and little room: 0.97 of the usual job became 0.98 of a job for each group | Looser: it gains 0.957 of the usual job. That is now held to 0.95 as well |
+
 ## The campaign on 0.3.0
 
-At aac1081, each with `python -m tests.faults.campaign FOLDER --faults 2000` and these options. The box was shared, with a load of 50 to 70 on 32 cores.
-Short holds and a slower pace buy more faults for each core. Single faults come once in 13 s, which is too slow for 1,000.
+At b79f2f7, each with `python -m tests.faults.campaign FOLDER --faults 2000` and these options, on 16 cores that also ran the release checks.
+*Quick* is `--hold 0.5 --pace 0.1 --scale 0.1`, with every kind but `unseat` and `replace_node`.
 
 | Options | The seed adds | Faults | Operations | Selections | Violations |
 |---|---|---|---|---|---|
-| `--seeds 11004 --seconds 1100 --hold 1 --pace 0.4` | overlap, restore, wide, extremes | 368 | 20,236 | 2,089 | 0 |
-| `--seeds 11008 --seconds 920 --hold 2 --pace 0.4` | overlap | 353 | 16,653 | 1,759 | 0 |
-| `--seeds 11016 --seconds 1100 --hold 1 --pace 0.4` | overlap, restore, shrunk | 411 | 20,534 | 2,112 | 0 |
-| `--seeds 11025 --seconds 920 --pace 0.5` | restore, shrunk, extremes | 72 | 20,554 | 1,924 | 0 |
+| `--seeds 13020 --seconds 1050 --hold 1 --pace 0.2` | overlap, restore, shrunk, extremes | 88 | 7,026 | 488 | 0 |
+| `--seeds 13035 --seconds 1050 --pace 0.25` | restore, shrunk, extremes | 28 | 8,581 | 518 | 0 |
+| `--seeds 13069 --seconds 700 --pace 0.3 --scale 0.25` | wide, extremes | 55 | 9,426 | 917 | 0 |
+| `--seeds 13060 --seconds 1050`, quick | overlap, shrunk | 284 | 5,296 | 622 | 0 |
+| `--seeds 13072 --seconds 1050`, quick | overlap | 351 | 5,819 | 694 | 0 |
+| `--seeds 13108 --seconds 1050`, quick | overlap, wide | 354 | 5,752 | 662 | 0 |
+| `--seeds 13100 --seconds 980 --hold 1 --pace 0.1 --scale 0.1`, with cuts, `pause`, `full_disk` and `late` | overlap, shrunk | 459 | 5,529 | 740 | 0 |
 
-- Faults: kill 296, deaf 98, restart 95, cut 80, cannot_call 79, late 79, mute 79, cut_link 72, cannot_be_called 70, pause 64, full_disk 62, unseat 26,
-  flip_offline 22, flip 21, old_disk 21, replace_node 20, wipe 20.
-- Routes: all rows 1,874, quotas 1,732, a target at once 947, by region 913, by hash 766, a target at the leaves 616, core-sets 606, little demand 64.
-  Of these, 1,221 searched for hubs, 643 read in pieces, 215 sent core-sets of groups and 31 ran their leaves again. 479 retried a task.
-- Also 1,433 scores, 202 refusals that were due, 1,388 requests with `--avoid`, 207 splits, 245 backups, 24 changes of etcd's seats and 2,405 late requests of users.
+- Faults: kill 376, cannot_be_called 131, cut_link 127, full_disk 125, late 121, deaf 120, mute 110, cut 109, pause 107, cannot_call 98, restart 86,
+  flip 27, old_disk 25, flip_offline 23, wipe 22, replace_node 7, unseat 5.
+- Routes: all rows 1,227, groups 865, a target at once 596, by region 572, by hash 513, a target at the leaves 326, core-sets 214, little demand 45.
+  Of these, 145 sent core-sets of groups, 100 had the root run their mergers and 3 ran their leaves again. 787 retried a task.
+- Also 721 scores, 107 refusals that were due, 596 requests with a least gain, 133 splits, 97 backups, 13 changes of etcd's seats and 657 late requests of users.
 
-Only the last run held its faults for up to 12 s, and only it required that no patient user is refused. The search of 2 GB of files for 650 purged vectors took
-seven minutes, one vector at a time. It now makes one pass.
+Only 13035 and 13069 held their faults for up to 12 s, and required that no patient user is refused. Both restores lacked a machine's nodes.
 
-Before it, seven short runs on earlier commits met 186 faults, and found the one bug of the client after a restore.
+A wrong guess: that six runs at full size would fit on ten cores. Each step waits for a job to reach a stage, the users' jobs queued before it, and all six together struck 0.3 faults
+a second. A snapshot waited 97 s. Four were stopped after nine minutes and 129 faults, and are not counted; the checker's only complaints about their histories are of the kind `history`, as they are unfinished.
+A quick run strikes as many faults on two or three cores.
+
+At aac1081, four runs at full size met 1,204 faults with no violation. Seven short runs before that met 186, and found the one bug of the client after a restore.
 Release 0.2.0's campaigns (f321d83, 23e78b4) met 1,855 faults. Their four violations were [one bug](faults-found.md#files-written-during-a-restore-belonged-to-no-catalog).
+
+## What reading found
+
+- Centred vectors were refused as transposed, and an outlier dimension that had been bfloat16 as a column of IDs. Both are [mended](reading-files.md).
+- Not mended, and not reproduced: a node that joins through a coordinator of 0.2.0, as half do in a rolling upgrade, has no disk ID on record until it next starts.
+  Until then a restore takes its empty disk for the old one. It matters only if the catalog and two machines' disks are lost together.
 
 ## Real machines
 
-The run at 23e78b4 had no slow disks, packet loss or wrong clocks. Those were last met at 420c9a8, among 51 faults on 12 machines, with no violation.
-The one-box campaign's private network carried no connection between its processes on the 8-core machines, and we did not find out why. So it ran there without cuts.
+The run at b79f2f7 had etcd on four machines, coordinators on three, and two nodes on each of eight. Each start drew 1 to 4 cores, and AVX2 or VNNI. Faults were drawn
+about 3 s apart. Only one machine's disk was ever wiped, since writes may be lost with two. No job there read a sample in pieces or ran its leaves again, which takes `--shrunk`.
+An earlier try of the one-box campaign on 8-core machines had no cuts: its private network carried no connection there, and we did not find out why.
