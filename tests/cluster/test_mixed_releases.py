@@ -12,6 +12,7 @@ from medoid.api.jobs import JobInfo
 from medoid.catalog import coordinators, etcd, records
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, job_blob
+from medoid.coordinator.upgrade import RELEASE_0_3
 from medoid.errors import Conflict, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
@@ -98,7 +99,7 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
 
 
 def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, ALGORITHM_VERSION - 1)
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, RELEASE_0_3 - 1)
     in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
     points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
     points.insert(range(300), VECTORS)

@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.errors import Error
 
-FORMAT = 3
+FORMAT = 4
 """The latest that this release reads."""
 T = TypeVar("T")
 

@@ -34,7 +34,7 @@ from medoid.jobs.select import common, route
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
-ALGORITHM_VERSION = 3
+ALGORITHM_VERSION = 4
 """Raised by any change that alters some task's output."""
 
 CHECKPOINTS = frozenset({lookup.OUTPUT.stage, avoid.OUTPUT.stage, common.OUTPUT.stage})

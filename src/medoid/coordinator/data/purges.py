@@ -19,7 +19,7 @@ from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
-from medoid.coordinator.upgrade import require_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_3, require_upgraded
 from medoid.errors import Busy, Conflict, NotFound, Unavailable
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
@@ -56,7 +56,7 @@ class Purges:
         self, collection: Collection, purge: str, ids: pa.Array
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
-        await require_upgraded(self._context, "a purge", nodes=True)
+        await require_upgraded(self._context, "a purge", RELEASE_0_3, nodes=True)
         if await is_being_restored(self._etcd):
             raise Conflict(
                 "a purge must wait until the restore is finished: if it was cut short, run it again"

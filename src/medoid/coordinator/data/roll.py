@@ -19,7 +19,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.members import CHANGED, ENROLLED, NODES
-from medoid.coordinator.upgrade import not_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded
 from medoid.protocol.nodes import NodeInfo
 
 _ROLL = "roll/"  # one blob, followed by the digest of what it names
@@ -50,7 +50,7 @@ async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
         entries = await BLOBS.scan(store, HOLDS, revision) + await BLOBS.scan(store, ids_name(""), revision)
         named = {each.key: replace(each.record, holders=()) for each in entries}
         # An earlier release would make backups that are not on the roll, and a restore would not spare them.
-        if time is None or (old is None and (not named or await not_upgraded(context))):
+        if time is None or (old is None and (not named or await not_upgraded(context, RELEASE_0_3))):
             return
         key = _ROLL + digest_of(time.record.catalog, named, marks, changed)
         if old and old.key == key:

@@ -27,7 +27,7 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.coordinator.upgrade import not_upgraded, require_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
 from medoid.jobs.needs import largest_sure_stage
 from medoid.jobs.parameter import is_auto, with_number
@@ -222,8 +222,8 @@ class Jobs:
         lists = await asyncio.to_thread(_lists, asked, snapshot)
         request = accept(Request(**fields), kind, snapshot.schema, lists)
         if options := later_options(request, snapshot.schema, lists):
-            await require_upgraded(self._context, f"a job with {options[0]}")
-        if is_auto(request) and await not_upgraded(self._context):
+            await require_upgraded(self._context, f"a job with {options[0]}", RELEASE_0_3)
+        if is_auto(request) and await not_upgraded(self._context, RELEASE_0_3):
             # Such a one could not adopt the job, but the client will now ask it instead.
             raise Unavailable("until all coordinators are upgraded, only the others take a job with auto")
         outline, long_request = set_aside(request)

@@ -20,7 +20,7 @@ from medoid.coordinator.steward.reach import Look, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
-from medoid.coordinator.upgrade import not_upgraded, require_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
 from medoid.errors import Error, NotFound
 from medoid.rows.ipc import decode_table
 
@@ -46,7 +46,7 @@ class Purger:
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
         await self._data.publish_roll()  # so that a restore knows of every purge that has erased anything
         # A steward of an earlier release knows no mends, and would delete the files that they name.
-        if not purges or await not_upgraded(self._data.context, nodes=True):
+        if not purges or await not_upgraded(self._data.context, RELEASE_0_3, nodes=True):
             return False
         if await is_being_restored(self._etcd):  # the lost catalog's files are not this one's yet
             return False
@@ -72,7 +72,7 @@ class Purger:
         return busy
 
     async def dry_run(self, collection: Collection, ids: pa.Array) -> PurgeInfo:
-        await require_upgraded(self._data.context, "a purge", nodes=True)
+        await require_upgraded(self._data.context, "a purge", RELEASE_0_3, nodes=True)
         await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, await self._held.read())
