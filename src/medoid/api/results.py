@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Error
 from medoid.jobs.request import PARAMETERS, allotted_by, has_target, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
@@ -81,6 +81,8 @@ def picks_alone(table: pa.Table) -> pa.Table:
 def rescored(table: pa.Table, scored: Output) -> pa.Table:
     """A result table with the columns of a job that has scored its picks, and their groups and examples."""
     summary, own = msgspec.msgpack.decode(scored.report, type=Summary), len(RESULT_COLUMNS)
+    if not scored.table.column(0).equals(table.column(0)):
+        raise Error("the rows that were scored are not the result's picks, so their columns are not given")
     columns, named = scored.table.column_names[own:], with_public_names(scored.table)
     return reissued(
         pa.table(

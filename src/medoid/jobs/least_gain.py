@@ -67,6 +67,12 @@ def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Tabl
     return parts | {best: finalists[best].filter(gains[best] >= request.min_gain * (1 - _ROUNDING))}
 
 
+def reported(job: Job, gains: np.ndarray) -> np.ndarray:
+    """The gains of picks that were `thinned`. One that only rounding leaves short is the least gain."""
+    least = job.request.min_gain or 0
+    return np.where(gains >= least * (1 - 2 * _ROUNDING), np.maximum(gains, least), gains)
+
+
 def cost(job: Job, picking: tuple[int, float], picks: int, points: int, largest: int) -> tuple[int, float]:
     """Of a root that goes on to `thinned`. What it pulled for `picking` is at most half of that memory."""
     rows, dim = min(max(piece_rows(job), largest), points), job.schema.dim

@@ -261,7 +261,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         )
         return Output(pack({winner: picks}), msgspec.msgpack.encode(_Verdict(again)))
 
-    table = pa.table([picks[ID], sums["gain"][1:], sums["represents"][1:]], names=list(RESULT_COLUMNS))
+    added = least_gain.reported(job, gains[winner][1:])
+    table = pa.table([picks[ID], added, sums["represents"][1:]], names=list(RESULT_COLUMNS))
     for column in request.columns:
         source = (
             replies["columns"] if column in job.schema.attributes else picks.rename_columns({VECTOR: column})

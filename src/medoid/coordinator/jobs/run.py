@@ -25,6 +25,7 @@ from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REASON, REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
 from medoid.jobs import parameter
+from medoid.jobs.request import resolve
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
@@ -142,7 +143,7 @@ class Run:
         try:
             table = decode_table(await self._data.blobs.read(blob := job_blob(earlier.info, "result")))
             if (request := outline_of(table).request).columns != job.request.columns:
-                request = replace(request, columns=job.request.columns)
+                request = resolve(replace(request, columns=job.request.columns), "score", job.schema)
                 job = replace(
                     job, kind="score", request=request, attachments=job.attachments | {"ids": len(table)}
                 )
