@@ -104,7 +104,7 @@ def _play(machines: range, folder: Path, coordinators: tuple[str, ...], credenti
         config = NodeConfig(
             name=name,
             machine=f"crowd{machine}",
-            url=f"https://127.0.0.1:{listener.getsockname()[1]}",
+            origin=f"https://127.0.0.1:{listener.getsockname()[1]}",
             data_dir=folder / name,
             box_dir=folder / f"box{machine}",
             coordinators=coordinators,

@@ -32,7 +32,7 @@ def listen():
 async def proxy(listener, target, traffic):
     async def forward(request):
         body = await request.read()
-        if rpc := RPCS.get(request.path):
+        if rpc := RPCS.get(request.path[request.path.index("/rpc/") :]):
             head = body[8 : 8 + int.from_bytes(body[:8], "little")]
             traffic.append(msgspec.msgpack.decode(head, type=rpc.message))
         headers = {"Authorization": request.headers["Authorization"]}
@@ -56,7 +56,7 @@ async def proxy(listener, target, traffic):
 
     app = web.Application(client_max_size=1 << 30)
     app.router.add_post("/{path:.*}", forward)
-    app.router.add_get(tasks.LINE, forward_line)
+    app.router.add_get("/{node}" + tasks.LINE, forward_line)
     runner = web.AppRunner(app, shutdown_timeout=0.1)
     await runner.setup()
     async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
@@ -70,7 +70,7 @@ def watched_node(cluster, slot, traffic):
     config = NodeConfig(
         name=slot.name,
         machine=slot.machine,
-        url=url,
+        origin=url,
         data_dir=cluster.data_dir(slot.name),
         box_dir=cluster.dir / "box" / slot.name,
         coordinators=tuple(cluster.urls),

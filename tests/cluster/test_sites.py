@@ -32,7 +32,7 @@ def test_the_trace_says_where_each_stages_time_went(loaded):
 async def test_a_line_needs_the_secret(loaded):
     async with aiohttp.ClientSession() as session:
         with pytest.raises(aiohttp.WSServerHandshakeError, match="401"):
-            await session.ws_connect(loaded[0].url("node-0") + LINE)
+            await session.ws_connect(loaded[0].node_url("node-0") + LINE)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

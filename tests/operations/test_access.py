@@ -44,8 +44,8 @@ def test_every_route_refuses_no_token_a_wrong_one_and_too_low_a_role(cluster):
 def test_calls_between_processes_take_only_the_secret(cluster):
     admin = new_token(cluster, "operators", "admin")
     for url, rpc in (
-        (cluster.url("node-0"), READ),
-        (cluster.url("node-0"), INVENTORY),
+        (cluster.node_url("node-0"), READ),
+        (cluster.node_url("node-0"), INVENTORY),
         (cluster.urls[0], JOIN),
     ):
         assert [ask(url, "POST", rpc.path, token).status for token in (None, admin)] == [401, 401]

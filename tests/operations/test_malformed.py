@@ -74,7 +74,10 @@ def routes(served):
 def status_of(cluster, method, target, body=b"", changed=None, to="coordinator"):
     fields = {"Host": "x", "Authorization": f"Bearer {cluster.token}", "Content-Length": str(len(body))}
     fields = {name: value.encode() for name, value in fields.items()} | (changed or {})
-    lines = [b"%s %s HTTP/1.1" % (method.encode(), target if isinstance(target, bytes) else target.encode())]
+    target = (b"/node-0" if to == "node" else b"") + (
+        target if isinstance(target, bytes) else target.encode()
+    )
+    lines = [b"%s %s HTTP/1.1" % (method.encode(), target)]
     lines += [b"%s: %s" % (name.encode(), value) for name, value in fields.items()]
     with socket.create_connection(cluster.slots(to)[0].address, 60) as connection:
         connection.sendall(b"\r\n".join([*lines, b"", body]))
@@ -124,7 +127,7 @@ def test_a_call_between_processes_that_is_no_message(cluster):
 
 
 def test_a_line_that_carries_no_message_is_closed(cluster):
-    url, secret = cluster.url("node-0") + LINE, {"Authorization": f"Bearer {cluster.token}"}
+    url, secret = cluster.node_url("node-0") + LINE, {"Authorization": f"Bearer {cluster.token}"}
 
     async def send(frame, kind):
         async with aiohttp.ClientSession() as session, session.ws_connect(url, headers=secret) as line:

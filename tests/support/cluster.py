@@ -16,6 +16,7 @@ from medoid.client.discovery import connect_local
 from medoid.client.layout import Home
 from medoid.net.peers import open_session
 from medoid.net.security import SECRET, load_security
+from medoid.protocol.nodes import node_url
 
 MEDOID = [sys.executable, "-m", "medoid"]
 
@@ -131,6 +132,10 @@ class Cluster:
 
     def url(self, name):
         return self.layout.url(*self.slots(name))
+
+    def node_url(self, name):
+        """Where the node answers calls."""
+        return node_url(self.url(name), name)
 
     def data_dir(self, name):
         return self.home.data_dir(*self.slots(name))

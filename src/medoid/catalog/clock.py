@@ -5,6 +5,8 @@ decides when the fences move; what makes a write safe is that its transaction co
 
 - A file is stamped when it is ordered, and can be committed only while the *floor* is at or below its stamp.
   So a file below the floor that the catalog does not list never will be, and may be deleted.
+  Its holders are chosen after the stamp, from members that were read after it. So once the floor has passed
+  the start of a drain, no more files can be committed to those nodes.
 - A write carries a ticket, and can be committed only while the *horizon* is at or below it. So receipts below
   the horizon are not needed any more.
 """
@@ -13,7 +15,7 @@ import contextlib
 import math
 import secrets
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
@@ -64,7 +66,8 @@ def setting(moment: Time) -> list[Op]:
 
 
 class Clock:
-    def __init__(self, store: Etcd, lease: Lease) -> None:
+    def __init__(self, store: Etcd, lease: Lease, read_members: Callable[[], Awaitable[None]]) -> None:
+        self._read_members = read_members
         self._etcd = store
         self._lease = lease
         self._stored = Stored("", Time(""), 0, 0)
@@ -107,6 +110,8 @@ class Clock:
         if stored is None:
             await self._etcd.txn([TIME.absent("")], setting(Time(secrets.token_hex(3))))
             return await self.refresh()
+        if int(stored.record.now) != int(self.time.now):
+            await self._read_members()
         if stored.revision >= self._stored.revision:
             self._stored, self._read_at = stored, start
 

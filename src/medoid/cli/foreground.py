@@ -6,6 +6,8 @@ The servers are imported inside the commands, after `prepare_process` has set up
 import asyncio
 import functools
 import re
+import signal
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +21,7 @@ from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import box
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
+from medoid.cli.launcher.names import take_names
 from medoid.cli.options import F, together
 from medoid.cli.settings import Size, box_options, retention_options, take_retention
 from medoid.errors import BadRequest
@@ -205,7 +208,10 @@ def coordinator(
 @_place_options(NODE_PORT)
 @_tls_option
 @_machine_option
-@click.option("--name", help="The nodes are called NAME-0, NAME-1 and so on.  [default: --machine]")
+@click.option(
+    "--name",
+    help="The nodes are called NAME-0, NAME-1 and so on.  [default: as their folders, or --machine]",
+)
 @box_options
 def node(
     coordinators: str, data_dir: Path, count: int, tls: bool | None, machine: str | None, **options: Any
@@ -213,13 +219,14 @@ def node(
     """Run this machine's nodes, on --port and the ports after it. One that dies is started again."""
     box.prepare_process()
     from medoid.node.config import NodeConfig
+    from medoid.node.joining import reserve
     from medoid.node.server import run_node
 
     place = _take_place(options)
     if max(place.address.port, place.bind.port) + count > 65_536:
         raise BadRequest(f"there is no room for {count} ports from there on: lower --port")
     machine = _label(machine or place.address.host)
-    prefix = _label(options["name"] or machine)
+    given = options["name"] and _label(options["name"])
     make_config = functools.partial(
         NodeConfig,
         machine=machine,
@@ -232,18 +239,26 @@ def node(
         memory=options["memory"] or box.default_memory(),
     )
 
+    def configure(prefix: str, number: int) -> NodeConfig:
+        name, origin = f"{prefix}-{number}", place.address.plus(number).url(place.encrypts(tls))
+        return make_config(name=name, origin=origin, data_dir=data_dir / name)
+
     def run(number: int) -> None:
-        name, url = f"{prefix}-{number}", place.address.plus(number).url(place.encrypts(tls))
-        start_logging(name)
-        for folder in (data_dir / "box", data_dir / name):
+        config = configure(prefix, number)
+        start_logging(config.name)
+        for folder in (config.box_dir, config.data_dir):
             make_private_folder(folder)
-        listener = place.bind.plus(number).listen()
-        uvloop.run(run_node(make_config(name=name, url=url, data_dir=data_dir / name), listener))
+        uvloop.run(run_node(config, place.bind.plus(number).listen()))
 
     # Find out now, once, what would otherwise make every child fail for ever.
     make_private_folder(data_dir / "box")
     for number in range(count):
         place.bind.plus(number).listen().close()
-    start_logging(prefix)
+    start_logging(given or machine)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # it may wait long for a coordinator
+    unique = "-".join(dict.fromkeys([machine, place.address.host, str(place.address.port)]))
+    prefix = take_names(
+        data_dir, count, given, machine, unique, lambda prefix: asyncio.run(reserve(configure(prefix, 0)))
+    )
     box.preload()
     supervise([functools.partial(run, number) for number in range(count)])

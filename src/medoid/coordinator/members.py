@@ -7,15 +7,19 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
+from medoid.api.operations import some_of
 from medoid.catalog import etcd
+from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored, Table
-from medoid.errors import Conflict, NotFound
-from medoid.net.peers import Peers
+from medoid.errors import Conflict, Error, NotFound
+from medoid.net.addresses import Address
+from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
-from medoid.protocol.nodes import Join, NodeInfo
+from medoid.protocol.nodes import WHO, Join, NodeInfo
 
 KEEP_CONNECTIONS = 600.0
 NODES = Table("nodes/", NodeInfo)
@@ -24,6 +28,13 @@ _REMOVED = "nodes-removed"  # written with every removal, which leaves no other 
 RECORDS = "nodes"
 """How all three kinds of key start."""
 ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at this revision
+REFUSED = Table("refused-nodes/", str)  # why, for as long as the process goes on asking
+_REFUSAL_LASTS = 10  # seconds
+_MOST_DOUBTS = 8
+
+
+def _twin_key(node: NodeInfo) -> str:
+    return f"{node.name}/{node.origin}"
 
 
 class Members:
@@ -72,18 +83,60 @@ class Members:
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
         stored = await NODES.get(self._etcd, node.name)
         known = stored.record if stored else None
-        if known and known.url and known.machine != node.machine:
-            raise Conflict(
-                f"{node.name} belongs to machine {known.machine}, not {node.machine}: use a new name"
-            )
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
-        node = msgspec.structs.replace(node, draining=bool(known and known.draining))
+        if known:
+            await self._refuse_twin(join, known)
+            node = replace(node, draining=known.draining, draining_since=known.draining_since)
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
         writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
+        writes.append(REFUSED.delete(_twin_key(join)))
         same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
         when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
+
+    async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
+        """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
+        if not known.url or Address.parse(known.url) == Address.parse(join.url):
+            return
+        if known.disk not in ("", join.disk):
+            remedy = f"If that is gone for good, run `medoid nodes remove {known.name}`. Otherwise give"
+        elif await self._another_answers(known, join.process):
+            remedy = "Stop one of them, or give"
+        else:
+            return
+        refusal = (
+            f"{join.name} at {join.origin} is not let in, since the node at {known.origin} has that name. "
+            f"{remedy} this one its own --name."
+        )
+        if not join.has_other_name:
+            lease = await self._etcd.call("lease/grant", {"TTL": _REFUSAL_LASTS})
+            await self._etcd.txn((), [REFUSED.put(_twin_key(join), refusal, lease["ID"])])
+        raise Conflict(refusal)
+
+    async def _another_answers(self, known: NodeInfo, process: str) -> bool:
+        try:
+            return await self._peers.call(known.url, WHO, None) != process
+        except Unreachable:
+            return False
+        except Error:  # an earlier release; but at a URL without a name, that may be any node
+            return bool(known.disk) and all(
+                other.url != known.url for other in self.nodes.values() if other.name != known.name
+            )
+
+    async def doubts(self) -> list[str]:
+        """About who is who, for `status`."""
+        sharing = defaultdict[str, list[str]](list)
+        for node in self.nodes.values():
+            sharing[node.url].append(node.name)
+        return [
+            *(stored.record for stored in await REFUSED.scan(self._etcd)),
+            *(
+                f"One process at {url} passes for {some_of(names)}: upgrade it, then remove the old names."
+                for url, names in sharing.items()
+                if url and len(names) > 1
+            ),
+        ][:_MOST_DOUBTS]
 
     async def set_draining(self, names: Collection[str], draining: bool) -> None:
         """A drain is refused if too few machines would stay, counting any drain that comes first."""
@@ -99,14 +152,27 @@ class Members:
                 raise Conflict(
                     f"that would leave fewer than {COPIES} machines to hold copies: add nodes first"
                 )
-            some = [
-                msgspec.structs.replace(self.nodes[name], draining=draining) for name in left[: etcd.MAX_OPS]
-            ]
-            writes = [NODES.put(node.name, node) for node in some]
-            as_read = etcd.at_revision(CHANGED, self._revision)
-            if (await self._etcd.txn([as_read], [*writes, etcd.put(CHANGED, b"")])).succeeded:
+            some = left[: etcd.MAX_OPS]
+            if await self._mark([self.nodes[name] for name in some], draining):
                 del left[: len(some)]
         await self.refresh()
+
+    async def date_drains(self) -> None:
+        """Those that an earlier release or a restore has recorded."""
+        if undated := [node for node in self.nodes.values() if node.draining and node.draining_since is None]:
+            await self._mark(undated[: etcd.MAX_OPS], True)
+
+    async def _mark(self, nodes: list[NodeInfo], draining: bool) -> bool:
+        """False if the members have changed since they were read, or the clock has just moved."""
+        as_read = etcd.at_revision(CHANGED, self._revision)
+        clock = await TIME.get(self._etcd, "")
+        now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b"")]
+        for node in nodes:
+            since = now if node.draining_since is None else node.draining_since
+            marked = replace(node, draining=draining, draining_since=since if draining else None)
+            writes.append(NODES.put(node.name, marked))
+        when = [as_read, TIME.unchanged(clock) if clock else TIME.absent("")]
+        return (await self._etcd.txn(when, writes)).succeeded
 
     async def remove(self, name: str, as_of: int) -> bool:
         """False if it has started again, or been drained or undrained, since that revision."""
@@ -118,5 +184,8 @@ class Members:
     async def expect(self, nodes: Iterable[NodeInfo], guard: etcd.Compare) -> None:
         """Enter a lost catalog's nodes as members that are down. Their addresses may be others' by now."""
         for node in nodes:
-            writes = [NODES.put(node.name, msgspec.structs.replace(node, url="")), etcd.put(CHANGED, b"")]
+            writes = [
+                NODES.put(node.name, replace(node, url="", draining_since=None)),
+                etcd.put(CHANGED, b""),
+            ]
             await self._etcd.txn([guard, NODES.absent(node.name)], writes)

@@ -86,13 +86,14 @@ class Prober:
                 name=node.name,
                 role="node",
                 machine=node.machine,
-                url=node.url,
+                url=node.origin,
                 up=False,
                 draining=node.draining,
             )
             for node in context.members.nodes.values()
         ]
-        delays = await asyncio.gather(*map(self._probe, processes))
+        urls = [each.url for each in self._coordinators] + [n.url for n in context.members.nodes.values()]
+        delays = await asyncio.gather(*map(self._probe, processes, urls))
         usual = statistics.median(delays or [0])
         slow = [
             f"{process.name} ({delay:.1f} s)"
@@ -116,9 +117,9 @@ class Prober:
         health.gauges.append(Gauge("slow_processes", len(slow)))
         return processes, health
 
-    async def _probe(self, process: Process) -> float:
+    async def _probe(self, process: Process, url: str) -> float:
         began = time.monotonic()
-        process.up = await self._context.peers.probe(process.url)
+        process.up = await self._context.peers.probe(url)
         return time.monotonic() - began
 
     async def _etcd(self) -> tuple[list[Process], Health]:

@@ -22,6 +22,8 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
             await step()
         except Unavailable as error:
             log.warning("%s must wait: %s", step.__qualname__, error)
+        except OSError as error:  # such as no file descriptors
+            log.warning("%s must wait: %r", step.__qualname__, error)
         except Exception:
             log.exception("%s failed", step.__qualname__)
         await asyncio.sleep(seconds)
@@ -29,14 +31,36 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
 
 @contextlib.asynccontextmanager
 async def running(*work: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
-    """Keep coroutines running for the length of a block."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in work]
+    """Keep coroutines running for the length of a block. If one fails, the block ends with its error."""
+    failures: list[BaseException] = []
+
+    def ended(task: asyncio.Task[object]) -> None:
+        if is_open and not failures and (failure := _failure(task)):
+            failures.append(failure)
+            stop.reschedule(0)
+
+    tasks, is_open = [asyncio.create_task(coroutine) for coroutine in work], True
     try:
-        yield
+        async with asyncio.timeout(None) as stop:
+            for task in tasks:
+                task.add_done_callback(ended)
+            yield
+    except TimeoutError:
+        if not stop.expired():
+            raise
     finally:
+        is_open = False
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+    if stop.expired():
+        raise failures[0]
+
+
+def _failure(task: asyncio.Task[object]) -> BaseException | None:
+    if not task.cancelled():
+        return task.exception()
+    return None if task.cancelling() else RuntimeError(f"{task.get_coro()} awaited what was cancelled")
 
 
 async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:

@@ -19,7 +19,7 @@ from typing import Any, Self
 import aiohttp
 import msgspec
 
-from medoid.errors import Error, Unavailable, from_status
+from medoid.errors import Error, Unauthorized, Unavailable, from_status
 from medoid.net.addresses import Address
 from medoid.net.hangups import if_open
 from medoid.net.security import Security
@@ -205,7 +205,9 @@ class Peers:
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
             response = await post()  # a pooled connection may have outlived the peer's last process
         async with response:
-            self.heard(url)
+            # A process of another cluster, or of another kind, may have the peer's address by now.
+            if response.status == 200 or (rpc is not PING and response.status != Unauthorized.status):
+                self.heard(url)
             if response.status != 200:
                 raise from_status(response.status, msgspec.json.decode(await response.read())["error"])
             return await read_body(

@@ -21,11 +21,13 @@ log = logging.getLogger(__name__)
 PING = Rpc("ping", type(None), type(None))
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
 _SECURITY = web.AppKey("security", Security)
+_ROOT = web.AppKey("root", str)
 
 
-def make_app(security: Security) -> web.Application:
+def make_app(security: Security, node: str = "") -> web.Application:
+    """A node answers only under its name, since its address may have been another's."""
     app = web.Application(middlewares=[_errors_as_json])
-    app[_SECURITY] = security
+    app[_SECURITY], app[_ROOT] = security, node and f"/{node}"
 
     async def ping(_: None, __: memoryview) -> None:
         return None
@@ -36,8 +38,17 @@ def make_app(security: Security) -> web.Application:
         raise Unavailable(f"this process runs a release that has no {request.path}")
 
     serve(app, PING, ping)
-    app.router.add_post(replace(PING, name="{any}").path, unknown)  # aiohttp prefers a path that fits exactly
+    any_call = replace(PING, name="{any}").path  # aiohttp prefers a path that fits exactly, then a longer one
+    app.router.add_post(app[_ROOT] + any_call, unknown)
+    app.router.add_route("*", "/{other:.*}" if node else "/{other}" + any_call, _hang_up)
     return app
+
+
+async def _hang_up(request: web.Request) -> web.StreamResponse:
+    """On a call that is meant for another node. Any reply would make that one seem to be up."""
+    if request.transport:
+        request.transport.abort()
+    raise asyncio.CancelledError
 
 
 def serve(
@@ -63,7 +74,7 @@ def serve(
             await response.write(piece)
         return response
 
-    app.router.add_post(rpc.path, handle)
+    app.router.add_post(app[_ROOT] + rpc.path, handle)
 
 
 def serve_line(
@@ -85,7 +96,7 @@ def serve_line(
             )
         return line
 
-    app.router.add_get(path, handle)
+    app.router.add_get(app[_ROOT] + path, handle)
 
 
 def _check_secret(request: web.Request) -> None:

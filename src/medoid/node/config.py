@@ -5,14 +5,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from medoid.net.security import Security
+from medoid.protocol.nodes import node_url
 
 
 @dataclass(frozen=True, kw_only=True)
 class NodeConfig:
     name: str
     machine: str
-    url: str
-    """Where the other processes reach this node."""
+    origin: str
+    """The URL of the port on which the other processes reach this node."""
     data_dir: Path
     box_dir: Path
     """The same folder for all nodes that share a box's cores and memory."""
@@ -22,6 +23,10 @@ class NodeConfig:
     """Cores for tasks, for the whole box."""
     memory: int
     """Bytes for tasks and their outputs, for the whole box."""
+
+    @property
+    def url(self) -> str:
+        return node_url(self.origin, self.name)
 
     @property
     def box(self) -> str:

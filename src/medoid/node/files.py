@@ -1,6 +1,7 @@
 """The node as a store: what its tasks read, and the calls that it answers about files."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import secrets
@@ -10,7 +11,8 @@ import numpy.ma  # noqa: F401  NumPy would load it on first use: once in every n
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.errors import Error
+from medoid.errors import Error, Unavailable
+from medoid.net.loops import all_of, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
@@ -29,6 +31,7 @@ log = logging.getLogger(__name__)
 
 _SCRUB_RATE = 4e6  # bytes a second; faster only if a pass would otherwise take over a day
 _SCRUB_REST = 20.0
+_RECHECK_REST = 5.0
 _LEAST_SCRUBBED = 40_000  # opening a file counts as this many bytes
 _RESCAN_REST = 50  # times as long as the last one took
 _REMEMBERED = 4  # inventories, so that each coordinator gets only the changes since it last asked
@@ -41,6 +44,7 @@ class Files:
         self._shares = Shares(self._shelf)
         self.share = self._shares.share
         self._disk = self._shelf.disk
+        self._folder = config.data_dir
         self._next_rescan = 0.0
         self._inventories: dict[str, frozenset[str]] = {}
 
@@ -64,7 +68,18 @@ class Files:
         serve(app, calls.ROWS, self._shares.rows)
         serve(app, calls.COUNT, self._shares.count)
 
-    async def scrub(self) -> None:
+    async def background(self) -> None:
+        await all_of([self._stay_in_place(), self._scrub(), every(_RECHECK_REST, self._recheck)])
+
+    async def _stay_in_place(self) -> None:
+        """End the process if its folder goes: whatever is at that path later is another disk."""
+        while True:
+            await asyncio.sleep(1)
+            with contextlib.suppress(OSError):
+                if not await self._shelf.work(self._disk.is_in_place):
+                    raise Unavailable(f"{self._folder} has been moved, deleted or unmounted: the node stops")
+
+    async def _scrub(self) -> None:
         """Read every file now and then, so that rot is found while other copies are sound."""
         total = 0
         while True:
@@ -77,7 +92,16 @@ class Files:
                 except Error as error:
                     if name in self._disk.damaged():  # and not just deleted meanwhile
                         log.warning("%s", error)
+                except MemoryError:
+                    log.warning("no memory to check %s: the next pass will", name)
                 await asyncio.sleep((size + _LEAST_SCRUBBED) / max(_SCRUB_RATE, total / 86_400))
+
+    async def _recheck(self) -> None:
+        """Repair cannot replace a copy if the same passing error has met all the others."""
+        for name in self._disk.damaged():
+            size = await self._shelf.work(self._disk.recheck, name)
+            if not self._disk.has(name):
+                await asyncio.sleep((size + _LEAST_SCRUBBED) / _SCRUB_RATE)
 
     async def read(self, file: FileRef) -> pa.Buffer:
         """The bytes of a blob."""
@@ -127,12 +151,16 @@ class Files:
                 added=list(names.difference(before or ())),
                 removed=list(before - names) if before else [],
                 damaged=self._disk.damaged(),
+                stuck=self._disk.stuck(),
                 full=full,
                 space=calls.Space(*self._disk.space()),
                 latest_stamp=self._disk.latest_stamp() if before is None else 0,
             )
 
-        names, inventory = await self._shelf.work(look)
+        try:
+            names, inventory = await self._shelf.work(look)
+        except OSError as error:
+            raise Unavailable(f"its files cannot be listed: {error.strerror}") from None
         self._inventories[inventory.version] = names
         if len(self._inventories) > _REMEMBERED:
             del self._inventories[next(iter(self._inventories))]

@@ -131,7 +131,8 @@ class _Link:
             except Exception as fault:  # or its slips would be awaited for ever
                 log.exception("the line to %s failed", self.url)
                 error = Error(f"internal error: {fault!r}")
-            self._deadline = None
+            finally:  # also when cancelled, for tasks may still be started or cancelled on it
+                self._deadline = None
             self._broken(self, error)
         finally:
             if socket is not None:

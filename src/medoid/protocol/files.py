@@ -145,6 +145,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True):
     space: Space | None = None
     latest_stamp: int = 0
     """Of any copy, if it is `whole`."""
+    stuck: list[str] = []
+    """Those that its disk refuses to delete."""
 
 
 class BulkBatch(msgspec.Struct, frozen=True, array_like=True):

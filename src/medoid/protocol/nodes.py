@@ -2,6 +2,7 @@
 
 import zlib
 from functools import cached_property
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -11,6 +12,11 @@ from medoid.net.wire import Rpc
 def crew_of(box: str, machine: str) -> int:
     """A *crew* is the nodes that share both memory and fate. On real hardware that is a machine's."""
     return zlib.crc32(f"{box} {machine}".encode())
+
+
+def node_url(origin: str, name: str) -> str:
+    """Every call thus names the node that it is meant for, whichever release makes it."""
+    return f"{origin}/{name}"
 
 
 class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -29,6 +35,18 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
     draining: bool = False
     """Set by an operator: the node gets no new files, and its copies move away."""
+    draining_since: int | None = None
+    """The cluster's clock when that was recorded, or later. No file with a later stamp is given to it."""
+
+    @property
+    def origin(self) -> str:
+        """The URL of its port."""
+        return self.url.removesuffix(node_url("", self.name)) if self.is_named else self.url
+
+    @property
+    def is_named(self) -> bool:
+        """Whether no other node answers at its URL. Up to release 0.3, any node on that port did."""
+        return bool(urlsplit(self.url).path)
 
     @cached_property
     def crew(self) -> int:
@@ -38,7 +56,13 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 class Join(NodeInfo, frozen=True, kw_only=True):
     as_of: int
     """A revision of the catalog that this process has been told."""
+    process: str = ""
+    """What it answers to WHO."""
+    has_other_name: bool = False
+    """So a refusal needs no operator."""
 
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
+WHO = Rpc("who", type(None), str)
+"""Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""

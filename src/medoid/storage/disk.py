@@ -5,6 +5,7 @@ only takes copies stamped before the time it names. So a delayed delete misses a
 """
 
 import contextlib
+import errno
 import mmap
 import os
 import re
@@ -13,6 +14,7 @@ import shutil
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -23,8 +25,9 @@ from medoid.storage.container import Container, Damaged
 _NAME = re.compile(r"[a-z0-9-]{1,64}")
 _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _UNFINISHED = ".tmp"
-_PROBE, _PROBE_SIZE = "probe", 1 << 20
+_PROBE_SIZE = 1 << 20
 _MOST_RESERVED = 1 << 30
+_SHORTAGES = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN}  # of the process or box, not the file
 
 
 class _Copy(msgspec.Struct, gc=False):
@@ -32,6 +35,9 @@ class _Copy(msgspec.Struct, gc=False):
     size: int
     modified: int
     damaged: bool = False
+    expected: str | None = None
+    """The digest that it was asked for when it was found damaged."""
+    stuck: bool = False
 
 
 class Disk:
@@ -39,11 +45,21 @@ class Disk:
         self._folder = folder
         self._lock = threading.Lock()  # keeps the folder and `_copies` in step
         self._copies: dict[str, _Copy] = {}
-        self._write_failed = False
-        self._make_folder()
+        self._refused: int | None = None
+        """The size of the largest write that has failed, and still would."""
+        _make_folder(folder)
+        self._home = os.fstat(os.open(folder.parent, os.O_RDONLY))  # left open, so its number stays its own
         for leftover in folder.glob("*" + _UNFINISHED):
-            leftover.unlink()
+            with contextlib.suppress(OSError):
+                leftover.unlink()
         self.rescan()
+
+    def is_in_place(self) -> bool:
+        """False once the folder around this one has been moved, deleted, unmounted or mounted over."""
+        try:
+            return os.path.samestat(self._folder.parent.stat(), self._home)
+        except (FileNotFoundError, NotADirectoryError):
+            return False
 
     def has(self, name: str) -> bool:
         copy = self._copies.get(name)
@@ -59,13 +75,21 @@ class Disk:
     def damaged(self) -> list[str]:
         return [name for name, copy in self._copies.copy().items() if copy.damaged]
 
+    def stuck(self) -> list[str]:
+        """The copies that could not be deleted."""
+        return [name for name, copy in self._copies.copy().items() if copy.stuck]
+
     def is_full(self) -> bool:
         """Whether writes fail or only the reserve is left."""
-        if self._write_failed:  # nobody sends files to a full node, so it must find out for itself
-            with contextlib.suppress(Unavailable):
-                self.write(_PROBE, 0, memoryview(bytes(_PROBE_SIZE)))
-                self.delete([_PROBE], 1)
-        return self._write_failed or self._spare() < 0
+        # Nobody sends files to a full node, so it must find out for itself.
+        if (size := self._refused) is not None and shutil.disk_usage(self._folder).free >= size:
+            with contextlib.suppress(OSError), self._unfinished() as (_, file):
+                file.truncate(size)  # meets a limit on the size of files, and takes no room
+                file.write(bytes(_PROBE_SIZE))
+                file.flush()
+                os.fsync(file.fileno())
+                self._refused = None
+        return self._refused is not None or self._spare() < 0
 
     def space(self) -> tuple[int, int]:
         """The disk's device, and the bytes that are free on it beside the reserve."""
@@ -75,33 +99,43 @@ class Disk:
         """Return once the copy is durable. The reserve is kept for the writes that free space later."""
         if not _NAME.fullmatch(name):
             raise BadRequest(f"{name!r} cannot name a file")
-        unfinished = self._folder / (secrets.token_hex(8) + _UNFINISHED)
         try:
-            self._make_folder()
+            self._check_folder()
             if not use_reserve and self._spare() < len(data):
                 raise Unavailable("its disk is full")
-            with unfinished.open("xb") as file:
+            with self._unfinished() as (unfinished, file):
                 file.write(data)
                 file.flush()
                 os.fsync(file.fileno())
                 copy = _Copy(stamp, len(data), os.fstat(file.fileno()).st_mtime_ns)
-            with self._lock:
-                if old := self._copies.get(name):
-                    copy.stamp = self._restamp(name, old, stamp)
-                unfinished.rename(self._path(name, copy))
-                self._copies[name] = copy
+                with self._lock:
+                    if old := self._copies.get(name):
+                        copy.stamp = self._restamp(name, old, stamp)
+                    unfinished.rename(self._path(name, copy))
+                    self._copies[name] = copy
             try:
                 sync_path(self._folder)
             except OSError:
                 if not old:  # a copy that may not be durable must not be counted as one
-                    self.delete([name], stamp + 1)
+                    with contextlib.suppress(Unavailable):
+                        self.delete([name], stamp + 1)
                 raise
+            self._check_folder()
         except OSError as error:
-            self._write_failed = True
-            with contextlib.suppress(OSError):
-                unfinished.unlink()
+            if error.errno not in _SHORTAGES:
+                self._refused = max(self._refused or 0, len(data))
             raise Unavailable(f"its disk refused a write: {error.strerror}") from None
-        self._write_failed = False
+
+    @contextlib.contextmanager
+    def _unfinished(self) -> Iterator[tuple[Path, BinaryIO]]:
+        """A new file, which is deleted after the block unless it has been renamed."""
+        path = self._folder / (secrets.token_hex(8) + _UNFINISHED)
+        try:
+            with path.open("xb") as file:
+                yield path, file
+        finally:
+            with contextlib.suppress(OSError):
+                path.unlink()
 
     def keep(self, name: str, stamp: int, digest: str) -> bool:
         """If a sound copy is here, make it as safe from deletes as one written at `stamp`."""
@@ -116,31 +150,46 @@ class Disk:
         return True
 
     def delete(self, names: Iterable[str], stamped_before: int) -> None:
+        refusal = None
         for name in names:
             with self._lock:
                 copy = self._copies.get(name)
                 if copy and copy.stamp < stamped_before:
-                    self._path(name, copy).unlink(missing_ok=True)
-                    del self._copies[name]
+                    try:
+                        self._path(name, copy).unlink(missing_ok=True)
+                        del self._copies[name]
+                    except OSError as error:
+                        copy.stuck, refusal = True, error
+        if refusal:
+            raise Unavailable(f"its disk refused a delete: {refusal.strerror}")
 
     def read(self, name: str, digest: str | None, sections: Sequence[int] | None = None) -> list[memoryview]:
         """Verified sections, in memory of their own."""
-        with self._open(name) as (descriptor, size):
+        with self._open(name, digest) as (descriptor, size):
             return _reader(descriptor, size, digest).sections(sections)
 
     def identify(self, name: str) -> tuple[int, str]:
         """A file's size and digest, on the word of its header."""
-        with self._open(name) as (descriptor, size):
+        with self._open(name, None) as (descriptor, size):
             return size, _reader(descriptor, size, None).digest
 
     def verify(self, name: str, digest: str | None = None) -> None:
         """Check every byte, in little memory."""
-        with self._open(name) as (descriptor, size):
+        with self._open(name, digest) as (descriptor, size):
             _reader(descriptor, size, digest).verify()
+
+    def recheck(self, name: str) -> int:
+        """Take a damaged copy for sound again if it is, since errors may pass. Returns its size."""
+        if (copy := self._copies.get(name)) is None:
+            return 0
+        with contextlib.suppress(Unavailable):
+            self.verify(name, copy.expected)
+            copy.damaged = False
+        return copy.size
 
     def map(self, name: str, digest: str) -> tuple[Container, list[memoryview]]:
         """Verified sections that stay backed by the file, and the means to verify them again."""
-        with self._open(name) as (descriptor, size):
+        with self._open(name, digest) as (descriptor, size):
             _reader(descriptor, size, digest)  # an empty file cannot be mapped
             flags = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
             data = memoryview(mmap.mmap(descriptor, size, flags, mmap.PROT_READ))
@@ -150,17 +199,20 @@ class Disk:
     def rescan(self) -> None:
         """Notice files that were removed, added or changed behind this process's back."""
         touched = []
-        self._make_folder()
+        self._check_folder()
         # Listing a large folder takes long, so writes go on meanwhile. Only what differs is looked at again.
         known = {
             f"{name}.{copy.stamp}": (copy.size, copy.modified) for name, copy in self._copies.copy().items()
         }
         differing = []
         for entry in list(os.scandir(self._folder)):
-            with contextlib.suppress(FileNotFoundError):
+            try:
                 status = entry.stat()
-                if known.pop(entry.name, None) != (status.st_size, status.st_mtime_ns):
-                    differing.append(entry.name)
+                if known.pop(entry.name, None) == (status.st_size, status.st_mtime_ns):
+                    continue
+            except OSError:
+                pass
+            differing.append(entry.name)
         for match in filter(None, map(_COPY.fullmatch, [*known, *differing])):
             with self._lock:
                 if self._look_at(match[1], int(match[2])):
@@ -179,7 +231,10 @@ class Disk:
             if is_that:
                 del self._copies[name]
             return False
-        copy = _Copy(stamp, status.st_size, status.st_mtime_ns)
+        except OSError:  # one unreadable inode must not hide the rest
+            self._copies.setdefault(name, _Copy(stamp, 0, 0, damaged=True))
+            return is_that
+        copy = _Copy(stamp, status.st_size, status.st_mtime_ns, expected=known.expected if known else None)
         if known and (
             known.stamp > stamp or (is_that and (known.size, known.modified) == (copy.size, copy.modified))
         ):
@@ -188,7 +243,7 @@ class Disk:
         return is_that
 
     @contextlib.contextmanager
-    def _open(self, name: str) -> Iterator[tuple[int, int]]:
+    def _open(self, name: str, digest: str | None) -> Iterator[tuple[int, int]]:
         copy = None
         try:
             with self._lock:
@@ -201,8 +256,10 @@ class Disk:
             finally:
                 os.close(descriptor)
         except (Damaged, OSError) as error:
+            if isinstance(error, OSError) and error.errno in _SHORTAGES:
+                raise Unavailable(f"file {name} cannot be read now: {error.strerror}") from None
             if copy:
-                copy.damaged = True
+                copy.damaged, copy.expected = True, digest or copy.expected
             raise Damaged(f"file {name} is damaged: {error}") from None
 
     def _restamp(self, name: str, copy: _Copy, stamp: int) -> int:
@@ -219,12 +276,20 @@ class Disk:
         usage = shutil.disk_usage(self._folder)
         return usage.free - min(usage.total // 20, _MOST_RESERVED)
 
-    def _make_folder(self) -> None:
+    def _check_folder(self) -> None:
+        """Files in a new folder at the old path would not be on this disk when it is next used."""
+        if not self.is_in_place():
+            raise Unavailable(f"{self._folder.parent} has been moved, deleted or unmounted")
         if not self._folder.is_dir():
-            made = [folder for folder in (self._folder, *self._folder.parents) if not folder.exists()]
-            self._folder.mkdir(parents=True, exist_ok=True)
-            for folder in (*made, self._folder.parent):
-                sync_path(folder.parent)
+            self._folder.mkdir(exist_ok=True)
+            sync_path(self._folder.parent)
+
+
+def _make_folder(folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    with contextlib.suppress(OSError):  # a disk that cannot sync can still be read
+        for each in folder.parents:  # whoever made them may not have
+            sync_path(each)
 
 
 def _reader(descriptor: int, size: int, digest: str | None) -> Container:

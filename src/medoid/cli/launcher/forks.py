@@ -8,7 +8,7 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 
-from medoid.errors import Error
+from medoid.errors import Error, Unavailable
 from medoid.net.children import die_with
 
 log = logging.getLogger(__name__)
@@ -29,6 +29,9 @@ def fork(work: Work) -> int:
     except Error as error:
         log.error("%s", error)
         code = error.exit_code
+    except OSError as error:  # such as a read-only disk
+        log.error("%s", error)
+        code = Unavailable.exit_code
     except Exception as error:
         log.exception("%r", error)
     finally:

@@ -95,7 +95,7 @@ def _nodes(home: Home, layout: Layout) -> Runner:
         config = NodeConfig(
             name=slot.name,
             machine=slot.machine,
-            url=layout.url(slot),
+            origin=layout.url(slot),
             data_dir=home.data_dir(slot),
             box_dir=home.folder / "box",
             coordinators=coordinators,

@@ -24,7 +24,7 @@ from medoid.net.loops import every
 class Data:
     def __init__(self, context: Context) -> None:
         self.context = context
-        self.clock = clock = Clock(context.etcd, context.lease)
+        self.clock = clock = Clock(context.etcd, context.lease, context.members.refresh)
         self.quota = quota = Quota(context, clock)
         self.replicas = replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
@@ -49,12 +49,14 @@ class Data:
             await self.publish_roll()
 
     async def health(self) -> Health:
-        return Health(notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
+        doubts = await self.context.members.doubts()
+        return Health(problems=doubts, notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
 
     async def background(self) -> None:
         await asyncio.gather(
             every(1, self.clock.refresh),
             every(1, self.quota.refresh),
             every(0.5, self._enrol),
+            every(1, self.context.members.date_drains),
             every(0.5, self.sealer.seal_what_is_due),
         )

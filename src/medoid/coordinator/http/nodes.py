@@ -41,10 +41,10 @@ class NodeRoutes:
             NodeState(
                 name=node.name,
                 machine=node.machine,
-                url=node.url,
+                url=node.origin,
                 up=up,
                 draining=node.draining,
-                copies_to_move=int(left.get(node.name, 0)),
+                copies_to_move=int(left.get(node.name, node.draining)),
             )
             for node, up in zip(nodes, answers, strict=True)
         ]

@@ -51,6 +51,8 @@ class Garbage:
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
         for node, held in survey.holdings.items():
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
+            if not survey.nodes[node].is_named:  # this may be a holder's own disk, under another name
+                stray -= listed
             since = self._unlisted_since[node] = {
                 name: before.get(node, {}).get(name, now)
                 for name in stray

@@ -15,6 +15,7 @@ from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
+from medoid.protocol.nodes import NodeInfo
 
 _LAGGING = 120  # seconds
 _SECOND_LOOK = 0.2
@@ -33,6 +34,13 @@ class _Count(msgspec.Struct, frozen=True, kw_only=True):
     on_draining: dict[str, int]
     broken_backups: list[str] = []
     """Some of those that need a file with no copy."""
+    floor: int = 0
+    """Files with later stamps may yet be committed."""
+
+    def left_on(self, node: NodeInfo) -> int:
+        """What has not been counted yet, or may still be on its way, is not nothing."""
+        is_final = node.draining_since is not None and self.floor > node.draining_since
+        return self.on_draining.get(node.name, 1) or int(not is_final)
 
 
 _BLOB_COUNT = Table("blob-count", _Count)  # by the steward, while there are many
@@ -70,9 +78,10 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
     )
     lost, missing = by_copies[0], sum((COPIES - copies) * number for copies, number in enumerate(by_copies))
     lag = max(0, now - min((batch.stamp for batch in listing.unsealed), default=now))
-    full = [name for name, held in survey.holdings.items() if held.answers and held.full]
+    full = [name for name, held in survey.holdings.items() if held.answers and (held.full or held.stuck)]
 
-    health.problems += map(foreign.warning, await _other_catalogs(survey, listing))
+    others = await _other_catalogs(survey, listing)
+    health.problems += map(foreign.warning, others)
     if lost:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
@@ -96,10 +105,11 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
         Gauge("unsealed_bytes", sum(batch.file.size for batch in listing.unsealed)),
         Gauge("sealing_lag_seconds", lag),
     ]
-    for name in (name for name, node in survey.nodes.items() if node.draining):
-        # What has not been counted yet is not nothing.
-        left = len(listing.unreadable) + sum(each.on_draining.get(name, 1) for each in counts)
-        health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
+    for name, node in survey.nodes.items():
+        if node.draining:
+            left = len(listing.unreadable) + sum(each.left_on(node) for each in counts)
+            left += len(foreign.catalogs_with_rows(survey.holdings[name].names).intersection(others))
+            health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
     return health
 
 
@@ -116,7 +126,10 @@ async def _count(
         if isinstance(listed.record, Held) and short.get(listed.file.name) == 0:
             broken.add(listed.record.backup)
             by_copies[0] -= 1
-        for name in on_draining.keys() & listed.file.holders if on_draining else ():
+        keeping = on_draining.keys() & listed.file.holders if on_draining else set()
+        if listed.file.name in short:  # then a copy that is not on record may be the one that saves it
+            keeping.update(name for name in on_draining if listed.file.name in survey.holdings[name].names)
+        for name in keeping:
             on_draining[name] += 1
     return _Count(
         at=now,
@@ -125,6 +138,7 @@ async def _count(
         short=[by_copies[n] for n in range(COPIES)],
         on_draining=on_draining,
         broken_backups=sorted(broken),
+        floor=listing.floor,
     )
 
 

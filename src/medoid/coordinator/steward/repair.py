@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -36,6 +37,7 @@ GIVE_UP_AFTER = 60.0  # seconds of silence before a node's copies are made again
 _RATE = 100e6
 _LANES = 4
 _MOST_PLANNED = 20_000
+_OTHERS_FIRST = 60.0  # seconds for which a node that failed to copy a file is its last choice
 
 
 class Repair:
@@ -47,21 +49,26 @@ class Repair:
         self._replicas = replicas
         self._layouts = layouts
         self._survey = survey
+        self._failed: dict[tuple[str, str], float] = {}
+        """When a node last failed to copy a file."""
 
     async def run(self, listing: Listing) -> bool:
         """One wave of work, the files with the fewest copies first. True if it got anything done."""
-        gone = self._gone()
+        gone, recent = self._gone(), time.monotonic() - _OTHERS_FIRST
+        self._failed = {pair: when for pair, when in self._failed.items() if when > recent}
         rehomed = await self._rehome(listing, gone)
         plans = []
         async for listed in breathing(listing.files):
             if listed.homes and listed.record in rehomed:
                 continue
-            if not self._is_settled(listed) and (nodes := self._nodes_to_ask(listed, gone)):
-                plans.append((self._survey.copies(listed.file), listed, nodes))
+            if self._is_settled(listed) or not self._sources(listed.file):
+                continue
+            if nodes := self._nodes_to_ask(listed, gone):
+                plans.append((self._urgency(listed.file, nodes), listed, nodes))
         async for listed in breathing(listing.exposed):
             nodes = [name for name in self._nodes_to_ask(listed, gone) if name not in listed.file.holders]
-            if nodes and (copies := self._survey.copies(listed.file)):
-                plans.append((copies, listed, nodes))
+            if nodes and self._survey.copies(listed.file):
+                plans.append((self._urgency(listed.file, nodes), listed, nodes))
         if not plans:
             return bool(rehomed)
         plans = sorted(plans, key=lambda plan: plan[0])[:_MOST_PLANNED]
@@ -124,6 +131,17 @@ class Repair:
             and not any(survey.nodes[name].draining for name in file.holders)
         )
 
+    def _sources(self, file: File) -> list[str]:
+        survey = self._survey
+        listed = [name for name in file.holders if survey.has(name, file)]
+        return listed or [name for name in survey.nodes if survey.has(name, file)]
+
+    def _urgency(self, file: File, nodes: Sequence[str]) -> tuple[float, int]:
+        """What has just failed comes last, or it could use up every wave."""
+        return max(self._failed.get((name, file.name), -math.inf) for name in nodes), self._survey.copies(
+            file
+        )
+
     def _nodes_to_ask(self, listed: Listed, gone: set[str]) -> list[str]:
         """The nodes that must copy the file or vouch for their copy, those that lack it first."""
         file, survey = listed.file, self._survey
@@ -132,7 +150,16 @@ class Repair:
         def spares() -> Iterator[str]:
             yield from (target.name for target in self._replicas.targets(key=file.name))
 
-        for name in chain(listed.homes, file.holders, spares()):
+        def in_order() -> Iterator[str]:
+            failed = []
+            for name in chain(listed.homes, file.holders, spares()):
+                if (name, file.name) in self._failed:
+                    failed.append(name)
+                else:
+                    yield name
+            yield from failed
+
+        for name in in_order():
             node, held = survey.nodes.get(name), survey.holdings.get(name)
             if node is None or held is None or node.draining or name in gone:
                 continue
@@ -149,11 +176,9 @@ class Repair:
 
     async def _copy(self, file: File, nodes: Sequence[str], stamp: int) -> File | None:
         """The file with its new holders, or None if nothing was gained."""
-        survey = self._survey
-        sources = [name for name in file.holders if survey.has(name, file)]
-        sources = sources or [name for name in survey.nodes if survey.has(name, file)]
-        if not sources:
-            return None
+        survey, sources = self._survey, self._sources(file)
+        members = self._context.members.nodes  # unlike the survey's, they are no older than the stamp
+        nodes = [name for name in nodes if name in members and not members[name].draining]
         order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
 
         async def copy_to(name: str) -> bool:
@@ -163,6 +188,7 @@ class Repair:
                 )
             except Error as error:
                 log.warning("%s cannot copy %s: %s", name, file.name, error)
+                self._failed[name, file.name] = time.monotonic()
                 return False
             return True
 

@@ -61,6 +61,7 @@ class Holdings:
     version: str = ""
     names: set[str] = field(default_factory=set)
     damaged: list[str] = field(default_factory=list)
+    stuck: list[str] = field(default_factory=list)
     full: bool = False
     space: Space | None = None
     silent_since: float = math.inf
@@ -110,8 +111,9 @@ class Survey:
 
         await asyncio.gather(*map(ask, nodes))
         self.nodes, self.holdings = nodes, holdings
+        machines = {node.url: node.machine for node in nodes.values()}  # names with one URL are one disk
         self._shown = {
-            name: (nodes[name].machine, held.names) for name, held in holdings.items() if held.answers
+            name: (machines[nodes[name].url], held.names) for name, held in holdings.items() if held.answers
         }
         listing.holds_unreadable = holds is None
         listing.exposed = await self._exposed(holds, listing) if holds else []
@@ -197,4 +199,4 @@ class Survey:
         held.names.difference_update(inventory.removed)
         held.names.update(inventory.added)
         held.version, held.damaged, held.full = inventory.version, inventory.damaged, inventory.full
-        held.space, held.silent_since = inventory.space, math.inf
+        held.stuck, held.space, held.silent_since = inventory.stuck, inventory.space, math.inf

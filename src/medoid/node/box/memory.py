@@ -3,7 +3,7 @@
 import ctypes
 import gc
 import mmap
-from pathlib import Path
+import os
 
 import pyarrow as pa
 
@@ -18,10 +18,11 @@ class Heap:
     def __init__(self) -> None:
         if mallopt := getattr(_libc, "mallopt", None):
             mallopt(_M_ARENA_MAX, 1)  # glibc cannot trim the top of a thread's own arena
-        self._inherited = _anonymous() - _AT_START
+        self._statm = os.open("/proc/self/statm", os.O_RDONLY)  # later there may be no descriptor to spare
+        self._inherited = self._anonymous() - _AT_START
 
     def size(self) -> int:
-        return max(_anonymous() - self._inherited, _AT_START)
+        return max(self._anonymous() - self._inherited, _AT_START)
 
     def shrink(self) -> None:
         gc.collect()  # closed connections hold their buffers in cycles
@@ -29,7 +30,6 @@ class Heap:
         if trim := getattr(_libc, "malloc_trim", None):  # only glibc has it
             trim(0)
 
-
-def _anonymous() -> int:
-    _, resident, of_files, *_ = map(int, Path("/proc/self/statm").read_bytes().split())
-    return (resident - of_files) * mmap.PAGESIZE
+    def _anonymous(self) -> int:
+        _, resident, of_files, *_ = map(int, os.pread(self._statm, 256, 0).split())
+        return (resident - of_files) * mmap.PAGESIZE

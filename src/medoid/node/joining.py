@@ -1,0 +1,90 @@
+"""Telling the cluster that a node is here."""
+
+import asyncio
+import itertools
+import logging
+import random
+import secrets
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from medoid.errors import Conflict, Error
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.net.peers import Peers
+from medoid.node.config import NodeConfig
+from medoid.protocol.nodes import JOIN, Join
+from medoid.storage.private import write_private
+
+log = logging.getLogger(__name__)
+
+_ASK_AGAIN = 2.0  # seconds
+
+
+async def join(config: NodeConfig, peers: Peers, process: str) -> None:
+    """Return once the node is recorded with its disk. If its name is taken, wait until that is free."""
+    recorded, refusal = None, ""
+    while True:
+        if (message := _introduction(config, process)) != recorded:
+            try:
+                await _tell(config, peers, message)
+                recorded = message
+            except Conflict as error:
+                if str(error) != refusal:
+                    log.error("%s", refusal := str(error))
+        if recorded and recorded.disk:
+            return
+        await asyncio.sleep(_ASK_AGAIN)
+
+
+async def reserve(config: NodeConfig) -> bool:
+    """Record a node before it starts. False if another one has its name."""
+    async with Peers(config.security) as peers:
+        try:
+            await _tell(config, peers, replace(_introduction(config, ""), has_other_name=True))
+        except Conflict:
+            return False
+    return True
+
+
+def _introduction(config: NodeConfig, process: str) -> Join:
+    return Join(
+        name=config.name,
+        machine=config.machine,
+        box=config.box,
+        cores=config.cores,
+        memory=config.memory,
+        url=config.url,
+        algorithm=ALGORITHM_VERSION,
+        disk=_disk_id(config.data_dir / "disk-id"),
+        process=process,
+        as_of=0,
+    )
+
+
+def _disk_id(file: Path) -> str:
+    try:
+        if not file.exists():
+            write_private(file, secrets.token_hex(8).encode())
+        return file.read_text(errors="replace")
+    except OSError:  # a node with a full or failing disk still serves what it can
+        return ""
+
+
+async def _tell(config: NodeConfig, peers: Peers, message: Join) -> None:
+    """Any one coordinator."""
+    shuffled = random.sample(config.coordinators, len(config.coordinators))
+    for attempt, url in enumerate(itertools.cycle(shuffled)):
+        began = time.monotonic()
+        try:
+            while revision := await peers.call(url, JOIN, message):
+                message = replace(message, as_of=revision)
+            return
+        except Conflict:
+            raise
+        except Error as error:
+            log.info("cannot join yet: %s", error)
+            # A slow failure may mean that a thousand joining nodes swamp the coordinator: spread out.
+            spread = min(2 * attempt * (time.monotonic() - began), 20)
+            await asyncio.sleep(min(0.1 * attempt, 2) + random.uniform(0, spread))
