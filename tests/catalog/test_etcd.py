@@ -11,7 +11,7 @@ from aiohttp.test_utils import TestServer
 from medoid.catalog.etcd import Etcd, Fence, put
 from medoid.errors import TooLarge, Unavailable
 
-SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}]}
+SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}] * 2}
 
 
 @pytest.fixture
@@ -30,7 +30,7 @@ async def members():
             app.router.add_post("/{path:.*}", handle)
             servers.append(server := TestServer(app))
             await server.start_server()
-        return Etcd([str(server.make_url("")) for server in servers], session), seen
+        return Etcd([str(server.make_url("")) for server in servers], session, wary=False), seen
 
     async with aiohttp.ClientSession() as session:
         yield start

@@ -13,7 +13,7 @@ from medoid.net.peers import open_session
 
 NODES = 4
 # These describe one cluster's processes and ports, and each process writes its own again.
-_OF_PROCESSES = ("/medoid/nodes", "/medoid/known-coordinators/", "/medoid/etcd-")
+_OF_PROCESSES = ("/medoid/nodes", "/medoid/known-coordinators/", "/medoid/etcd-", "/medoid/witness/")
 
 
 def save(cluster, folder):

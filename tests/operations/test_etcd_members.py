@@ -71,7 +71,7 @@ async def under_writes(store):
 async def assert_all_hold(store, written):
     await member_ids(store)
     for url in store.urls:
-        held = await etcd.Etcd([url], store._session).scan("test/")
+        held = await etcd.Etcd([url], store._session, wary=False).scan("test/")
         assert written <= {entry.key for entry in held}
 
 
@@ -144,7 +144,8 @@ async def test_a_flipped_bit_in_a_record_is_found_and_repaired(local, killed):
             return (await member_ids(store))[2] != before[2]
 
         await until(replaced)
-        assert (await etcd.Etcd(store.urls[2:], store._session).get("precious")).value == b"the right value"
+        alone = etcd.Etcd(store.urls[2:], store._session, wary=False)
+        assert (await alone.get("precious")).value == b"the right value"
         assert (await member_ids(store))[:2] == before[:2]
     assert any("records differ" in line["message"] for line in local.log("etcd-2"))
 

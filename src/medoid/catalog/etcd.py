@@ -3,18 +3,24 @@
 A request that gets no answer is sent again to the next member, and the first copy may still commit. So every
 write is a compare-and-swap, and one that reports failure may have lost to itself: read back to find out.
 
-etcd does not check what it reads from its disk. So each value ends in a digest of itself and its key, and a
-member that returns a damaged one counts as not answering.
+etcd does not check what it reads from its disk, and each member judges a compare by its own. So a member
+counts as not answering unless its answer passes two checks:
+
+- Each value ends in a digest of itself and its key.
+- A second member reads the same at the same revision, which covers revisions and absence too. A transaction
+  that compares leaves a note of the branch that it took, and that note is among what is read.
 """
 
 import asyncio
 import contextlib
 import itertools
+import secrets
 import time
 from base64 import b64decode, b64encode
-from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -23,6 +29,7 @@ import xxhash
 
 from medoid.errors import Error, TooLarge, Unavailable
 from medoid.net.hangups import if_open
+from medoid.net.hedging import Hedges
 
 Compare = dict[str, Any]
 Op = dict[str, Any]
@@ -37,6 +44,12 @@ _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
 _BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
+_ASK_THIRD_AFTER = 0.1  # seconds
+_OWN = "witness/"
+_NOTE = _OWN + "note"
+_FOUNDING = (
+    _OWN + "founding"
+)  # a random value, which tells this catalog from one that is founded in its place
 # The gRPC codes that asking again will not change: invalid argument, not found, already exists,
 # permission denied, failed precondition and out of range.
 _FINAL_CODES = {3, 5, 6, 7, 9, 11}
@@ -94,10 +107,10 @@ class Fence:
     def __exit__(self, *_: object) -> None:
         _FENCE.reset(self._token)
 
-    def around(self, ops: Sequence[Op]) -> Op:
+    def around(self, ops: Sequence[Op], otherwise: Sequence[Op]) -> Op:
         seen = max(self.as_of, self.last_write)
         when = [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
-        return only_if(when, [*ops, *self.also])
+        return {"request_txn": {"compare": when, "success": [*ops, *self.also], "failure": otherwise}}
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
@@ -174,6 +187,10 @@ def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> O
     return {"request_range": {**_span(key, prefix), "limit": limit, "revision": revision}}
 
 
+# etcd answers a transaction without a write from one member, which can be stale after a pause.
+_THROUGH_LOG = delete("never-written")
+
+
 def _entry(pair: dict[str, Any], url: str) -> Entry:
     key, stored = b64decode(pair.get("key", "")), b64decode(pair.get("value", ""))
     value = stored[:-_DIGEST_SIZE]
@@ -195,6 +212,30 @@ def _ranges(reply: dict[str, Any]) -> Iterator[dict[str, Any]]:
         yield from _ranges(part.get("response_txn", {}))
 
 
+def _asked(txn: dict[str, Any], reply: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """The reads that `_ranges` answers, each with the revision that it saw."""
+    ops = txn.get("success" if reply.get("succeeded") else "failure", ())
+    for op, part in zip(ops, reply.get("responses", ()), strict=True):
+        if query := op.get("request_range"):
+            yield {**query, "revision": query.get("revision") or part["response_range"]["header"]["revision"]}
+        elif "request_txn" in op:
+            yield from _asked(op["request_txn"], part["response_txn"])
+
+
+def _found(ranges: Iterable[dict[str, Any]]) -> list[object]:
+    return [(_entries(found), found.get("count")) for found in ranges]
+
+
+def _founding_in(reply: dict[str, Any]) -> bytes | None:
+    *_, own = _ranges(reply)
+    return next((entry.value for entry in _entries(own) if entry.key == _FOUNDING), None)
+
+
+def _note() -> Op:
+    """Each branch gets its own. All members then count a revision, whichever branch they take."""
+    return put(_NOTE, secrets.token_hex(8).encode())
+
+
 def _fewer(records: int) -> int:
     assert records > 1, "one record always fits a reply, as it did a request"
     return -(-records // 8)
@@ -209,14 +250,21 @@ def _starting_again() -> Iterator[None]:
 
 
 class Etcd:
-    def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
+    def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, wary: bool = True) -> None:
+        """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
+        must act just when members disagree."""
         self.urls = list(urls)
         """The members, as far as is known."""
         self.configured = tuple(urls)
         self.revision = 0
         """The highest revision seen."""
+        self.lost: str | None = None
+        """Why this is no longer the catalog that it was. Every transaction then fails."""
+        self._wary = wary
+        self._founding: bytes | None = None
         self._session = session
         self._current = self.urls[0]
+        self._witness = self.urls[-1]
         self._pages: dict[str, int] = {}
         """How many of each table's records fill a page. etcd can limit only their number."""
 
@@ -228,31 +276,66 @@ class Etcd:
         """Send the next requests to another member. They come back to this one only if that fails."""
         if self._current == member and member in self.urls:
             self._current = self.urls[(self.urls.index(member) + 1) % len(self.urls)]
+        if self._witness == member:
+            self._witness = next((url for url in self.urls if url not in (member, self._current)), member)
 
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
-        # etcd answers a transaction without a write from one member, which can be stale after a pause.
-        through_log = delete("never-written")
         task, fence = _FENCE.get()
         if task is not asyncio.current_task() or all("request_range" in op for op in then):
             fence = None
         if fence:
-            # etcd's quota overlooks nested puts. It counts either branch, and this one is seldom taken.
-            then, otherwise = [fence.around(then)], [*otherwise, put("counted-by-quota", b"")]
-        floor = self.revision
-        reply = await self.call(
-            "kv/txn", {"compare": when, "success": [*then, through_log], "failure": otherwise}
-        )
-        revision = int(reply["header"]["revision"])
-        if revision < floor:
-            raise Unavailable(f"etcd went back from revision {floor} to {revision}: it has lost writes")
-        self.revision = max(self.revision, revision)
-        succeeded = reply.get("succeeded", False)
+            # etcd's quota overlooks nested puts, but counts the note in the branch that is seldom taken.
+            then, otherwise = [fence.around([*then, _note()], [_note()])], [*otherwise, _note()]
+        elif when:
+            then, otherwise = [*then, _note()], [*otherwise, _note()]
+        if self._wary and self._founding is None:
+            self._founding = await self._find_founding()
+        reply = await self._commit(when, then, otherwise)
+        revision, succeeded = int(reply["header"]["revision"]), reply.get("succeeded", False)
         if fence and succeeded:
             if not reply["responses"][0]["response_txn"].get("succeeded"):
                 raise Fenced("the request has been answered, or has come too late")
             fence.last_write = revision
-        return Outcome(succeeded, revision, [_entries(found) for found in _ranges(reply)])
+        return Outcome(succeeded, revision, [_entries(found) for found in _ranges(reply)][:-1])
+
+    async def _commit(
+        self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op]
+    ) -> dict[str, Any]:
+        """The reply, whose last read is of our own records. Nothing is written into another catalog."""
+        if self.lost:
+            raise Unavailable(self.lost)
+        founding, floor = self._founding, self.revision
+        # The last note also shows whether two members agree on how many revisions there have been.
+        own = read(_OWN, prefix=True)
+        body = {
+            "compare": [*when, holds(_FOUNDING, founding)] if founding else when,
+            "success": [*then, _THROUGH_LOG, own],
+            "failure": [*otherwise, own],
+        }
+        reply = await self.call("kv/txn", body)
+        revision = int(reply["header"]["revision"])
+        if founding and founding != _founding_in(reply):
+            self.lost = "the catalog has been replaced by another since this process started"
+        elif self._wary and revision < floor:
+            self.lost = f"etcd went back from revision {floor} to {revision}: it has lost writes"
+        if self.lost:
+            raise Unavailable(self.lost)
+        self.revision = max(self.revision, revision)
+        return reply
+
+    async def _find_founding(self) -> bytes:
+        """It is read before it is written, since a full catalog takes no put."""
+        while not (founding := _founding_in(await self._commit((), (), ()))):
+            await self._commit(
+                [at_revision(_FOUNDING, 0)], [put(_FOUNDING, secrets.token_hex(8).encode())], ()
+            )
+        return self._founding or founding
+
+    async def glance(self, reads: Sequence[Op]) -> list[list[Entry]]:
+        """Reads on one member's word, for finding the others."""
+        reply = await self.call("kv/txn", {"success": [*reads, _THROUGH_LOG]}, confirm=False)
+        return [_entries(found) for found in _ranges(reply)]
 
     async def in_batches(self, ops: Iterable[Op], when: Sequence[Compare] = ()) -> None:
         """Many operations on different keys, in order but not all at once."""
@@ -317,7 +400,7 @@ class Etcd:
         just before the prefix, which must end in "/", is written to mark the present in that history.
         `cuts` are keys under the prefix, in order, between which the keys are counted a part at a time.
         """
-        mark, changed = prefix[:-1] + ".", dict[str, Entry | None]()
+        mark = prefix[:-1] + "."
         revision = (await self.txn((), [put(mark, b"")])).revision
         count = 0
         for start, stop in itertools.pairwise(
@@ -326,17 +409,29 @@ class Etcd:
             part = await self._range({"key": start, "range_end": stop, "count_only": True}, revision)
             count += int(part.get("count", 0))
         watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1, "fragment": True}
-        async with contextlib.aclosing(self._events(watch)) as events:
-            async for key, written, entry in events:
-                if written >= revision:
-                    return changed, count, revision
-                if key != mark:
-                    changed[key] = entry
-        raise Unavailable("the catalog's history no longer reaches back that far")
 
-    async def _events(self, watch: dict[str, Any]) -> AsyncGenerator[tuple[str, int, Entry | None], None]:
+        async def replay(url: str) -> dict[str, Entry | None]:
+            changed = dict[str, Entry | None]()
+            async with contextlib.aclosing(self._events(url, watch)) as events:
+                async for key, written, entry in events:
+                    if written >= revision:
+                        return changed
+                    if key != mark:
+                        changed[key] = entry
+            raise Unavailable("the catalog's history no longer reaches back that far")
+
+        async def agrees(url: str) -> bool:
+            return await replay(url) == changed
+
+        changed = await replay(member := self._current)
+        await self._second(member, agrees, wait=1)
+        return changed, count, revision
+
+    async def _events(
+        self, url: str, watch: dict[str, Any]
+    ) -> AsyncGenerator[tuple[str, int, Entry | None], None]:
         """Each write's key, revision and entry, which is None for a delete, until the watch is ended."""
-        url, rest = self._current, b""
+        rest = b""
         timeout = aiohttp.ClientTimeout(sock_connect=_PATIENCE / 3, sock_read=_PATIENCE / 3)
         try:
             async with if_open(self._session).post(
@@ -358,16 +453,23 @@ class Etcd:
         with _starting_again():
             return await self.call("kv/range", {**query, "revision": revision})
 
-    async def call(self, path: str, body: dict[str, Any], patience: float = _PATIENCE) -> dict[str, Any]:
+    async def call(
+        self, path: str, body: dict[str, Any], patience: float = _PATIENCE, confirm: bool = True
+    ) -> dict[str, Any]:
         """Send a request to one member after another, until one answers or `patience` seconds pass."""
         start, failures = time.monotonic(), 0
+        confirm = confirm and self._wary and path in ("kv/txn", "kv/range")
         while True:
             known = list(dict.fromkeys([*self.urls, *self.configured]))
             choices = known if failures > len(self.urls) else self.urls
             member = self._current if self._current in known else choices[0]
             try:
                 # Leave a silent member quickly, but let a slow cluster finish in the end.
-                return await self.call_member(member, path, body, max(1, (time.monotonic() - start) / 3))
+                timeout = max(1, (time.monotonic() - start) / 3)
+                reply = await self.call_member(member, path, body, timeout)
+                if confirm:
+                    await self._confirm(member, path, body, reply, timeout)
+                return reply
             except LeaseEnded:
                 raise
             except Unavailable as error:
@@ -378,6 +480,42 @@ class Etcd:
                 if self._session.closed or time.monotonic() - start > patience:
                     raise Unavailable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)
+
+    async def _confirm(
+        self, member: str, path: str, body: dict[str, Any], reply: dict[str, Any], timeout: float
+    ) -> None:
+        if path == "kv/txn":
+            queries, found = list(_asked(body, reply)), _found(_ranges(reply))
+        else:
+            queries = [{**body, "revision": body.get("revision") or reply["header"]["revision"]}]
+            found = _found([reply])
+        # Such a read waits until its member has applied all that is committed.
+        again = {"success": [{"request_range": query} for query in queries]}
+
+        async def agrees(url: str) -> bool:
+            try:
+                other = await self.call_member(url, "kv/txn", again, timeout)
+            except Refused as error:  # it has no such revision
+                raise Unavailable(error) from None
+            one, two = reply["header"], other["header"]
+            is_fellow = one["cluster_id"] == two["cluster_id"] and one["member_id"] != two["member_id"]
+            return is_fellow and _found(_ranges(other)) == found
+
+        await self._second(member, agrees, _ASK_THIRD_AFTER)
+
+    async def _second(self, member: str, agrees: Callable[[str], Awaitable[bool]], wait: float) -> None:
+        """Return once another member agrees with this one. The last that did is asked first."""
+
+        async def ask(url: str) -> str:
+            if not await agrees(url):
+                raise Unavailable(f"{url} says otherwise")
+            return url
+
+        known = [*self.urls, *self.configured]
+        others = [url for url in dict.fromkeys([self._witness, *known]) if url != member and url in known]
+        self._witness = await Hedges(len(others)).first_answer(
+            (partial(ask, url) for url in others), wait, f"no other member confirms the answer of {member}"
+        )
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         if len(data := msgspec.json.encode(body)) > _MAX_REQUEST:

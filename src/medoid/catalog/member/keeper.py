@@ -74,7 +74,7 @@ class _Keeper:
         self._disk = Disk(config.data_dir)
         self._session = session
         self._rest = [member for member in config.members if member != config.address]
-        self._others = others = Etcd([client_url(each) for each in self._rest], session)
+        self._others = others = Etcd([client_url(each) for each in self._rest], session, wary=False)
         self._seat = Seat(config, others, self._disk)
         # The option may outlive its purpose, and the machine that it names may have a seat again.
         self._replaces = None if self._seat.saved.epoch else config.replaces

@@ -39,7 +39,7 @@ SPARES = Table("etcd-spares/", Address)  # name; leased to the spare
 
 async def follow(store: Etcd) -> None:
     """Have a client call the members of the moment, and leave one that is about to stall."""
-    roster, busy = (await store.txn((), [ROSTER.read(""), BUSY.read("")])).reads
+    roster, busy = await store.glance([ROSTER.read(""), BUSY.read("")])
     if stored := ROSTER.one(roster):
         store.prefer([client_url(member) for member in stored.record.members])
     if notice := BUSY.one(busy):

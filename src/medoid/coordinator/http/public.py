@@ -66,8 +66,8 @@ class PublicApi:
     async def _announce(self) -> None:
         config = self._context.config
         info = coordinators.CoordinatorInfo(config.name, config.machine, config.url, ALGORITHM_VERSION)
+        await roster.follow(self._context.etcd)  # first, since anything else takes two members
         await coordinators.announce(self._context.etcd, info)
-        await roster.follow(self._context.etcd)
 
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""
