@@ -5,11 +5,13 @@ import multiprocessing
 import socket
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pyarrow as pa
 import pytest
+import urllib3
 
 import medoid
 from medoid.client.streams import download
@@ -254,3 +256,21 @@ def test_a_request_that_stays_goes_to_the_coordinator_that_answered_last(serve):
     for _ in range(5):
         transport.call("GET", "/v1/x", stays=True)
     assert sorted(len(server.seen) for server in servers) == [0, 0, 6]
+
+
+def test_an_upload_that_keeps_moving_may_outlast_the_limit_on_silence(serve, monkeypatch):
+    monkeypatch.setattr("medoid.client.transport._TIMEOUT", urllib3.Timeout(connect=2, read=60))
+    body, received = bytes(range(256)) * (1 << 18), []
+
+    def read_slowly(call):
+        left, parts = int(call.headers.get("Content-Length", 0)), []
+        while left and (part := call.rfile.read(min(left, 1 << 20))):
+            parts.append(part)
+            left -= len(part)
+            time.sleep(0.06)
+        received.append(b"".join(parts) == body)
+        call.answer(200, "ok")
+
+    monkeypatch.setattr(Handler, "do_POST", read_slowly)
+    assert Transport([serve(ok).url], None, patience=0).call("POST", "/v1/x", body=body) == "ok"
+    assert received == [True]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from unittest import mock
 
+from medoid.catalog.backups import is_being_restored
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.steward import garbage, steward
 from medoid.errors import NotFound
@@ -44,7 +45,8 @@ class Stepper:
                 await data.clock.refresh()
                 await data.context.lease.renew()  # to seal
                 with contextlib.suppress(NotFound):
-                    for stored in await PURGES.scan(data.context.etcd):
+                    store = data.context.etcd
+                    for stored in [] if await is_being_restored(store) else await PURGES.scan(store):
                         await data.sealer.seal(
                             (await data.collections.get(stored.record.info.collection)).record
                         )

@@ -9,10 +9,10 @@ import pytest
 from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups, etcd
 from medoid.catalog.data import BLOBS
-from medoid.catalog.purges import ERASED_BY, mark_of
+from medoid.catalog.purges import ERASED_BY, PURGES, mark_of
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
-from medoid.errors import Conflict, NotFound, Unauthorized
+from medoid.errors import Conflict, NotFound, Unauthorized, Unavailable
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import holders
 from tests.data.test_purge_orders import NODES, Crowd
@@ -133,10 +133,11 @@ def test_no_purge_ends_while_a_restore_is_cut_short(cluster, steward, tmp_path):
 
     with patch.object(Tokens, "add", side_effect=ConnectionError), pytest.raises(ConnectionError):
         asyncio.run(all_but_the_end())
-    with pytest.raises(Conflict, match="until the restore is finished"):
-        crowd.purge(crowd.names[1:2])
+    with pytest.raises(Unavailable, match="until the restore is finished"):
+        message = {"ids": crowd.names[1:2], "purge": True}
+        cluster.transport().call("POST", f"/v1/collections/{crowd.name}/deletes", message=message, patience=0)
     steward.do("purge", "purge", "purge")
-    assert state()["state"] == "erasing"
+    assert [each.record.info.state for each in scan(cluster, PURGES)] == ["erasing"]
     cluster.run("catalog", "restore", file)
     steward.until()
     assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
@@ -233,12 +234,16 @@ def stop_without(cluster, chosen):
     return bring_back
 
 
-def file_under(cluster, prefix):
+def scan(cluster, table, under=""):
     async def read():
         async with cluster.etcd() as store:
-            return (await BLOBS.scan(store, prefix))[-1].record.name
+            return await table.scan(store, under)
 
     return asyncio.run(read())
+
+
+def file_under(cluster, prefix):
+    return scan(cluster, BLOBS, prefix)[-1].record.name
 
 
 def restoring(cluster, file, **options):

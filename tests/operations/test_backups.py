@@ -6,7 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
-from medoid.catalog.backups import RESTORE, begin_restore, decode, write_collection
+from medoid.catalog.backups import RESTORE, Progress, decode, write_collection
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS
 from medoid.errors import Conflict, NotFound, Unauthorized
@@ -258,18 +258,32 @@ def test_restoring_the_wrong_backup_spares_the_right_one_and_abandoning_does_not
     assert answer(cluster.client().collection("second")) == expected
 
 
+def restore_as_release_3_did(cluster, file, meanwhile):
+    """It let others write in the middle. Returns the empty catalog's name, which their files bear."""
+    backup, stand_in = decode(file.read_bytes()), cluster.transport().call("GET", BACKUPS)["catalog"]
+
+    async def restore_all_but_the_name():
+        async with cluster.etcd() as store:
+            await write_collection(store, *backup.collections, RESTORE.absent(""))
+            await asyncio.to_thread(meanwhile)
+            await store.txn((), [RESTORE.put("", Progress(backup.id))])
+
+    asyncio.run(restore_all_but_the_name())
+    cluster.run("catalog", "restore", file)
+    return stand_in
+
+
 def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(start_cluster, tmp_path):
-    cluster, file = start_cluster(nodes=3), tmp_path / "catalog.json"
+    cluster, file, answers = start_cluster(nodes=3), tmp_path / "catalog.json", []
     fill(cluster.client(), "kept")
     back_up(cluster, file)
     lose_catalog(cluster)
-    stand_in = cluster.transport().call("GET", BACKUPS)["catalog"]
 
-    async def restore_all_but_the_name():
-        backup = decode(file.read_bytes())
-        async with cluster.etcd() as store:
-            progress = await begin_restore(store, backup, stand_in)
-            await write_collection(store, *backup.collections, RESTORE.unchanged(progress))
+    def meanwhile():
+        kept = cluster.client().collection("kept")
+        kept.insert([-1], [[1.0] * DIM])
+        kept.snapshot("meanwhile")
+        answers.append(answer(kept, "meanwhile"))
 
     async def may_commit(stamp):
         async with cluster.etcd() as store:
@@ -280,13 +294,9 @@ def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(
             name for name in files(cluster) if name.startswith((f"{stand_in}-segment", f"{stand_in}-batch"))
         }
 
-    asyncio.run(restore_all_but_the_name())
-    kept = cluster.client().collection("kept")
-    kept.insert([-1], [[1.0] * DIM])
-    kept.snapshot("meanwhile")
-    expected = answer(kept, "meanwhile")
+    stand_in = restore_as_release_3_did(cluster, file, meanwhile)
+    (expected,) = answers
     assert own()
-    cluster.run("catalog", "restore", file)
     assert cluster.client().status(wait=True, timeout=60).healthy
     assert not asyncio.run(may_commit(1000)), (
         "the stand-in's unlisted files are deleted whatever their stamps"

@@ -29,14 +29,14 @@ from medoid.catalog.data import (
     Import,
     SnapshotRecord,
 )
-from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.holds import Label, Since
 from medoid.catalog.jobs import JOBS, JobRecord, erased, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import Mend
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored, Table
-from medoid.errors import BadRequest, Conflict, Error
+from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
@@ -99,6 +99,7 @@ class Progress(msgspec.Struct, frozen=True):
 
 
 RESTORE = Table("restore", Progress)
+RUN_AGAIN = "If it was cut short, run `medoid catalog restore FILE` again."
 
 
 def encode(backup: Backup) -> bytes:
@@ -140,8 +141,10 @@ async def read_collections(store: Etcd) -> list[Saved]:
             owner = saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
             if owner and (field != "purges" or stored.record.is_sealed_by(owner.head.epoch)):
                 getattr(owner, field)[stored.key] = stored.record
-    for job in await read_kept(store, revision):  # its pin keeps its collection
-        owner = saved[job.collection_uid]
+    for job in await read_kept(store, revision):
+        # Its pin keeps its collection, unless a restore by release 0.3.0 lost that to another of its name.
+        if (owner := saved.get(job.collection_uid)) is None:
+            continue
         owner.jobs.append(job)
         files = await BLOBS.scan(store, job_blob(job.info, ""), revision)
         owner.blobs |= {file.key: file.record for file in files}
@@ -196,6 +199,17 @@ async def is_being_restored(store: Etcd) -> bool:
     return progress is not None and progress.record.finished_by is None
 
 
+async def no_restore(store: Etcd) -> Compare:
+    """Refuses while a restore is unfinished. The compare fails if one has begun since."""
+    return none_unfinished(await RESTORE.get(store, ""))
+
+
+def none_unfinished(progress: Stored[Progress] | None) -> Compare:
+    if progress and progress.record.finished_by is None:
+        raise Unavailable(f"this must wait until the restore is finished. {RUN_AGAIN}")
+    return RESTORE.unchanged(progress) if progress else RESTORE.absent("")
+
+
 def in_use() -> Conflict:
     return Conflict("a backup is restored only into a new catalog, and this one has been used")
 
@@ -203,8 +217,8 @@ def in_use() -> Conflict:
 async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int = LEAP) -> None:
     """Write what is not there yet, so that an interrupted restore can simply run again."""
 
-    async def add(table: Table, part: dict, *also: Op) -> None:
-        new = (etcd.only_if([table.absent(key)], [table.put(key, part[key]), *also]) for key in part)
+    async def add(table: Table, part: dict) -> None:
+        new = (etcd.only_if([table.absent(key)], [table.put(key, part[key])]) for key in part)
         await store.in_batches(new, [guard])
 
     # Kept jobs come before their snapshots, which could otherwise expire.
@@ -224,5 +238,6 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int 
         await add(table, part)
     collection = saved.collection
     head = replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
-    await add(COLLECTIONS, {collection.name: collection}, HEADS.put(collection.uid, head))
+    await add(HEADS, {collection.uid: head})  # apart: both have the schema, which may fill a request
+    await add(COLLECTIONS, {collection.name: collection})
     await add(BLOBS, saved.blobs)

@@ -39,6 +39,7 @@ def backup(file: Path, keep: int) -> None:
 
     An earlier backup in FILE moves to FILE.ID for as long as it is usable.
     """
+    file = Path(os.path.realpath(file))  # a rename would replace a link, and leave what it points to
     if not os.access(file.parent, os.W_OK) or (file.exists() and not file.is_file()):
         raise BadRequest(f"cannot write a backup to {file}")
     cluster = connect()

@@ -15,7 +15,7 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -34,6 +34,7 @@ _CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked wheth
 _PING_TIMEOUT = 1.0
 _SHUN = 10.0  # seconds for which a coordinator that failed is tried last
 _LARGE = 1 << 20  # bytes
+_SLICE = 256 << 10  # 4 s at the least speed that a coordinator accepts
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
 _STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=None)  # a whole job may run before the first byte
 _STREAM_SILENCE = 60.0  # after that; nothing else notices a pause in mid-stream
@@ -224,12 +225,13 @@ class Transport:
 
     def _attempt(self, url: str, request: _Request, outcomes: queue.SimpleQueue) -> None:
         outcome: BaseHTTPResponse | Exception
+        is_long = (size := memoryview(request.body or b"").nbytes) > _SLICE
         try:
             outcome = self._pool.urlopen(
                 request.method,
                 url + request.target,
-                body=request.body,
-                headers=request.headers,
+                body=_sliced(request.body) if is_long else request.body,
+                headers={**request.headers, "Content-Length": str(size)} if is_long else request.headers,
                 timeout=_STREAM_TIMEOUT if request.stream else _TIMEOUT,
                 redirect=False,
                 preload_content=not request.stream,
@@ -254,6 +256,12 @@ class Transport:
         except HTTPError:
             return False
         return True
+
+
+def _sliced(body: Any) -> Iterator[Any]:
+    """A socket's time-out bounds a whole send. With many sends, it bounds only silence."""
+    whole = memoryview(body).cast("B")
+    return (whole[start : start + _SLICE] for start in range(0, len(whole), _SLICE))
 
 
 def _checked(url: str) -> str:

@@ -43,6 +43,7 @@ class Backups:
 
     async def make(self, asked: MakeBackup) -> bytes:
         """A backup that holds every write acknowledged before this call."""
+        await backups.no_restore(self._etcd)
         # A backup of the empty catalog would look like a good one, to whatever rotates the files.
         if others := await self._other_catalogs():
             raise Conflict(f"no backup was made. {foreign.warning(min(others))}")
@@ -90,9 +91,11 @@ class Backups:
         await self._holds.release(through)
 
     async def abandon(self, catalog: str) -> None:
+        unrestored = await backups.no_restore(self._etcd)
         if catalog not in await self._other_catalogs() | await foreign.abandoned(self._etcd):
             raise NotFound(f"no running node holds the files of another catalog called {catalog}")
-        await self._etcd.txn((), [ABANDONED.put(catalog, True)])
+        if not (await self._etcd.txn([unrestored], [ABANDONED.put(catalog, True)])).succeeded:
+            raise Conflict("a restore has begun meanwhile, so nothing was abandoned")
 
     async def _hold(self, backup: Backup, left: int, files: dict[str, set[str]]) -> None:
         await self._holds.add(HeldBackup(id=backup.id, left=left))

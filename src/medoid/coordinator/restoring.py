@@ -14,7 +14,7 @@ from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import BLOBS, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, File
 from medoid.catalog.etcd import Compare
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
@@ -26,7 +26,7 @@ from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
 from medoid.coordinator.leftovers import Leftovers
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.schema import ID
@@ -212,7 +212,8 @@ class _Restore:
             if key in sealed or purge.uid not in restored:
                 await self._etcd.txn(*along)
             elif not await PURGES.get(self._etcd, key):
-                stored = await self._data.collections.get(purge.info.collection)
+                if (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)) is None:
+                    raise Unavailable("another attempt at this restore has taken over")
                 await self._data.intake.write(stored, Write(), lambda _: ids.select([ID]), 0, "", along=along)
 
         for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):

@@ -4,6 +4,7 @@ import secrets
 import time
 
 from medoid.api.collections import CreateCollection
+from medoid.catalog.backups import RESTORE, no_restore, none_unfinished
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
     BY_UID,
@@ -36,8 +37,10 @@ class Collections:
 
     async def get(self, name: str, uid: str | None = None) -> Stored[Collection]:
         """With `uid`, only that collection, and never a later one of its name."""
-        stored = await COLLECTIONS.get(self._etcd, name)
-        if stored is None:
+        found, restore = (await self._etcd.txn((), [COLLECTIONS.read(name), RESTORE.read("")])).reads
+        # Half restored, it may have purged rows, and new files would bear the empty catalog's name.
+        none_unfinished(RESTORE.one(restore))
+        if (stored := COLLECTIONS.one(found)) is None:
             self.recent.pop(name, None)
             raise NotFound(f"there is no collection {name[:200]!r}")
         self.recent[name] = stored
@@ -78,14 +81,16 @@ class Collections:
         )
         if not await COLLECTIONS.get(self._etcd, new.name):
             await self._quota.reserve(owner, catalog=COLLECTION_BYTES)
-        head = Head(schema=schema)
+        head, unrestored = Head(schema=schema), await no_restore(self._etcd)
         outcome = await self._etcd.txn(
-            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}")],
+            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored],
             [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head)],
             [COLLECTIONS.read(new.name)],
         )
         if outcome.succeeded:
             return new
+        if await no_restore(self._etcd) != unrestored:
+            return await self.create(request, owner)
         known = COLLECTIONS.one(outcome.reads[0])
         if known is None:
             raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")

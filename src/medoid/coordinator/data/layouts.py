@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from medoid.catalog import records
+from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Collection, Head
 from medoid.catalog.etcd import Etcd
@@ -57,7 +58,7 @@ class Layouts:
         `stamp` is that of the files and copies that the change adds. False does not prove that nothing
         happened, since a commit may lose to its own retry.
         """
-        uid = collection.uid
+        uid, unrestored = collection.uid, await no_restore(self._etcd)
         for _ in range(_ATTEMPTS):
             old = await self.head(collection)
             changed = change(old.record, await self.load(uid, old.record, collection.partitions))
@@ -73,7 +74,9 @@ class Layouts:
             ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
             ops += [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
             outcome = await self._etcd.txn(
-                [HEADS.unchanged(old), floor_allows(stamp)], ops, [HEADS.read(uid), FLOOR.read("")]
+                [HEADS.unchanged(old), floor_allows(stamp), unrestored],
+                ops,
+                [HEADS.read(uid), FLOOR.read("")],
             )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
             if outcome.succeeded or (now and now.record.layout == file):

@@ -10,7 +10,6 @@ import pyarrow as pa
 from medoid.api.collections import Write
 from medoid.api.purges import PurgeInfo
 from medoid.catalog import records
-from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
@@ -20,7 +19,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import RELEASE_0_3, require_upgraded
-from medoid.errors import Busy, Conflict, NotFound, Unavailable
+from medoid.errors import Busy, NotFound, Unavailable
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
@@ -57,10 +56,6 @@ class Purges:
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
         await require_upgraded(self._context, "a purge", RELEASE_0_3, nodes=True)
-        if await is_being_restored(self._etcd):
-            raise Conflict(
-                "a purge must wait until the restore is finished: if it was cut short, run it again"
-            )
         key = f"{collection.uid}/{purge}"
         async with self._place(collection, key) as still_claimed:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES)

@@ -11,6 +11,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from medoid.catalog import etcd
+from medoid.catalog.backups import is_being_restored
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, Batch, Collection, Head
 from medoid.catalog.purges import PURGES, Purge
@@ -65,7 +66,7 @@ class Sealer:
     async def seal_what_is_due(self) -> None:
         await self._backlog.refresh()
         self._resting = {uid: until for uid, until in self._resting.items() if until > time.monotonic()}
-        if self._backlog.batches:
+        if self._backlog.batches and not await is_being_restored(self._etcd):
             now = await self._clock.now()
             for stored in await COLLECTIONS.scan(self._etcd):
                 if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:

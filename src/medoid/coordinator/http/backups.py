@@ -9,6 +9,8 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.restoring import restore
 
+_LARGEST_BACKUP = 64 << 30  # eight times the largest catalog that etcd is made for
+
 
 class BackupRoutes:
     def __init__(self, data: Data) -> None:
@@ -31,6 +33,7 @@ class BackupRoutes:
                 query=RestoreOptions,
                 body=msgspec.Raw,
                 reply=Restored,
+                most_bytes=_LARGEST_BACKUP,
             ),
         ]
 

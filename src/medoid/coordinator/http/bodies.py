@@ -29,13 +29,15 @@ class Bodies:
         self._lines = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @contextlib.asynccontextmanager
-    async def receive(self, request: web.Request, team: str) -> AsyncIterator[memoryview]:
+    async def receive(
+        self, request: web.Request, team: str, most: int | None = None
+    ) -> AsyncIterator[memoryview]:
         """The body, which counts against the team until the block ends."""
         size = request.content_length
         if size is None or "Content-Encoding" in request.headers:
             raise BadRequest("the request needs an uncompressed body with a Content-Length")
-        if size > MAX_BODY:
-            raise TooLarge(f"the body has {size:,} bytes; the limit is {MAX_BODY:,}")
+        if size > (most := most or MAX_BODY):
+            raise TooLarge(f"the body has {size:,} bytes; the limit is {most:,}")
         if "part" in request.query:
             await self._wait_for_room(team, size)
         with self._allowance.hold(team, size):

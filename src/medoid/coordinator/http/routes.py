@@ -65,6 +65,8 @@ class Route:
     """The body may be Arrow as well as JSON, so the handler decodes it."""
     own_receipt: bool = False
     """The handler itself makes a request take effect once, so its replies are not kept."""
+    most_bytes: int | None = None
+    """In its body, in place of the general limit."""
 
     @property
     def fenced(self) -> bool:
@@ -117,8 +119,8 @@ class Router:
             raise BadRequest(f"{headers.COLLECTION} must be a collection's uid")
         if not route.body:
             await refuse_body(request)
-        receiving = self._bodies.receive(request, caller.team) if route.body else contextlib.nullcontext()
-        async with receiving as raw:
+        receiving = route.body and self._bodies.receive(request, caller.team, route.most_bytes)
+        async with receiving or contextlib.nullcontext() as raw:
             try:
                 query = read_query(request, route.query)
                 body = raw if raw is None or route.bulk else read_json(raw, route.body)

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from medoid.api.operations import some_of
 from medoid.api.purges import PurgeInfo
-from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
@@ -47,8 +46,6 @@ class Purger:
         await self._data.publish_roll()  # so that a restore knows of every purge that has erased anything
         # A steward of an earlier release knows no mends, and would delete the files that they name.
         if not purges or await not_upgraded(self._data.context, RELEASE_0_3, nodes=True):
-            return False
-        if await is_being_restored(self._etcd):  # the lost catalog's files are not this one's yet
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing, erasing = await self._survey.take() if erased else None, set()

@@ -9,6 +9,7 @@ import time
 
 from medoid.api.operations import Health
 from medoid.catalog import etcd
+from medoid.catalog.backups import is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import Mirror, Table
 from medoid.coordinator.data.plane import Data
@@ -88,8 +89,12 @@ class Steward:
         if self.elected:
             await self._clock.advance(min(seconds, _LONGEST_TICK), context.config.request_ttl)
 
+    async def _is_on_duty(self) -> bool:
+        """It rests during a restore: the catalog is half there, and the files are not yet its own."""
+        return self.elected and not await is_being_restored(self._context.etcd)
+
     async def _mend(self) -> None:
-        if not self.elected:
+        if not await self._is_on_duty():
             self._survey.forget()
             return self._garbage.forget()
         start = time.monotonic()
@@ -116,13 +121,14 @@ class Steward:
 
     async def _compact(self) -> None:
         start = time.monotonic()
-        if self.elected and not await self._compaction.run():
+        if await self._is_on_duty() and not await self._compaction.run():
             await asyncio.sleep(_rest_since(start, 2))
 
     async def _expire(self) -> None:
+        start = time.monotonic()
         if self.elected:
-            start = time.monotonic()
             await self._expiry.compact_history()
+        if await self._is_on_duty():
             stock = await self._stocktaker.take()
             await self._accountant.publish(stock, self._survey.free_disk)
             await self._expiry.expire(stock)
@@ -134,7 +140,7 @@ class Steward:
 
     async def _purge(self) -> None:
         start = time.monotonic()
-        if self.elected and not await self.purger.run():
+        if await self._is_on_duty() and not await self.purger.run():
             await asyncio.sleep(_rest_since(start, 1))
 
     async def _forget_dropped(self) -> None:
