@@ -61,6 +61,7 @@ class Machines:
         }
 
     def start(self, role, i, *more):
+        """An option among `more` takes the place of the usual one."""
         members = ",".join(self.address("etcd", member) for member in self.members)
         coordinators = ",".join(self.address("coordinator", each) for each in range(3))
         own = {
@@ -75,6 +76,7 @@ class Machines:
                 self.data_dir(role, i),
             ],
         }[role]
+        own = [word for pair in zip(own[::2], own[1::2], strict=True) if pair[0] not in more for word in pair]
         place = ["--credentials", self.credentials, "--host", self.host, "--port", self.ports[role, i]]
         with (self.folder / f"{role}-{i}.log").open("a") as log:
             command = list(map(str, [*MEDOID, role, *own, *place, *more]))

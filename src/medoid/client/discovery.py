@@ -1,11 +1,13 @@
 """Find the cluster: from arguments, else from the environment, else in the local cluster's folder."""
 
+import contextlib
 import os
+import socket
 import ssl
 from collections.abc import Sequence
 from pathlib import Path
 
-from medoid.client.layout import Home, Layout
+from medoid.client.layout import Home, Layout, Slot
 from medoid.client.transport import Transport
 from medoid.errors import BadRequest, Unavailable
 from medoid.net.security import AUTHORITY, SECRET
@@ -27,7 +29,19 @@ def connect(
         raise Unavailable(
             f"there is no cluster in {home.folder}: run `medoid up`, or set MEDOID_DIR or MEDOID_URL"
         )
+    _refuse_strangers(home, layout.of("coordinator"))
     return connect_local(home, layout, token)
+
+
+def _refuse_strangers(home: Home, coordinators: list[Slot]) -> None:
+    """A copy of a cluster's folder has the same ports and secret, so the original would obey."""
+    for slot in () if any(map(home.pids_of, coordinators)) else coordinators:
+        with contextlib.suppress(OSError), socket.create_connection(slot.address, 1):
+            if not home.pids_of(slot):
+                raise Unavailable(
+                    f"the cluster in {home.folder} is down, and another process has its port {slot.port}. "
+                    "If one folder is a copy of another, only one of them can be up at a time"
+                )
 
 
 def connect_local(home: Home, layout: Layout, token: str | None = None) -> Transport:

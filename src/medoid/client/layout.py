@@ -1,5 +1,6 @@
 """A local cluster's folder, and the record in it of which processes the cluster has."""
 
+import fcntl
 import os
 from pathlib import Path
 from typing import Literal
@@ -54,6 +55,21 @@ class Home:
 
     def log_file(self, name: str) -> Path:
         return self.folder / "logs" / f"{name}.log"
+
+    def pid_file(self, slot: Slot) -> Path:
+        return self.folder / "run" / f"{slot.name}.pid"
+
+    def pids_of(self, slot: Slot) -> list[int]:
+        """The process and then any working child; nothing unless it holds the lock on its pid file."""
+        try:
+            with self.pid_file(slot).open() as file:
+                try:
+                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return [int(pid) for pid in file.read().split()]
+        except FileNotFoundError:
+            pass
+        return []
 
     def read(self) -> Layout | None:
         try:

@@ -31,11 +31,11 @@ def write_private(path: Path, content: bytes) -> None:
 
 
 @contextlib.contextmanager
-def locked(folder: Path) -> Iterator[None]:
-    """One process at a time, for the length of a block."""
+def locked(folder: Path) -> Iterator[int]:
+    """One process at a time, for the length of a block and while any child keeps the descriptor."""
     with _opened(folder) as descriptor:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
+        yield descriptor
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from medoid.api.operations import Status
 from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import pids
 from medoid.cli.launcher.planning import Wishes, plan, record
+from medoid.cli.launcher.ports import is_free, span
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home, Layout, Slot
 from medoid.errors import Conflict, Unavailable
@@ -19,6 +20,7 @@ from medoid.net.security import CERTIFICATE
 from medoid.storage.private import locked, make_folder_for_secrets, make_private_folder
 
 _ROLES = ("etcd", "coordinator", "node")
+_PORTS_LINGER = 10.0  # seconds; the etcd of a keeper that was killed goes a little later
 
 
 def up(home: Home, wishes: Wishes, timeout: float) -> tuple[Layout, int]:
@@ -26,7 +28,7 @@ def up(home: Home, wishes: Wishes, timeout: float) -> tuple[Layout, int]:
     wishes.check()
     find_etcd()
     make_folder_for_secrets(home.folder)
-    with locked(home.folder):
+    with locked(home.folder) as lock:
         for name in ("run", "logs", "data", "box"):
             make_private_folder(home.folder / name)
         if not (home.credentials / CERTIFICATE).exists():
@@ -34,10 +36,12 @@ def up(home: Home, wishes: Wishes, timeout: float) -> tuple[Layout, int]:
 
             issue(home.credentials.parent, [LOOPBACK])
         before = home.read()
+        if before:
+            pids.stop(home, [slot for slot in before.slots if pids.is_displaced(home, slot)])
         if before and wishes.tls not in (None, before.tls) and len(_dead(home, before)) < len(before.slots):
             raise Conflict("encryption can change only while the cluster is down: run `medoid down` first")
         layout = plan(home, wishes)
-        return layout, _start_until_ready(home, layout, time.monotonic() + timeout)
+        return layout, _start_until_ready(home, layout, time.monotonic() + timeout, lock)
 
 
 def down(home: Home) -> int:
@@ -62,17 +66,21 @@ def retire(home: Home, names: Sequence[str]) -> None:
         record(home, layout)
 
 
-def start(home: Home, slots: Sequence[Slot]) -> None:
-    """Start these processes, and return as soon as they exist."""
+def start(home: Home, slots: Sequence[Slot], lock: int | None = None) -> None:
+    """Start these processes, and return as soon as they exist.
+
+    Until then they keep the folder's `lock`, or an `up` or `down` after a Ctrl-C would overlook them.
+    """
     parents = []
     with home.log_file("launcher").open("wb") as errors:
         for role in _ROLES:
             if names := [slot.name for slot in slots if slot.role == role]:
-                command = [sys.executable, "-P", "-m", "medoid.cli.launcher.spawn", home.folder, role, *names]
+                command = [sys.executable, "-P", "-m", pids.SPAWN, home.folder, lock or "", role, *names]
                 parents.append(
                     subprocess.Popen(
                         list(map(str, command)),
                         stdin=subprocess.DEVNULL,
+                        pass_fds=[] if lock is None else [lock],
                         stdout=subprocess.PIPE,
                         stderr=errors,
                         start_new_session=True,
@@ -84,7 +92,7 @@ def start(home: Home, slots: Sequence[Slot]) -> None:
             parent.stdout.read()
 
 
-def _start_until_ready(home: Home, layout: Layout, deadline: float) -> int:
+def _start_until_ready(home: Home, layout: Layout, deadline: float, lock: int) -> int:
     started: set[Slot] = set()
     while True:
         # Look again on every turn: a process that was killed a moment ago may take a while to go.
@@ -92,13 +100,28 @@ def _start_until_ready(home: Home, layout: Layout, deadline: float) -> int:
         if failed := next((slot for slot in dead if slot in started), None):
             raise Unavailable(f"{failed.name} did not start: {_last_words(home, failed)}")
         if dead:
-            start(home, dead)
+            _require_ports(dead)
+            start(home, dead, lock)
             started.update(dead)
         if not (awaited := _awaited(home, layout)):
             return len(started)
         if time.monotonic() > deadline:
             raise Unavailable(f"the cluster is not ready: {awaited}. Its logs are in {home.folder / 'logs'}")
         time.sleep(0.1)
+
+
+def _require_ports(slots: Sequence[Slot]) -> None:
+    """Before any is started: whoever has one may be the original of this folder, which they would join."""
+    deadline = time.monotonic() + _PORTS_LINGER
+    for slot in slots:
+        for offset in range(span(slot.role)):
+            while not is_free(port := slot.port + offset):
+                if time.monotonic() > deadline:
+                    raise Unavailable(
+                        f"{slot.name} did not start: cannot listen on port {port}, which another process "
+                        "has. If one folder is a copy of another, only one of them can be up at a time"
+                    )
+                time.sleep(0.1)
 
 
 def _dead(home: Home, layout: Layout) -> list[Slot]:

@@ -17,11 +17,9 @@ import psutil
 from medoid.client.layout import Home, Slot
 from medoid.errors import Unavailable
 
+SPAWN = "medoid.cli.launcher.spawn"
 _GRACE = 5.0
-
-
-def pid_file(home: Home, slot: Slot) -> Path:
-    return home.folder / "run" / f"{slot.name}.pid"
+pid_file, pids_of = Home.pid_file, Home.pids_of
 
 
 class Claim:
@@ -39,17 +37,15 @@ class Claim:
         os.pwrite(self._descriptor, f"{os.getpid()} {child or ''}".ljust(31).encode() + b"\n", 0)
 
 
-def pids_of(home: Home, slot: Slot) -> list[int]:
-    """The process and then any working child; nothing if it is not running."""
+def is_displaced(home: Home, slot: Slot) -> bool:
+    """Whether it runs, but was started while the folder was somewhere else."""
     try:
-        with pid_file(home, slot).open() as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                return [int(pid) for pid in file.read().split()]
+        command = psutil.Process(pids_of(home, slot)[0]).cmdline()
+        return not home.folder.samefile(command[command.index(SPAWN) + 1])
     except FileNotFoundError:
-        pass
-    return []
+        return True
+    except (psutil.Error, IndexError, ValueError):
+        return False
 
 
 def is_paused(pid: int) -> bool:

@@ -35,7 +35,7 @@ class Ports:
     def take(self, role: str) -> int:
         for first in self._candidates:
             ports = range(first, first + span(role))
-            if self._taken.isdisjoint(ports) and all(map(_is_free, ports)):
+            if self._taken.isdisjoint(ports) and all(map(is_free, ports)):
                 self._taken.update(ports)
                 return first
         raise Unavailable("this machine has too few free ports")
@@ -74,7 +74,7 @@ def _lasting_ports() -> list[int]:
     return next(ports for ports in (usual, outside, everything) if len(ports) >= 4096)
 
 
-def _is_free(port: int) -> bool:
+def is_free(port: int) -> bool:
     try:
         Address(LOOPBACK, port).listen().close()
     except Unavailable:

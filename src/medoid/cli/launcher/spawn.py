@@ -1,13 +1,16 @@
-"""The parent of a local cluster's processes of one role: `python -m ...spawn FOLDER ROLE NAME...`.
+"""The parent of a local cluster's processes of one role: `python -m ...spawn FOLDER LOCK ROLE NAME...`.
 
-Its standard output closes once every child has its pid file.
+Its standard output closes once every child has its pid file. So does the descriptor LOCK, which may be empty.
 """
 
 import asyncio
+import contextlib
 import functools
 import os
+import signal
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 import uvloop
 
@@ -20,18 +23,20 @@ from medoid.client.layout import Home, Layout, Slot
 from medoid.net.security import load_security
 
 Runner = Callable[[Slot, Claim], None]
+_LOOK_EVERY = 0.5
 
 
-def main(folder: str, role: str, *names: str) -> None:
+def main(folder: str, lock: str, role: str, *names: str) -> None:
     box.prepare_process()
     keep_pandas_out()
     home = Home(folder)
-    layout = home.read()
+    layout, opened = home.read(), os.open(home.folder, os.O_RDONLY)
     assert layout
     run = {"etcd": _members, "coordinator": _coordinators, "node": _nodes}[role](home, layout)
 
     def child(slot: Slot) -> None:
         claim = Claim(pid_file(home, slot))
+        _let_go(lock)
         start_logging(slot.name, home.log_file(slot.name))
         home.data_dir(slot).mkdir(parents=True, exist_ok=True)
         run(slot, claim)
@@ -42,7 +47,28 @@ def main(folder: str, role: str, *names: str) -> None:
         if slot.name in names:
             fork(functools.partial(child, slot))
     os.close(1)
+    _let_go(lock)
+    _stop_if_moved(home.folder, opened)
     reap_all()
+
+
+def _let_go(lock: str) -> None:
+    if lock:
+        os.close(int(lock))
+
+
+def _stop_if_moved(folder: Path, opened: int) -> None:
+    """Or the children would make it anew at the old path, and what they wrote there would be left behind."""
+
+    def look(*_: object) -> None:
+        with contextlib.suppress(OSError):
+            if not (folder.exists() and os.path.samestat(folder.stat(), os.fstat(opened))):
+                signal.signal(signal.SIGTERM, signal.SIG_IGN)
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                os.killpg(os.getpid(), signal.SIGTERM)
+
+    signal.signal(signal.SIGALRM, look)
+    signal.setitimer(signal.ITIMER_REAL, _LOOK_EVERY, _LOOK_EVERY)
 
 
 # Each role imports its own code, before the forks and after `prepare_process`.

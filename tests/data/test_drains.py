@@ -1,0 +1,147 @@
+"""Drains beside writes that are under way, and repair beside what it cannot mend."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog.etcd import put
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.coordinator.steward import repair
+from medoid.net.peers import Unreachable
+from medoid.protocol.files import COPY
+from tests.data.helpers import Tracked, coordinator, copies
+from tests.support.cluster import eventually
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=5, coordinators=1)
+
+
+def stored(cluster, partitions=4, rows=400):
+    points = Tracked(cluster, partitions=partitions)
+    points.insert(range(rows))
+    points.snapshot("v1")
+    return points
+
+
+async def left_on(acting, node):
+    (gauge,) = [each for each in (await acting.health()).gauges if each.labels.get("node") == node]
+    return gauge.value
+
+
+async def tick(data, seconds):
+    await data.clock.advance(seconds, 3600)
+    await data.clock.refresh()
+
+
+def test_a_node_is_not_drained_while_a_file_for_it_can_be_committed(cluster, steward):
+    async def scene():
+        async with steward.steward() as (data, acting), coordinator(cluster) as paused:
+            await paused.context.lease.renew()
+            async with paused.clock.stamp():
+                await data.context.members.set_draining(["node-0"], True)
+                assert await left_on(acting, "node-0") == 1
+                await tick(data, 3)
+                for _ in range(2):  # the second leaves its mark
+                    await paused.clock.refresh()
+                await tick(data, 60)
+                assert await left_on(acting, "node-0") == 1
+            assert "node-0" not in {target.name for target in paused.replicas.targets()}
+            await paused.clock.refresh()
+            await tick(data, 1)
+            assert await left_on(acting, "node-0") == 0
+
+    with mock.patch("medoid.catalog.lease.TTL", 600):
+        asyncio.run(scene())
+
+
+def test_repair_gives_nothing_to_a_node_that_began_to_drain_after_the_survey(cluster, steward):
+    points = stored(cluster)
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            await data.context.members.set_draining(["node-0"], True)
+            listing = await acting._survey.take()
+            listing.files = [replace(each, homes=("node-1", "node-2", "node-3")) for each in listing.files]
+            await data.context.members.set_draining(["node-1"], True)
+            before = set(copies(cluster, "segment", ["node-1"]))
+            with mock.patch.object(data.replicas, "open_nodes", list):  # so no homes are dealt first
+                await acting._repair.run(listing)
+            assert set(copies(cluster, "segment", ["node-1"])) == before
+
+    asyncio.run(scene())
+    points.check()
+
+
+def test_a_spare_is_tried_when_a_node_fails_to_copy(cluster, steward):
+    points = stored(cluster, partitions=16)
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            peers, members = data.context.peers, data.context.members
+            call = peers.call
+
+            async def failing(url, rpc, *more, **options):
+                if rpc is COPY and url == members.nodes["node-4"].url:
+                    raise Unreachable("its sources are cut off from it")
+                return await call(url, rpc, *more, **options)
+
+            await members.set_draining(["node-0"], True)
+            with mock.patch.object(peers, "call", failing):
+                for _ in range(30):
+                    await tick(data, 4)
+                    await acting._mend()
+                    if not await left_on(acting, "node-0"):
+                        return
+            raise AssertionError("the drain never ends")
+
+    asyncio.run(scene())
+    points.check()
+
+
+def test_files_with_no_copy_take_none_of_repairs_time(cluster, steward):
+    points = stored(cluster)
+    lost = points.layout().partitions[0].segments[0].file
+    eventually(lambda: len([path for path in copies(cluster) if path.stem == lost.name]) == 3)
+    for path in copies(cluster):
+        if path.stem == lost.name:
+            path.unlink()
+
+    async def scene():
+        async with steward.steward() as (_, acting), asyncio.timeout(60):
+            while acting._survey.copies(lost) or not acting._survey.nodes:
+                listing = await acting._survey.take()
+            listing.files = [each for each in listing.files if each.file.name == lost.name]
+            with mock.patch.object(repair, "in_waves") as waves:
+                await acting._repair.run(listing)
+            waves.assert_not_called()
+
+    asyncio.run(scene())
+
+
+def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
+    """As nodes of release 0.3 have, since any of them answers at a port."""
+    points = stored(cluster, partitions=16)
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            store, peers, node = data.context.etcd, data.context.peers, data.context.members.nodes["node-0"]
+            old = [replace(node, name=name, machine=name, url=node.origin) for name in ("node-0", "alias")]
+            await store.txn((), [*(NODES.put(each.name, each) for each in old), put(CHANGED, b"")])
+            exchange = peers._exchange
+            with mock.patch.object(
+                peers,
+                "_exchange",
+                lambda url, *more: exchange(node.url if url == node.origin else url, *more),
+            ):
+                await tick(data, 60)
+                before = set(copies(cluster, "segment", ["node-0"]))
+                await acting._garbage.collect(await acting._survey.take())
+                assert before and set(copies(cluster, "segment", ["node-0"])) >= before
+            assert "passes for alias, node-0" in (await data.health()).problems[0]
+
+    asyncio.run(scene())
+    points.check()

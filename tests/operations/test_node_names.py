@@ -1,0 +1,127 @@
+"""One name, one disk: nodes that are relabelled, renamed, twinned, or whose folders are copied."""
+
+import json
+import shutil
+
+import pytest
+
+import medoid
+from tests.operations.load import answer, fill
+from tests.support.cluster import eventually, run_medoid
+from tests.support.foreground import Machines
+
+
+class Site:
+    """Three machines with rows, and ports for two more."""
+
+    def __init__(self, machines):
+        self.machines, self.env = machines, machines.env("http", coordinators=[0])
+        self.client = medoid.Client(self.env["MEDOID_URL"], self.env["MEDOID_TOKEN"])
+
+    def run(self, *words, **options):
+        return run_medoid(*words, env=self.env, **options)
+
+    def nodes(self):
+        """The machine of each node that is up, and None for the others."""
+        listed = json.loads(self.run("nodes", "list", "--json").stdout)
+        return {each["name"]: each["machine"] if each["up"] else None for each in listed}
+
+    def wait_for(self, nodes):
+        eventually(lambda: self.nodes() == nodes, what=nodes)
+
+    def restart(self, i, *options):
+        self.machines.kill("node", i)
+        return self.machines.start("node", i, *options)
+
+    def problem(self, words):
+        return eventually(lambda: [p for p in self.client.status().problems if words in p], what=words)[0]
+
+
+THREE = {"m0-0": "m0", "m1-0": "m1", "m2-0": "m2"}
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    with Machines(tmp_path_factory.mktemp("machines"), count=5) as machines:
+        machines.start("coordinator", 0)
+        for i in range(3):
+            machines.start("etcd", i)
+            machines.start("node", i)
+        site = Site(machines)
+        site.run("status", "--wait", "--nodes", 3)
+        site.expected = answer(fill(site.client, "rows", rows=500))
+        yield site
+
+
+@pytest.fixture
+def site(shared):
+    yield shared
+    for i in (3, 4):
+        if ("node", i) in shared.machines.processes:
+            shared.machines.kill("node", i)
+        shutil.rmtree(shared.machines.data_dir("node", i), ignore_errors=True)
+    if others := shared.nodes().keys() - THREE.keys():
+        shared.run("nodes", "remove", *others)
+    shared.wait_for(THREE)
+    assert answer(shared.client.collection("rows")) == shared.expected
+
+
+def test_a_new_label_keeps_the_name_and_the_files(site):
+    site.restart(0, "--machine", "rack0")
+    site.wait_for(THREE | {"m0-0": "rack0"})
+    assert not (site.machines.data_dir("node", 0) / "rack0-0").exists()
+    site.restart(0)
+
+
+def test_a_new_name_does_not_strand_a_folder(site):
+    assert site.restart(0, "--name", "other").wait(60) == 2
+    assert "holds the files of m0-0" in site.machines.log("node", 0)
+    site.restart(0)
+
+
+def test_a_node_does_not_answer_for_the_one_whose_address_it_has(site):
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+    site.restart(3, "--machine", "m4", "--data-dir", site.machines.data_dir("node", 4))
+    site.wait_for(THREE | {"m3-0": None, "m4-0": "m4"})
+
+
+def test_hosts_with_one_label_get_names_of_their_own_and_keep_them(site):
+    own = f"m0-127.0.0.1-{site.machines.ports['node', 3]}-0"
+    site.machines.start("node", 3, "--machine", "m0")
+    site.wait_for(THREE | {own: "m0"})
+    for wiped in (False, True):
+        site.machines.kill("node", 3)
+        site.wait_for(THREE | {own: None})
+        if wiped:
+            shutil.rmtree(site.machines.data_dir("node", 3))
+        site.machines.start("node", 3, "--machine", "m0")
+        site.wait_for(THREE | {own: "m0"})
+
+
+def test_a_twin_waits_until_its_name_is_free(site):
+    site.machines.start("node", 3, "--name", "twin")
+    site.wait_for(THREE | {"twin-0": "m3"})
+    site.machines.kill("node", 3)  # as when it reboots
+    site.machines.start("node", 4, "--name", "twin")
+    assert "medoid nodes remove twin-0" in site.problem("twin-0 at")
+    assert site.nodes() == THREE | {"twin-0": None}
+    site.run("nodes", "remove", "twin-0")
+    site.wait_for(THREE | {"twin-0": "m4"})
+
+
+def test_a_copy_of_a_folder_is_not_let_in_beside_the_original(site):
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+    original, copy = (site.machines.data_dir("node", i) / "m3-0" for i in (3, 4))
+    shutil.copytree(original, copy, ignore=lambda folder, names: names if folder.endswith("files") else ())
+    site.machines.start("node", 4)
+    assert "Stop one of them" in site.problem("m3-0 at")
+    site.machines.kill("node", 3)  # so the folder has merely moved
+    site.wait_for(THREE | {"m3-0": "m4"})
+
+
+def test_two_processes_never_serve_one_folder(site):
+    second = site.machines.start("node", 3, "--name", "m0", "--data-dir", site.machines.data_dir("node", 0))
+    assert second.wait(60) == 2
+    assert "another `medoid node` serves" in site.machines.log("node", 3)

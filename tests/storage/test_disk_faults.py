@@ -1,0 +1,87 @@
+"""Errors that pass, disks that are nearly full or read-only, and folders that go away."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from medoid.errors import Unavailable
+from medoid.storage.container import pack
+from medoid.storage.disk import Disk
+
+FILE, OTHER = pack([b"x" * 100]), pack([b"y" * 100])
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk = Disk(tmp_path / "node/files")
+    for name in "ab":
+        disk.write(name, 1, FILE.data)
+    return disk
+
+
+def failing(owner, name, number):
+    return mock.patch.object(owner, name, side_effect=OSError(number, os.strerror(number)))
+
+
+@pytest.mark.parametrize("number", [errno.EMFILE, errno.ENFILE, errno.ENOMEM])
+def test_a_shortage_is_no_damage(disk, number):
+    with failing(os, "open", number), pytest.raises(Unavailable, match="cannot be read now"):
+        disk.read("a", FILE.digest)
+    assert disk.has("a")
+
+
+def test_a_copy_is_sound_again_once_a_read_error_has_passed(disk):
+    with failing(os, "preadv", errno.EIO):
+        with pytest.raises(Unavailable):
+            disk.read("a", FILE.digest)
+        disk.recheck("a")
+        assert disk.damaged() == ["a"]
+    disk.recheck("a")
+    assert disk.has("a")
+
+
+def test_another_sound_file_under_its_name_stays_damaged(disk):
+    with pytest.raises(Unavailable):
+        disk.read("a", OTHER.digest)
+    disk.recheck("a")
+    assert disk.damaged() == ["a"]
+
+
+def test_one_unreadable_inode_hides_no_other(disk, tmp_path):
+    (tmp_path / "node/files/c.1").symlink_to("c.1")  # `stat` fails on a loop
+    again = Disk(tmp_path / "node/files")
+    assert (sorted(again.sizes()), again.damaged()) == (["a", "b"], ["c"])
+
+
+def test_a_disk_is_full_until_the_write_that_failed_would_fit(disk):
+    large = memoryview(bytes(4 << 20))
+    usage = shutil.disk_usage("/")._replace(total=20 << 20, free=3 << 20)
+    with mock.patch.object(shutil, "disk_usage", return_value=usage):
+        with failing(os, "fsync", errno.ENOSPC), pytest.raises(Unavailable):
+            disk.write("large", 1, large)
+        disk.write("small", 1, FILE.data)
+        assert disk.is_full()
+    with mock.patch.object(shutil, "disk_usage", return_value=usage._replace(free=5 << 20)):
+        assert not disk.is_full()
+
+
+def test_a_delete_that_is_refused_is_reported(disk):
+    with failing(Path, "unlink", errno.EROFS), pytest.raises(Unavailable, match="Read-only"):
+        disk.delete(["a", "b"], 2)
+    assert sorted(disk.stuck()) == ["a", "b"]
+    disk.delete(["a"], 2)
+    assert disk.stuck() == ["b"]
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_nothing_is_written_where_its_folder_was(disk, tmp_path, replaced):
+    (tmp_path / "node").rename(tmp_path / "moved")
+    if replaced:  # as under a volume that is unmounted
+        (tmp_path / "node").mkdir()
+    with pytest.raises(Unavailable, match="moved"):
+        disk.write("c", 1, FILE.data)
+    assert not (tmp_path / "node/files").exists()
