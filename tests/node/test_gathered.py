@@ -12,6 +12,7 @@ from medoid.node.shelf import Shelf
 from medoid.node.tasks.gathered import Gathered
 from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.rows.placement import Span
+from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import segment
 
@@ -34,7 +35,8 @@ def write(shelf, ids, epoch):
         segment.DELETED: ids < 0,
         segment.CHECKSUM: ids,
     }
-    file = segment.pack_segment(pa.table({**keys, VECTOR: from_matrix(np.ones((len(ids), 4), np.float32))}))
+    vectors = from_matrix(np.ones((len(ids), 4), np.float32))
+    file = segment.pack_segment(Ragged(pa.table({**keys, VECTOR: vectors})))
     shelf.disk.write(name := f"segment-{epoch}", 1, file.data)
     return FileRef(name, len(file.data), file.digest, ())
 

@@ -26,12 +26,10 @@ def test_every_flipped_or_missing_byte_is_noticed():
                 Container.over(memoryview(data), FILE.digest).verify()
 
 
-def test_the_format_is_fixed_and_a_later_one_is_refused(monkeypatch):
+def test_the_format_is_fixed_and_a_later_one_is_refused():
     assert FILE.digest == "5f15e143ae9f8ff08f175286791dca1c"
-    with monkeypatch.context() as later:
-        later.setattr(container, "FORMAT", 2)
-        file = pack([b"new"])
-    with pytest.raises(Error, match="format 2"):
+    file = pack([b"new"], container.FORMAT + 1)
+    with pytest.raises(Error, match="format 3"):
         Container.over(file.data, file.digest)
 
 

@@ -28,8 +28,12 @@ def keys_of(ids):
     return pa.table({ID: names, HASH: pa.array([number % 4 for number in ids], pa.uint64())})
 
 
-def stored(versions):
-    file = segment.pack_segment(versions)
+def keys(segments):
+    return [each.full for each in segments]
+
+
+def stored(versions, ragged=True):
+    file = segment.pack_segment(segment.with_vectors(versions, SCHEMA), ragged)
     return segment.read_segment(Container.over(file.data, file.digest).sections())
 
 
@@ -44,17 +48,18 @@ def batch_of(kind, ids, value):
 
 
 @settings(derandomize=True, max_examples=400, deadline=None)
-@given(st.lists(EPOCH, min_size=1, max_size=7))
-def test_every_snapshot_reads_as_the_model(epochs):
+@given(st.lists(EPOCH, min_size=1, max_size=7), st.integers(0, 7), st.integers(0, 7))
+def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
+    """Segments are in format 1 until the epoch `upgraded`. Nothing is pruned until the imports end."""
     model, snapshots, segments, value, parts = {}, {}, [], 0, set()
-    checksum = 0
+    checksum, highest = 0, {}
     for epoch, (batches, named, start, length) in enumerate(epochs, 1):
-        pieces, replaced, before = [], {}, len(model)
+        pieces, replaced, before = [], {}, dict(model)
         for kind, ids, part in batches:
             value += 1
             number = int(kind[-1]) if kind.startswith("import") else 0
             origin = writes.origin_of(number, part) if number else 0
-            if origin in parts:
+            if origin in parts or (number and epoch > imports_end):
                 continue
             parts |= {origin} - {0}
             pieces.append((batch_of(kind, ids, value), value, origin))
@@ -64,23 +69,26 @@ def test_every_snapshot_reads_as_the_model(epochs):
                     replaced[number] = replaced.get(number, 0) + 1
                 if kind == "delete":
                     model.pop(one, None)
-                elif not (number and old and old[2] >> writes.PART_BITS == number and old[2] > origin):
+                elif not number or highest.get((one, number), 0) < origin:
+                    highest[one, number] = origin
                     model[one] = (value, value if kind == "tagged" else None, origin)
         if not pieces:
             continue
-        applied = writes.apply(writes.label(pieces[::-1]), segments, epoch, SCHEMA)
-        assert (applied.gained, applied.replaced) == (len(model) - before, replaced)
-        segments += [stored(applied.versions)] if applied.versions else []
+        applied = writes.apply(writes.label(pieces[::-1]), keys(segments), epoch)
+        assert (applied.gained, applied.replaced) == (len(model) - len(before), replaced)
+        assert applied.died == sum(model.get(one) != row for one, row in before.items())
+        segments += [stored(applied.versions, epoch > upgraded)] if applied.versions else []
         checksum = (checksum + applied.checksum) % MODULUS
         assert checksum == total(checksums(segment.share_of(segments, epoch, SCHEMA)))
         if named:
             snapshots[epoch] = dict(model)
         start = start % (len(segments) + 1)
         if run := segments[start : start + length]:
-            merged = segment.merge(run) if start else segment.merge_and_prune(run, sorted(snapshots))
-            segments[start : start + length] = [stored(merged)] if merged else []
+            prunes = not start and epoch >= imports_end
+            merged = segment.merge_and_prune(run, sorted(snapshots)) if prunes else segment.merge(run)
+            segments[start : start + length] = [stored(merged, epoch > upgraded)] if merged else []
 
-        changes = segment.lifetimes(segments, last_writes(keys_of(range(5))))
+        changes = segment.lifetimes(keys(segments), last_writes(keys_of(range(5))))
         for at, rows in (snapshots | {epoch: model}).items():
             share = segment.share_of(segments, at, SCHEMA)
             assert share.schema == SCHEMA.arrow()
@@ -92,14 +100,14 @@ def test_every_snapshot_reads_as_the_model(epochs):
             assert sum(by for when, by in changes.items() if when <= at) == sum(one < 5 for one in rows)
 
     if segments:
-        assert segment.merge_and_prune(segments, []).num_rows == len(model)
+        assert len(segment.merge_and_prune(segments, [])) == len(model)
 
 
 def test_one_clean_segment_is_not_copied():
-    applied = writes.apply(writes.label([(batch_of("insert", range(9), 1), 1, 0)]), [], 1, SCHEMA)
+    applied = writes.apply(writes.label([(batch_of("insert", range(9), 1), 1, 0)]), [], 1)
     only = stored(applied.versions)
     share = segment.share_of([only], 1, SCHEMA)
-    assert np.shares_memory(to_matrix(share[VECTOR]), to_matrix(only[VECTOR]))
+    assert np.shares_memory(to_matrix(share[VECTOR]), to_matrix(only.full[VECTOR]))
 
 
 def test_a_bulk_batch_has_a_piece_for_each_partition():
@@ -117,12 +125,12 @@ def test_the_parts_of_a_split_partition_read_and_count_only_their_own_rows():
         rows = batch_of(kind, ids, epoch)
         rows = last_writes(rows.set_column(1, HASH, pa.array(hash_ids(rows[ID]))))
         segments.append(
-            stored(writes.apply(writes.label([(rows, epoch, 0)]), segments, epoch, SCHEMA).versions)
+            stored(writes.apply(writes.label([(rows, epoch, 0)]), keys(segments), epoch).versions)
         )
     for epoch in (1, 2, 3):
         parts = [segment.share_of(segment.within(segments, Span.of(i, 24)), epoch, SCHEMA) for i in range(24)]
         assert pa.concat_tables(parts) == segment.share_of(segments, epoch, SCHEMA)
-        assert segment.count_live(segments, epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))
+        assert segment.count_live(keys(segments), epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))
 
 
 WRITES = st.lists(st.tuples(st.sampled_from(["insert", "delete"]), IDS, st.booleans()), max_size=5)
@@ -133,9 +141,7 @@ WRITES = st.lists(st.tuples(st.sampled_from(["insert", "delete"]), IDS, st.boole
 def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after, random):
     segments, snapshots, through = [], [], len(before)
     for epoch, (kind, ids, named) in enumerate([*before, ("delete", purged, True), *after], 1):
-        applied = writes.apply(
-            writes.label([(batch_of(kind, ids, epoch), epoch, 0)]), segments, epoch, SCHEMA
-        )
+        applied = writes.apply(writes.label([(batch_of(kind, ids, epoch), epoch, 0)]), keys(segments), epoch)
         segments += [stored(applied.versions)] if applied.versions else []
         snapshots += [epoch] * (named and random.random() < 0.8)
         if segments and random.random() < 0.3 and (merged := segment.merge_and_prune(segments, snapshots)):
@@ -147,24 +153,24 @@ def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after,
     def old(rows):  # a vector's value is the epoch that wrote it
         return [row for row in rows.to_pylist() if row[ID] in names and 0 < row[VECTOR][0] <= through]
 
-    changes = segment.lifetimes(segments, wanted, through)
+    changes = segment.lifetimes(keys(segments), wanted, through)
     for at, share in shares.items():
         assert sum(by for when, by in changes.items() if when <= at) == len(old(share))
-    while any(left := [segment.to_purge(each, wanted, through).any() for each in segments]):
+    while any(left := [segment.to_purge(each, wanted, through).any() for each in keys(segments)]):
         at = left.index(True)
-        rest = segment.without(segments[at], segment.to_purge(segments[at], wanted, through))
+        rest = segment.without(segments[at], segment.to_purge(segments[at].full, wanted, through))
         segments[at : at + 1] = [stored(rest)] if rest else []
         assert all(
             segment.share_of(segments, at, SCHEMA) == share for at, share in shares.items() if not old(share)
         )
-    assert not any(map(old, segments))
+    assert not any(old(segment.with_vectors(each, SCHEMA).table()) for each in segments)
     again = {f"id{one}" for kind, ids, _ in after if kind == "insert" for one in ids}
-    assert not any(names.intersection(each[ID].to_pylist()) - again for each in segments)
+    assert not any(names.intersection(each[ID].to_pylist()) - again for each in keys(segments))
 
 
 def test_a_part_cut_out_of_a_shared_segment_has_no_byte_of_its_neighbour():
     """Arrow pads a slice with the bytes that follow it, where a purge would never look."""
     rows = batch_of("insert", [0, 1], 1)
-    shared = stored(writes.apply(writes.label([(rows, 1, 0)]), [], 1, SCHEMA).versions)
+    shared = stored(writes.apply(writes.label([(rows, 1, 0)]), [], 1).versions)
     assert b"id1" in bytes(segment.pack_segment(shared[:1]).data)
     assert b"id1" not in bytes(segment.pack_segment(segment.merge_and_prune([shared[:1]], [])).data)

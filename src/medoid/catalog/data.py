@@ -54,6 +54,8 @@ class Head(_Splittable, frozen=True, kw_only=True):
     rows: int = 0
     checksum: int = 0
     """The total of the live rows' checksums."""
+    died: int = 0
+    """How many live rows were ever replaced or deleted."""
     layout: File | None = None
     replaced: dict[int, int] = {}
     """For each unfinished import, its sealed rows whose ID was there already."""
@@ -95,6 +97,8 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     """The team."""
     frame: str = ""
     """Stands for the input of its frame, once that is known."""
+    died: int | None = None
+    """As in its head, if that was noted."""
 
     @property
     def least_format(self) -> int:

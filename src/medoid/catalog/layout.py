@@ -14,6 +14,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_epoch: int
     shared: bool = False
     """It is from before a split, so its rows and `versions` are those of other partitions too."""
+    tombstones: int = 0
+    """Those of its versions that take next to no room."""
 
 
 class Pruned(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -28,3 +28,16 @@ async def require_upgraded(context: Context, what: str, least: int, nodes: bool 
             f"{what} must wait until the upgrade is finished, and an earlier release still runs on "
             f"{some_of(names)}. If one is gone for good, forget it with `medoid nodes remove NAME`"
         )
+
+
+class Finished:
+    """Whether every process has been upgraded to a release. Once that is so, it is not asked again."""
+
+    def __init__(self, context: Context, least: int) -> None:
+        self._context = context
+        self._least = least
+        self._known = False
+
+    async def __call__(self) -> bool:
+        self._known = self._known or not await not_upgraded(self._context, self._least, nodes=True)
+        return self._known

@@ -12,6 +12,7 @@ from medoid.protocol.fetching import cut, fetch_many
 from medoid.protocol.files import Built, Compact, Erase, FileRef, Put, Seal, Spread, Trace, Traces
 from medoid.rows.digest import total
 from medoid.rows.ipc import decode_table
+from medoid.rows.ragged import Ragged
 from medoid.rows.schema import ID
 from medoid.storage import batch, segment, writes
 from medoid.storage.container import Packed, verify_all
@@ -49,17 +50,17 @@ class Segments:
             pieces = zip(map(batch.read_piece, pulled), order.batches, strict=True)
             own = [(order.span.cut(rows), item.order, item.origin) for rows, item in pieces if rows]
             tables = writes.label([piece for piece in own if piece[0].num_rows])
-            tables += map(decode_table, cut(bulk, order.inline))
+            tables += [Ragged.unfolded(decode_table(each)) for each in cut(bulk, order.inline)]
             if not tables:
                 return Built(versions=0), None
             newest = [segment.read_segment(sections) for sections in folded]
-            keys = [decode_table(section) for (section,) in older] + newest
-            applied = writes.apply(tables, keys, order.epoch, order.schema)
-            built, file = _pack(segment.merge([*newest, applied.versions]) if applied.versions else None)
-            built = msgspec.structs.replace(
-                built, gained=applied.gained, checksum=applied.checksum, replaced=applied.replaced
-            )
-            return built, file
+            keys = [decode_table(section) for (section,) in older] + [each.full for each in newest]
+            versions, gained, died, checksum, replaced = writes.apply(tables, keys, order.epoch)
+            if versions and newest:
+                versions = segment.merge([*newest, versions])
+            built, file = _pack(segment.with_vectors(versions, order.schema), order.ragged)
+            counts = {"gained": gained, "died": died, "checksum": checksum, "replaced": replaced}
+            return msgspec.structs.replace(built, **counts), file
 
         return await self._write(order, *await self._shelf.work(build))
 
@@ -78,13 +79,14 @@ class Segments:
         sections, mapped = await self._shelf.map(order.segments)
 
         def build() -> tuple[Built, Packed | None]:
-            tables = segment.within([segment.read_segment(of_file) for of_file in sections], order.span)
-            if not tables:
-                made = _pack(None)
+            inputs = [segment.read_segment(of_file) for of_file in sections]
+            ragged = order.ragged or any(map(segment.is_ragged, inputs))
+            if not (tables := segment.within(inputs, order.span)):
+                made = _pack(None, ragged)
             elif order.epochs is None:
-                made = _pack(segment.merge(tables))
+                made = _pack(segment.merge(tables), ragged)
             else:
-                made = _pack(segment.merge_and_prune(tables, order.epochs))
+                made = _pack(segment.merge_and_prune(tables, order.epochs), ragged)
             verify_all(mapped)
             return made
 
@@ -114,8 +116,8 @@ class Segments:
 
             def build() -> tuple[Built, Packed | None]:
                 versions = segment.read_segment(sections)
-                purged = segment.to_purge(versions, decode_table(bulk), order.through)
-                return _pack(segment.without(versions, purged))
+                purged = segment.to_purge(versions.full, decode_table(bulk), order.through)
+                return _pack(segment.without(versions, purged), segment.is_ragged(versions))
 
             return await self._write(order, *await self._shelf.work(build))
 
@@ -131,8 +133,9 @@ class Segments:
         return msgspec.structs.replace(built, holders=tuple(holders))
 
 
-def _pack(versions: pa.Table | None) -> tuple[Built, Packed | None]:
+def _pack(versions: Ragged | None, ragged: bool) -> tuple[Built, Packed | None]:
     if not versions:
         return Built(versions=0), None
-    file = segment.pack_segment(versions)
-    return Built(versions=versions.num_rows, size=len(file.data), digest=file.digest), file
+    file = segment.pack_segment(versions, ragged)
+    tombstones = int(np.count_nonzero(versions.full[segment.DELETED])) if ragged else 0
+    return Built(versions=len(versions), tombstones=tombstones, size=len(file.data), digest=file.digest), file

@@ -172,6 +172,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     segments: list[FileRef]
     fold: int
     """How many of the newest segments the new one takes in."""
+    ragged: bool = False
+    """Every process reads file format 2."""
     name: str
     stamp: int
     targets: list[Target]
@@ -184,6 +186,7 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     span: Span = Span()
     epochs: list[int] | None
     """If the segments are the partition's oldest: the epochs at which it must stay readable."""
+    ragged: bool = False
     name: str
     stamp: int
     targets: list[Target]
@@ -225,7 +228,10 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     size: int = 0
     digest: str = ""
     holders: tuple[str, ...] = ()
+    tombstones: int = 0
+    """Among the versions, if they take no room."""
     gained: int = 0
+    died: int = 0
     checksum: int = 0
     replaced: dict[int, int] = {}
 

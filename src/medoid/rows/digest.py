@@ -10,21 +10,28 @@ import pyarrow as pa
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
 from medoid.rows.placement import hash_ids, mix
+from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
 
 MODULUS = 1 << 64
 
 
-def checksums(rows: pa.Table) -> np.ndarray:
+def checksums(rows: pa.Table | Ragged) -> np.ndarray:
     """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""
-    matrix = to_matrix(rows[VECTOR])
+    rows = rows if isinstance(rows, Ragged) else Ragged(rows)
+    sums = np.zeros(len(rows), np.uint64)
+    for name in rows.names:
+        if name == VECTOR or not name.startswith("$"):
+            places, values = rows.cells(name)
+            key = xxh3_64_intdigest(name.encode())
+            sums[places] += _hash_vectors(values) if name == VECTOR else _hash_values(values, key)
+    return mix(mix(sums, 1) ^ rows.full[HASH].to_numpy(), 2)
+
+
+def _hash_vectors(vectors: pa.ChunkedArray) -> np.ndarray:
+    matrix = to_matrix(vectors)
     words: np.ndarray = matrix.view(np.uint16 if matrix.shape[1] * matrix.itemsize % 4 else np.uint32)
-    sums = np.einsum("ij,j->i", words, mix(np.arange(words.shape[1]), 0) | np.uint64(1), dtype=np.uint64)
-    for name in rows.column_names:
-        if not name.startswith("$"):
-            present = rows[name].is_valid().to_numpy()
-            sums[present] += _hash_values(rows[name].drop_null(), xxh3_64_intdigest(name.encode()))
-    return mix(mix(sums, 1) ^ rows[HASH].to_numpy(), 2)
+    return np.einsum("ij,j->i", words, mix(np.arange(words.shape[1]), 0) | np.uint64(1), dtype=np.uint64)
 
 
 def _hash_values(values: pa.ChunkedArray, key: int) -> np.ndarray:

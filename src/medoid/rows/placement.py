@@ -93,10 +93,12 @@ class Span(NamedTuple):
     def of(cls, index: int, partitions: int) -> "Span":
         return cls(index, index + 1, partitions)
 
+    def rows_of(self, table: pa.Table) -> slice:
+        """The span's rows of a table that is sorted by HASH."""
+        return slice(*_rows_before(table[HASH].to_numpy(), np.array(self[:2]), self.partitions).tolist())
+
     def cut(self, table: pa.Table) -> pa.Table:
-        """The span's rows of a table that is sorted by HASH, without a copy."""
-        start, stop = _rows_before(table[HASH].to_numpy(), np.array(self[:2]), self.partitions).tolist()
-        return table[start:stop]
+        return table[self.rows_of(table)]
 
 
 def arrange(

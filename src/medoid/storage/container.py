@@ -18,7 +18,8 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from medoid.errors import Error, Unavailable
 
-FORMAT = 1
+FORMAT = 2
+"""The latest that this release reads. Only a segment with ragged values has it."""
 _MAGIC = b"medoid"
 _LEAD = struct.Struct("<6sHQ")
 _ENTRY = struct.Struct("<QQ16s")
@@ -46,11 +47,11 @@ def _header_size(count: int) -> int:
     return _padded(_LEAD.size + count * _ENTRY.size + _DIGEST)
 
 
-def pack(sections: Sequence[Bytes]) -> Packed:
+def pack(sections: Sequence[Bytes], version: int = 1) -> Packed:
     header = offset = _header_size(len(sections))
     array = np.zeros(header + sum(_padded(len(section)) for section in sections), np.uint8)
     data = array.data
-    _LEAD.pack_into(data, 0, _MAGIC, FORMAT, len(sections))
+    _LEAD.pack_into(data, 0, _MAGIC, version, len(sections))
     for index, section in enumerate(sections):
         size = len(section)
         array[offset : offset + size] = np.frombuffer(section, np.uint8)  # NumPy copies without the GIL

@@ -1,7 +1,8 @@
 """A segment file: versions of one partition's rows, from a run of epochs, sorted by (HASH, ID, EPOCH).
 
 Each version says in which epoch it was written, so one set of segments serves every snapshot. The keys are a
-section of their own, because a seal needs nothing else of the older segments.
+section of their own, because a seal needs nothing else of the older segments. Of one ID's versions from one
+epoch, the last counts.
 """
 
 from collections.abc import Sequence
@@ -10,39 +11,86 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.errors import Unavailable
+from medoid.rows import ragged
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.placement import Span, gather, partition_of
-from medoid.rows.schema import HASH, ID, Schema
+from medoid.rows.placement import Span, partition_of
+from medoid.rows.ragged import Cells, Ragged
+from medoid.rows.schema import HASH, ID, VECTOR, Schema
 from medoid.storage.container import Packed, pack
 
 EPOCH = "$epoch"
 ORIGIN = "$origin"
 """The import and part that wrote the version, or 0."""
 DELETED = "$deleted"
-"""The version is a tombstone: its vector is zeros and its attributes are null."""
+"""The version is a tombstone: it has no vector and no attributes. Format 1 pads it with zeros."""
 CHECKSUM = "$checksum"
 """The version's part in the digest of a snapshot that holds it; 0 for a tombstone."""
 KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 KEYS_SECTION = 0
+_MOST_PADDING = 1 << 30
 
 
-def pack_segment(versions: pa.Table) -> Packed:
-    return pack([encode_table(versions.select(KEYS)), encode_table(versions.drop_columns(KEYS))])
+def pack_segment(versions: Ragged, may_be_ragged: bool = True) -> Packed:
+    """Otherwise it is in format 1, which every release reads."""
+    versions = _without_padding(versions).tidy() if may_be_ragged else Ragged(padded(versions))
+    values = Ragged(versions.full.drop_columns(KEYS), versions.sparse).folded()
+    sections = [encode_table(versions.full.select(KEYS)), encode_table(values)]
+    return pack(sections, 2 if is_ragged(versions) else 1)
 
 
-def read_segment(sections: Sequence[memoryview]) -> pa.Table:
-    keys, values = map(decode_table, sections)
-    return pa.Table.from_arrays(keys.columns + values.columns, keys.column_names + values.column_names)
+def is_ragged(versions: Ragged) -> bool:
+    return bool(versions.sparse) or VECTOR not in versions.names
 
 
-def join(tables: Sequence[pa.Table]) -> pa.Table:
-    """The tables end to end, without a copy. An attribute that one lacks is null there."""
-    return tables[0] if len(tables) == 1 else pa.concat_tables(tables, promote_options="default")
+def with_vectors(versions: Ragged, schema: Schema) -> Ragged:
+    """So that even tombstones alone can be padded."""
+    if VECTOR in versions.names:
+        return versions
+    none = Cells(np.zeros(0, np.int32), pa.chunked_array([], schema.arrow().field(VECTOR).type))
+    return Ragged(versions.full, versions.sparse | {VECTOR: none})
 
 
-def within(tables: Sequence[pa.Table], span: Span) -> list[pa.Table]:
-    """The span's rows of each sorted table that has any. A file from before a split has other rows too."""
-    return [rows for rows in map(span.cut, tables) if rows.num_rows]
+def padded(rows: Ragged) -> pa.Table:
+    """As a release before 0.4.0 needs them. That is refused if it could exhaust the machine."""
+    padding = sum(
+        (len(rows) - len(places))
+        * (values.type.list_size * values.type.value_type.byte_width if name == VECTOR else 8)
+        for name, (places, values) in rows.sparse.items()
+    )
+    if padding > _MOST_PADDING:
+        raise Unavailable(
+            f"in the format that earlier releases read, these writes take {padding >> 20:,} MiB more: "
+            "they wait until the upgrade is finished"
+        )
+    return rows.table()
+
+
+def _without_padding(versions: Ragged) -> Ragged:
+    deleted = versions.full[DELETED].to_numpy()
+    if VECTOR not in versions.names or not deleted.any():
+        return versions
+    places, vectors = versions.cells(VECTOR)
+    if not (real := ~deleted[places]).all():
+        places, vectors = places[real], vectors.filter(real)
+    others = versions.select([name for name in versions.names if name != VECTOR])
+    return Ragged(others.full, others.sparse | {VECTOR: Cells(places, vectors)})
+
+
+def read_segment(sections: Sequence[memoryview]) -> Ragged:
+    keys, values = decode_table(sections[0]), Ragged.unfolded(decode_table(sections[1]))
+    columns, names = keys.columns + values.full.columns, keys.column_names + values.full.column_names
+    return Ragged(pa.Table.from_arrays(columns, names), values.sparse)
+
+
+def join(keys: Sequence[pa.Table]) -> pa.Table:
+    """The keys end to end, without a copy."""
+    return keys[0] if len(keys) == 1 else pa.concat_tables(keys, promote_options="default")
+
+
+def within(segments: Sequence[Ragged], span: Span) -> list[Ragged]:
+    """The span's rows of each segment that has any. A file from before a split has other rows too."""
+    return [rows for each in segments if (rows := each[span.rows_of(each.full)])]
 
 
 def group_by_id(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
@@ -67,18 +115,19 @@ def _equal(ids: pa.Array, order: np.ndarray, places: np.ndarray) -> np.ndarray:
     return pc.equal(ids.take(order[places]), ids.take(order[places + 1])).to_numpy(zero_copy_only=False)
 
 
-def merge(segments: Sequence[pa.Table]) -> pa.Table:
-    """Consecutive segments, oldest first, as one."""
-    versions = join(segments)
-    return versions if len(segments) == 1 else gather(versions, group_by_id(versions)[0])
+def merge(segments: Sequence[Ragged]) -> Ragged:
+    """Consecutive segments, oldest first, as one. It is a copy, with no byte of what they were cut from."""
+    versions = ragged.join(segments)
+    return versions.gather(group_by_id(versions.full)[0])
 
 
-def merge_and_prune(segments: Sequence[pa.Table], epochs: Sequence[int]) -> pa.Table:
+def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int]) -> Ragged:
     """A partition's oldest segments as one, less the versions that nobody can see.
 
     A version stays if it is the newest, or if it was at one of the sorted `epochs`.
     """
-    versions = join(segments)
+    joined = ragged.join(segments)
+    versions = joined.full
     order, followed = group_by_id(versions)
     first_seen = np.searchsorted(epochs, versions[EPOCH].to_numpy()[order])
     seen = ~followed | (first_seen != np.roll(first_seen, -1))
@@ -86,11 +135,11 @@ def merge_and_prune(segments: Sequence[pa.Table], epochs: Sequence[int]) -> pa.T
     order = order[seen]
     deleted = versions[DELETED].to_numpy()[order]
     hides_a_row = np.append(False, (owner[1:] == owner[:-1]) & ~deleted[:-1])[: len(order)]
-    return gather(versions, order[~deleted | hides_a_row])
+    return joined.gather(order[~deleted | hides_a_row])
 
 
 def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> list[pa.Table]:
-    """Each segment's versions that have one of the hashes, for those segments that have any."""
+    """The keys of each segment's versions that have one of the hashes, for those segments that have any."""
     found = []
     for keys in segments:
         hashes = keys[HASH].to_numpy()
@@ -99,7 +148,7 @@ def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> li
         if len(starts):
             counts = np.searchsorted(hashes, hashes[starts], "right") - starts
             firsts = np.repeat(starts - np.cumsum(counts) + counts, counts)
-            found.append(keys.take(firsts + np.arange(len(firsts))))
+            found.append(keys.select(KEYS).take(firsts + np.arange(len(firsts))))
     return found
 
 
@@ -132,7 +181,7 @@ def _live(versions: pa.Table, epoch: int) -> np.ndarray:
 def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
     """The rows that were live at `epoch` in each of the span's partitions."""
     counts = np.zeros(span.stop - span.first, np.int64)
-    if keys := within(keys, span):
+    if keys := [rows for rows in map(span.cut, keys) if rows.num_rows]:
         versions = join(keys)
         hashes = versions[HASH].to_numpy()[_live(versions, epoch)]
         np.add.at(counts, partition_of(hashes, span.partitions) - span.first, 1)
@@ -154,22 +203,21 @@ def live_checksums(segments: Sequence[pa.Table], wanted: pa.Table, through: int)
     return live[CHECKSUM].to_numpy()[to_purge(live, wanted, through)]
 
 
-def without(versions: pa.Table, purged: np.ndarray) -> pa.Table:
+def without(versions: Ragged, purged: np.ndarray) -> Ragged:
     """A copy, so that no byte of those versions stays behind in a buffer."""
-    return versions.take(np.flatnonzero(~purged)).combine_chunks()
+    return versions.gather(np.flatnonzero(~purged))
 
 
-def share_of(segments: Sequence[pa.Table], epoch: int, schema: Schema) -> pa.Table:
+def share_of(segments: Sequence[Ragged], epoch: int, schema: Schema) -> pa.Table:
     """The rows that were live at `epoch`. One segment that holds just those is not copied."""
     columns = schema.arrow()
     if not segments:
         return pa.Table.from_arrays([pa.array([], field.type) for field in columns], schema=columns)
-    versions = join(segments)
-    live = _live(versions, epoch)
-    known = set(versions.column_names)
-    share = versions.select([name for name in columns.names if name in known])
-    if len(segments) > 1 or len(live) < len(versions):
-        share = gather(share, live)
+    versions = ragged.join(segments)
+    live = _live(versions.full, epoch)
+    rows = versions.select(columns.names)
+    share = (rows.gather(live) if len(segments) > 1 or len(live) < len(versions) else rows).table()
+    known = set(share.column_names)
     arrays = [
         share[field.name] if field.name in known else pa.nulls(len(live), field.type) for field in columns
     ]

@@ -20,12 +20,15 @@ _AT_ONCE = 512
 _HEDGES = 16
 _SPARES = 3
 _BUILDERS = 4
+_MOST_DOUBLINGS = 5
 
 
 class Builds:
     """The builds of one seal or one round of compaction."""
 
-    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas) -> None:
+    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas, failures: int = 0) -> None:
+        """Each of the `failures` of the same work doubles its time, or a slow box would never end it."""
+        self._slack = 3 << min(failures, _MOST_DOUBLINGS)
         self._peers = peers
         self._clock = clock
         self._replicas = replicas
@@ -53,7 +56,8 @@ class Builds:
 
         async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
             name = self._clock.new_name("segment")
-            built = await self._peers.call(builder.url, rpc, order(name, targets), bulk, 3 * deadline(size))
+            timeout = self._slack * deadline(size)
+            built = await self._peers.call(builder.url, rpc, order(name, targets), bulk, timeout)
             return File(name, built.size, built.digest, built.holders), built
 
         async with self._node_turns[partition.homes[:1]], self._turns:

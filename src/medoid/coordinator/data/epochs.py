@@ -20,16 +20,19 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.splits import Splits
 from medoid.coordinator.data.tiers import to_fold
+from medoid.coordinator.upgrade import RELEASE_0_4, Finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch_many, lay_out
 from medoid.protocol.files import SEAL, SEAL_SPAN, Built, BulkBatch, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
-from medoid.rows.placement import Span, gather, partition_offsets
+from medoid.rows.placement import Span, partition_offsets
+from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
+from medoid.storage.segment import padded
 
 
 class _Sealed(NamedTuple):
@@ -46,7 +49,9 @@ class Epochs:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
-        self._failed: dict[str, int] = {}
+        self._upgraded = Finished(context, RELEASE_0_4)
+        self._failed: dict[str, tuple[int, int]] = {}
+        """For each collection whose last seal failed: in which partition, and how many have in a row."""
 
     async def seal(
         self, collection: Collection, head: Head, batches: Sequence[Stored[Batch]], imports: set[int]
@@ -84,6 +89,7 @@ class Epochs:
                     schema=collection.schema,
                     rows=sum(partition.rows for partition in new.partitions),
                     checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
+                    died=now.died + sum(item.built.died for item in sealed),
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 
@@ -106,8 +112,10 @@ class Epochs:
         ]
         pulled = sum(batch.file.size << batch.splits_since for batch in bulk) // count
         rpc = SEAL_SPAN if head.splits else SEAL
-        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk])
-        builds = Builds(self._peers, self._clock, self._replicas)
+        ragged = await self._upgraded()
+        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk], ragged)
+        failed, failures = self._failed.pop(collection.uid, (-1, 0))
+        builds = Builds(self._peers, self._clock, self._replicas, failures)
 
         async def build(index: int) -> _Sealed:
             partition, tables = layout.partitions[index], inline.get(index, [])
@@ -128,25 +136,23 @@ class Epochs:
                     name=name,
                     stamp=stamp,
                     targets=targets,
+                    ragged=ragged,
                 )
 
             try:
                 file, built = await builds.run(index, partition, rpc, order, size, lay_out(tables))
             except Unavailable:
-                self._failed[collection.uid] = index
+                self._failed[collection.uid] = index, failures + 1
                 raise
             return _Sealed(index, partition.segments[len(partition.segments) - fold :], file, built)
 
         # The partition that failed last time goes first, or every attempt would fill the disks in vain.
-        touched, failed = (
-            range(count) if bulk else inline,
-            self._failed.pop(collection.uid, -1),
-        )
+        touched = range(count) if bulk else inline
         first = [await build(failed)] if failed in touched else []
         return first + await all_of(build(index) for index in touched if index != failed)
 
     async def _cut_small(
-        self, partitions: int, batches: Sequence[Stored[Batch]]
+        self, partitions: int, batches: Sequence[Stored[Batch]], ragged: bool
     ) -> dict[int, list[pa.Buffer]]:
         """The small batches' writes by partition. Sending those along saves each node many tiny pulls."""
         if not batches:
@@ -157,13 +163,13 @@ class Epochs:
         def cut() -> dict[int, list[pa.Buffer]]:
             pieces = zip(map(read_piece, sections), batches, strict=True)
             parts: dict[int, list[pa.Buffer]] = {}
-            for table in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
-                table = gather(table, np.argsort(table[HASH].to_numpy(), kind="stable"))
-                offsets = partition_offsets(table[HASH].to_numpy(), partitions)
+            for rows in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
+                rows = rows if ragged else Ragged(padded(rows))
+                rows = rows.gather(np.argsort(rows.full[HASH].to_numpy(), kind="stable"))
+                offsets = partition_offsets(rows.full[HASH].to_numpy(), partitions)
                 for index in np.flatnonzero(np.diff(offsets)).tolist():
-                    parts.setdefault(index, []).append(
-                        encode_table(table[offsets[index] : offsets[index + 1]])
-                    )
+                    own = rows[offsets[index] : offsets[index + 1]]
+                    parts.setdefault(index, []).append(encode_table(own.folded()))
             return parts
 
         return await asyncio.to_thread(cut)
@@ -179,7 +185,8 @@ def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Lay
         kept = len(old.segments) - len(folded)
         if [s.file.name for s in old.segments[kept:]] != [s.file.name for s in folded]:
             return None
-        segment = Segment(file, built.versions, folded[0].first_epoch if folded else epoch)
+        first_epoch = folded[0].first_epoch if folded else epoch
+        segment = Segment(file, built.versions, first_epoch, tombstones=built.tombstones)
         partitions[index] = msgspec.structs.replace(
             old, segments=(*old.segments[:kept], segment), rows=old.rows + built.gained, changed=epoch
         )

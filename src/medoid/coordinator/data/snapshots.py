@@ -342,6 +342,7 @@ def _record(
         splits=head.splits,
         schema=head.schema,
         rows=head.rows,
+        died=head.died,
         digest=rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum),
         created=time.time(),
         used=now,

@@ -37,7 +37,7 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
     if not stop:
         return range(0)
     worthwhile = quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]
-    if not importing and (worthwhile or _may_shrink(partition, epochs)):
+    if not importing and (worthwhile or _may_shrink(partition, epochs, quiet)):
         return range(stop)
     start = stop - 1
     while start and sizes[start - 1] <= 2 * sum(sizes[start:stop]):
@@ -45,9 +45,13 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
     return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
 
 
-def _may_shrink(partition: Partition, epochs: Sequence[int]) -> bool:
-    """Whether many versions have died since the last pruning, or half of the snapshots that it spared."""
+def _may_shrink(partition: Partition, epochs: Sequence[int], quiet: bool) -> bool:
+    """Whether many versions have died since the last pruning, or snapshots that it spared have gone.
+
+    Any one of those may have kept them all. While the collection is being written, half must have gone.
+    """
     dead, last = partition.dead, partition.pruned
     many = max(1, (partition.rows + dead) // _WORTHWHILE)
-    freed = last.snapshots > 0 and 2 * bisect_left(epochs, last.epoch) <= last.snapshots
+    left = bisect_left(epochs, last.epoch)
+    freed = left < last.snapshots and (quiet or 2 * left <= last.snapshots)
     return dead - last.dead >= many or (freed and dead >= many)

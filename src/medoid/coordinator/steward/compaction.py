@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, Collection, Head
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, Head
 from medoid.catalog.layout import Layout, Partition, Pruned, Segment
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
@@ -20,6 +20,7 @@ from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tiers import to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
+from medoid.coordinator.upgrade import RELEASE_0_4, Finished
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT, COMPACT_SPAN, Compact, Target
@@ -48,6 +49,8 @@ class Compaction:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
+        self._upgraded = Finished(context, RELEASE_0_4)
+        self._failures: dict[str, int] = {}
         self._epoch_since: dict[tuple[str, int], float] = {}
         self._resting: dict[tuple[str, int], float] = {}
 
@@ -64,6 +67,9 @@ class Compaction:
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
         self._resting = {key: until for key, until in self._resting.items() if until > now}
         importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
+        # An import that was abandoned may still have parts to seal.
+        importing |= {each.key.partition("/")[0] for each in await BATCHES.scan(store) if each.record.origin}
+        self._failures = {uid: count for uid, count in self._failures.items() if uid in heads}
         # Read after the heads. Pruning would take the rows that a purge has yet to count.
         uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
@@ -84,13 +90,15 @@ class Compaction:
         if any(partition.dead for partition in layout.partitions):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
-        builds = Builds(self._context.peers, self._clock, self._replicas)
+        failures, ragged = self._failures.get(uid, 0), await self._upgraded()
+        builds = Builds(self._context.peers, self._clock, self._replicas, failures)
         merged: list[Merged] = []
         rpc = COMPACT_SPAN if head.splits else COMPACT
 
         async def merge(index: int, partition: Partition, run: range, size: int) -> None:
             inputs = partition.segments[run.start : run.stop]
-            refs, prune = [self._replicas.ref(segment.file) for segment in inputs], run.start == 0
+            refs = [self._replicas.ref(segment.file) for segment in inputs]
+            prune = run.start == 0 and not importing  # old versions tell which parts of it are outranked
 
             def order(name: str, targets: list[Target]) -> Compact:
                 return Compact(
@@ -100,6 +108,7 @@ class Compaction:
                     name=name,
                     stamp=stamp,
                     targets=targets,
+                    ragged=ragged,
                 )
 
             try:
@@ -109,11 +118,12 @@ class Compaction:
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
+                self._failures[uid] = failures + 1
                 return
             dead = partition.dead - sum(segment.versions for segment in inputs) + built.versions
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
-            output = (Segment(file, built.versions, inputs[0].first_epoch),) if built.versions else ()
-            merged.append(Merged(index, inputs, output, pruned))
+            output = Segment(file, built.versions, inputs[0].first_epoch, tombstones=built.tombstones)
+            merged.append(Merged(index, inputs, (output,) if built.versions else (), pruned))
 
         work = []
         async for index, partition in breathing(enumerate(layout.partitions)):
@@ -127,6 +137,7 @@ class Compaction:
 
         if not work:
             return False
+        self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
         return bool(merged) and await self._layouts.update(collection, publish, stamp)
 

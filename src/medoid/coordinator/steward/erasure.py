@@ -109,7 +109,8 @@ class Erasure:
             file, built = await builds.run(
                 index, partition, ERASE, order, old.file.size, bulk, old.file.holders
             )
-            rewritten[old.file.name] = Segment(file, built.versions, 0) if built.versions else None
+            new = Segment(file, built.versions, 0, tombstones=built.tombstones)
+            rewritten[old.file.name] = new if built.versions else None
 
         async def rewrite_all(files: list[tuple[Findings, int, Segment]]) -> None:
             for found, index, old in files:
@@ -201,5 +202,5 @@ def _without(found: Findings, rewritten: Rewritten, partition: Partition) -> Par
     while rest and (rest[0].file.name in rewritten or rest[0].file.name in found.clean):
         old = rest.pop(0)
         if new := rewritten.get(old.file.name, old):
-            segments.append(replace(old, file=new.file, versions=new.versions))
+            segments.append(replace(old, file=new.file, versions=new.versions, tombstones=new.tombstones))
     return replace(partition, segments=(*segments, *rest))

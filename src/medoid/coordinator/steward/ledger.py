@@ -18,7 +18,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
-from medoid.catalog.layout import frame_name
+from medoid.catalog.layout import Segment, frame_name
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
@@ -41,8 +41,8 @@ class _Count:
         self.stock = stock
         self.owners = {collection.uid: collection.owner for collection in collections}
         self.held = defaultdict[Kind, Counter[str]](Counter)
-        self.keepers: dict[tuple[str, int], tuple[str, int]] = {}
-        """For each epoch with a snapshot: the team that pays for it, and its rows."""
+        self.keepers: dict[tuple[str, int], tuple[str, SnapshotRecord]] = {}
+        """For each epoch with a snapshot: the team that pays for it, and that snapshot."""
         self.framers: dict[str, str] = {}
         """For each frame, the team that pays for a snapshot that has it."""
 
@@ -62,7 +62,7 @@ class _Count:
                 self.record(keeper, stored)
                 self.framers.setdefault(frame_name(uid, record.frame), keeper)
                 if keeper == owner or (uid, record.epoch) not in self.keepers:
-                    self.keepers[uid, record.epoch] = keeper, record.rows
+                    self.keepers[uid, record.epoch] = keeper, record
 
     async def add_jobs_and_blobs(self) -> None:
         teams = {}
@@ -74,7 +74,7 @@ class _Count:
                 case ["jobs", *_]:
                     team = teams.get(job_of_blob(blob.key) or "")
                 case ["epochs" | "frames", uid, epoch, _]:
-                    team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid), 0))[0]
+                    team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid),))[0]
                 case ["purges", uid, _]:
                     team = self.owners.get(uid)
                 case ["shared-frames", uid, _]:
@@ -84,17 +84,18 @@ class _Count:
             self.record(team, blob)
             self.files("jobs", team, blob.record.size)
 
-    def add_segments(self, uid: str, size: int, versions: int, earlier: list[tuple[str, int]]) -> None:
-        """The owner pays, but for the old versions that other teams' snapshots of `earlier` epochs keep."""
-        owner, dead, left = self.owners[uid], versions - self.stock.heads[uid].rows, versions
-        snapshots, rows = Counter[str](), Counter[str]()
-        for team, count in earlier:
-            snapshots[team] += 1
-            rows[team] += count
-        for team in snapshots.keys() - {owner}:
-            left -= (kept := min(dead * snapshots[team] // len(earlier), rows[team]))
-            self.files("jobs", team, size * kept / versions)
-        self.files("rows", owner, size * left / versions)
+    def add_segments(
+        self, uid: str, segments: list[Segment], earlier: list[tuple[str, SnapshotRecord]]
+    ) -> None:
+        """The owner pays, but for the old versions that only other teams' `earlier` snapshots keep."""
+        owner, head = self.owners[uid], self.stock.heads[uid]
+        size = sum(segment.file.size for segment in segments)
+        rows = max(sum(segment.versions - segment.tombstones for segment in segments), 1)
+        kept = kept_by_others(owner, earlier, head.died)
+        stored = min(kept.total(), max(rows - head.rows, 0))
+        for team, count in kept.items():
+            self.files("jobs", team, size * stored / rows * count / kept.total())
+        self.files("rows", owner, size * (1 - stored / rows))
 
 
 class Accountant:
@@ -137,8 +138,7 @@ class Accountant:
                 continue
             count.files("rows", collection.owner, head.layout.size)
             if segments := [segment for segment, _ in layout.stored()]:
-                size, versions = sum(s.file.size for s in segments), sum(s.versions for s in segments)
-                count.add_segments(collection.uid, size, versions, earlier[collection.uid])
+                count.add_segments(collection.uid, segments, earlier[collection.uid])
         for batch in count.stock.batches:
             count.record(owner := count.owners.get(batch.key.partition("/")[0]), batch)
             count.files("rows", owner, batch.record.file.size)
@@ -152,3 +152,23 @@ def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: tuple[str, ...]) -> 
     if owner in cited_by or not (snapshot.deleted or snapshot.name.startswith(AUTOMATIC)):
         return owner
     return min(cited_by, default=snapshot.taken_by or owner)
+
+
+def kept_by_others(owner: str, earlier: list[tuple[str, SnapshotRecord]], died: int) -> Counter[str]:
+    """At most how many old rows each team's snapshots keep, beyond those that the owner's may keep.
+
+    A snapshot is the last to hold the rows that die before the next one, or before the head, at `died`.
+    """
+    earlier = sorted(earlier, key=lambda each: each[1].epoch)
+    nexts = [*(snapshot.died for _, snapshot in earlier), died][1:]
+    kept, owners = Counter[str](), 0
+    for (team, snapshot), until in zip(earlier, nexts, strict=True):
+        count = snapshot.rows
+        if snapshot.died is not None and until is not None and until >= snapshot.died:
+            count = min(count, until - snapshot.died)
+        if team == owner:
+            owners = snapshot.rows - count  # those of its rows that may die later
+        else:
+            kept[team] += max(count - owners, 0)
+            owners = max(owners - count, 0)
+    return +kept

@@ -1,0 +1,81 @@
+"""Segments take room for the cells that were written, and give it back once nobody can see them."""
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.catalog.data import SnapshotRecord
+from medoid.coordinator.steward.ledger import kept_by_others
+from medoid.rows.schema import Schema
+from tests.data.helpers import Tracked
+from tests.support.cluster import eventually
+
+
+def stored(rows):
+    return sum(segment.file.size for segment, _ in rows.layout().stored())
+
+
+def test_a_delete_takes_room_for_its_keys_only(cluster):
+    rows = Tracked(cluster, partitions=2, dim=512)
+    rows.insert(range(2000))
+    rows.snapshot("full")
+    before = stored(rows)
+    rows.delete(range(1600))
+    rows.check()
+    assert stored(rows) < 1.05 * before
+
+
+def test_one_wide_row_does_not_widen_the_others(cluster):
+    rows = Tracked(cluster, partitions=1, dim=2)
+    rows.insert([-1], {f"f{number}x": [0.5] for number in range(256)})
+    for ids in range(1000), range(1000, 30_000):  # a small batch and a bulk one
+        rows.insert(ids)
+    rows.insert([-2], {"f7x": [1.5]})
+    table = rows.export(rows.snapshot())
+    assert stored(rows) < 100 * len(rows.rows)
+    found = table.filter(table["f7x"].is_valid()).sort_by("$id").select(["$id", "f7x", "f8x"])
+    assert found.to_pydict() == {"$id": [-2, -1], "f7x": [1.5, 0.5], "f8x": [None, 0.5]}
+
+
+def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster):
+    rows = Tracked(cluster, partitions=1, dim=256)
+    for number in 1, 2:
+        rows.insert([-number])
+        rows.snapshot(f"small{number}")
+    rows.insert(range(1000))
+    rows.snapshot("large")
+    rows.delete(range(1000))
+    rows.snapshot("emptied")
+    eventually(lambda: rows.layout().partitions[0].pruned.epoch == 4, 120, "a pruning that spares the rows")
+    rows.call("DELETE", "/snapshots/large")
+    eventually(lambda: stored(rows) < 20_000, 120, "the room")
+    rows.check("small1", "small2", "emptied")
+
+
+def test_a_lower_part_stays_outranked_whatever_comes_between(cluster):
+    rows = Tracked(cluster, partitions=1)
+    import_id = rows.call("POST", "/imports", {"fingerprint": "files"})["import_id"]
+
+    def write(ids, part=None):
+        query = {"import_id": import_id, "part": part} if part else {}
+        rows.send(ids, rows.vectors(len(ids)), {"by": pa.array(np.full(len(ids), part or 0))}, **query)
+
+    write([1, 2, 3], 5)
+    write([1])
+    rows.delete([2])
+    rows.call("POST", "/snapshots", {"partial": True})
+    write([1, 2, 3, 4], 2)
+    rows.call("POST", f"/imports/{import_id}/finish")
+    table = rows.export(rows.call("POST", "/snapshots", {})["name"]).sort_by("$id")
+    assert table.select(["$id", "by"]).to_pydict() == {"$id": [1, 3, 4], "by": [0, 5, 2]}
+
+
+def test_old_rows_count_against_the_team_whose_snapshots_keep_them():
+    def snapshot(team, epoch, died):
+        fields = {"name": "", "digest": "", "created": 0, "used": 0, "request_id": ""}
+        return team, SnapshotRecord(epoch=epoch, schema=Schema(dim=1), rows=1000, died=died, **fields)
+
+    owners = [snapshot("owner", epoch, epoch) for epoch in range(30)]  # they differ by a row each
+    readers = [snapshot("reader", 30 + turn, 1029 + 1000 * turn) for turn in range(9)]  # all is rewritten
+    assert kept_by_others("owner", readers + owners, 10_029) == {"reader": 9000}
+    # The owner's snapshot keeps those rows anyway.
+    assert not kept_by_others("owner", [snapshot("owner", 1, 0), snapshot("reader", 2, 0)], 1000)
