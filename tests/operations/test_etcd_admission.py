@@ -5,8 +5,17 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog.member.admission import Stance, latest_roster, may_found, next_step, step_among
+from medoid.catalog.member.admission import (
+    Stance,
+    founding_token,
+    is_outvoted,
+    latest_roster,
+    may_found,
+    next_step,
+    step_among,
+)
 from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Disk, Position, _records
+from medoid.catalog.member.program import environment
 from medoid.catalog.member.roster import Roster
 from medoid.net.addresses import Address
 
@@ -69,7 +78,7 @@ BEFORE, AFTER = Roster((A, B, C), 7), Roster((A, B, D), 8)
 
 def step_of_a(heard):
     """The disk of A is from before D took the seat of C."""
-    return step_among(A, stance("a", 5), latest_roster(BEFORE, heard), heard)
+    return step_among(A, stance("a", 5), latest_roster(replace(stance("a", 5), roster=BEFORE), heard), heard)
 
 
 @pytest.mark.parametrize("phase", ["waiting", "voting"])
@@ -110,3 +119,46 @@ def test_the_disk_is_read_as_etcd_wrote_it_and_a_torn_end_is_left_out(start_clus
     path.write_bytes(b"not a log")
     assert Disk(folder).read() == UNUSABLE
     assert Disk(folder / "missing").read() is None
+
+
+def holding(name, roster, phase="waiting"):
+    return Stance(name, phase, Position(2, 5) if phase == "waiting" else NOWHERE, roster)
+
+
+OURS = Roster((A, B, C), 1000, "1")
+STRANGERS = {
+    "another cluster, founded later": Roster((D, Address("e", 1), Address("f", 1)), 2000, "2"),
+    "a lost catalog": Roster((A, B, C), 500, "2"),
+    "a lost catalog with the same ID": Roster((A, B, C), 500, "1"),
+    "a disk that has no roster": Roster((A, B, C), 0, "2"),
+}
+
+
+@pytest.mark.parametrize("stranger", STRANGERS)
+@pytest.mark.parametrize("phase", ["waiting", "voting"])
+def test_two_disks_outvote_one_of_another_catalog(stranger, phase):
+    theirs = STRANGERS[stranger]
+    a, b, c = holding("a", theirs), holding("b", OURS, phase), holding("c", OURS, phase)
+    assert is_outvoted(theirs, {B: b, C: c})
+    assert not is_outvoted(theirs, {B: b})
+    assert not is_outvoted(OURS, {A: a, C: c})
+    assert latest_roster(a, {B: b, C: c}) == latest_roster(b, {A: a, C: c}) == OURS
+
+
+def test_spares_and_a_change_of_seats_outvote_no_one():
+    spare = Stance("d", "waiting", NOWHERE, STRANGERS["a lost catalog"])
+    assert not is_outvoted(OURS, {B: spare, D: spare})
+    later = holding("b", Roster((A, B, D), 1001, "1"))
+    assert not is_outvoted(OURS, {B: later, D: later})
+
+
+def test_founders_use_the_default_token_beside_an_earlier_release():
+    founders = {each: Stance(each.host, "founding", nonce=each.host) for each in (C, A, B)}
+    assert founding_token(founders) == "a"
+    assert founding_token(founders | {C: Stance("c", "founding")}) == ""
+
+
+def test_etcd_is_told_of_no_proxy(monkeypatch):
+    for name in ("HTTPS_PROXY", "https_proxy", "ALL_PROXY"):
+        monkeypatch.setenv(name, "http://127.0.0.1:9")
+    assert "http://127.0.0.1:9" not in environment().values()

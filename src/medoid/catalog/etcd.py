@@ -355,6 +355,13 @@ class Etcd:
         """The key as it is now."""
         return next(iter((await self.txn((), [read(key)])).reads[0]), None)
 
+    async def get_from(self, member: str, key: str) -> Entry | None:
+        """What that member alone says that the key is now."""
+        reply = await self.call_member(
+            member, "kv/txn", {"success": [read(key), _THROUGH_LOG]}, _PATIENCE / 3
+        )
+        return next(iter(_entries(next(_ranges(reply)))), None)
+
     async def get_many(self, keys: Sequence[str], revision: int = 0) -> list[Entry]:
         """Those of the keys that exist, each as it was at `revision`, or else during the call."""
         entries, done, count = list[Entry](), 0, MAX_OPS

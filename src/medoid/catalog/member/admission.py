@@ -11,10 +11,15 @@ only on evidence that whatever it may have forgotten is safe elsewhere:
 An old disk may also be wrong about who the other two are. So the second kind counts only when both have
 answered, and neither knows a later roster. A newcomer gets no vote until both have its roster on their disks.
 
+A disk may even be of another catalog: a lost one, or another cluster's. Each founding has an ID of its own,
+and a disk on which two others contradict it is of no use.
+
 This holds as long as only one disk at a time is lost or old.
 """
 
-from collections.abc import Mapping, Sequence
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -35,6 +40,8 @@ class Stance(msgspec.Struct, frozen=True):
     """The one on its disk."""
     replaces: Address | None = None
     """An operator's word that it stands for a member whose disk is gone."""
+    nonce: str = ""
+    """New for each founding that it may take part in. Release 0.3.0 gives none."""
 
 
 STANCE = Rpc("stance", type(None), Stance)
@@ -42,14 +49,46 @@ STANCE = Rpc("stance", type(None), Stance)
 Step = Literal["wait", "agree to found", "found", "start"]
 
 
-def latest_roster(mine: Roster, heard: Mapping[Address, Stance]) -> Roster:
-    return max([mine, *(each.roster for each in heard.values() if each.roster)], key=lambda each: each.epoch)
+def _backed(stances: Iterable[Stance]) -> list[Roster]:
+    """The rosters of those that hold a catalog. A spare may remember any."""
+    return [
+        each.roster
+        for each in stances
+        if each.roster and each.roster.cluster and (each.phase == "voting" or each.position != NOWHERE)
+    ]
+
+
+def latest_roster(mine: Stance, heard: Mapping[Address, Stance]) -> Roster:
+    """Of the cluster that most disks are from, if two are."""
+    stances = [mine, *heard.values()]
+    rosters = [each.roster for each in stances if each.roster]
+    disks = Counter(each.cluster for each in _backed(stances))
+    if (most := max(disks.values(), default=0)) >= 2:
+        rosters = [each for each in rosters if disks[each.cluster] == most]
+    return max(rosters, key=lambda each: each.epoch)
+
+
+def is_outvoted(mine: Roster, heard: Mapping[Address, Stance]) -> bool:
+    """Two disks agree on another catalog than this one's, and none agrees with it."""
+    theirs = _backed(heard.values())
+    return not any(map(mine.is_kin, theirs)) and any(
+        one.is_kin(other) for one, other in itertools.combinations(theirs, 2)
+    )
+
+
+def founding_token(founders: Mapping[Address, Stance]) -> str:
+    """What etcd makes the IDs of the cluster and its members from. All three must give it the same."""
+    return founders[min(founders)].nonce if all(each.nonce for each in founders.values()) else ""
+
+
+def seated(heard: Mapping[Address, Stance]) -> dict[Address, Stance]:
+    """Those that answered, each also under the member that it replaces."""
+    return {each.replaces: each for each in heard.values() if each.replaces} | dict(heard)
 
 
 def step_among(address: Address, mine: Stance, roster: Roster, heard: Mapping[Address, Stance]) -> Step:
     """`next_step`, given the latest roster and the other keepers that answered, spares included."""
-    seated = {each.replaces: each for each in heard.values()} | dict(heard)
-    others = [seated.get(member) for member in roster.others(address)]
+    others = [seated(heard).get(member) for member in roster.others(address)]
     if address not in roster.members or None in others:
         return "wait"
     return next_step(mine, others)

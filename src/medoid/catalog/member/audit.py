@@ -8,14 +8,15 @@ import aiohttp
 import msgspec
 
 from medoid.catalog import etcd
-from medoid.catalog.member.config import MemberConfig, client_url, raft_url
+from medoid.catalog.member.config import MemberConfig, client_url, name_of, raft_url
 from medoid.catalog.member.notice import Notices
 from medoid.catalog.member.program import Version, parse_version
-from medoid.catalog.member.seats import COMMIT, Seat
+from medoid.catalog.member.seats import COMMIT, PROGRESS, Seat
 from medoid.errors import Error
 from medoid.net.addresses import Address
 
 _EVERY, _RETRY_AFTER = 10.0, 1.0
+_COUNT_EVERY = 3.0
 _REST_FACTOR = 50  # hashing reads the whole database, so a large one is audited less often
 _STALLS_FROM = 16 << 20  # bytes. A member applies no write while it lists the keys to hash: 3 ms for each MB
 _HUNG_AFTER = 20  # looks of up to 3 s, so that time in which the keeper was paused too does not count
@@ -48,23 +49,55 @@ async def until_damaged(
     while True:
         rest = _RETRY_AFTER
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Error):
-            status = await store.call_member(client_url(config.address), "maintenance/status", {}, 30)
-            await asyncio.sleep(0.1)  # for the others to get that far
-            hashes = []
-            async with Notices(store) as notices:
-                for member in config.address, *seat.others[:2]:
-                    if int(status["dbSize"]) > _STALLS_FROM:
-                        await notices.give(member)
-                    began = time.monotonic()
-                    hashes.append(await _hash_of(member, int(status["header"]["revision"]), session))
-                    if member == config.address:
-                        rest = max(rest, _REST_FACTOR * min(time.monotonic() - began, 10))
-            mine, one, other = hashes
+            (mine, one, other), seconds = await _hashes([config.address, *seat.others[:2]], store, session)
+            rest = max(rest, _REST_FACTOR * min(seconds, 10))
             if mine.compact_revision == one.compact_revision == other.compact_revision:
                 if mine.hash != one.hash == other.hash:
                     return "this member's records differ from those of both others"
                 rest = max(rest, _EVERY)
         await asyncio.sleep(rest)
+
+
+async def until_miscounting(config: MemberConfig, seat: Seat, store: etcd.Etcd) -> str:
+    """Return if this member gives a write another revision than both others do.
+
+    Once it is far out, no revision is left at which all three could hash their records.
+    """
+    key = PROGRESS + name_of(config.address)
+    while True:
+        await asyncio.sleep(_COUNT_EVERY)
+        with contextlib.suppress(Error):
+            before, one, other, after = [
+                await store.get_from(client_url(member), key)
+                for member in (config.address, *seat.others[:2], config.address)
+            ]
+            if before == after != one == other:
+                return "this member's records differ from those of both others in their revisions"
+
+
+async def others_agree(seat: Seat, store: etcd.Etcd, session: aiohttp.ClientSession) -> bool:
+    """If they do not, then a difference from one of them is no evidence against this member."""
+    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Error):
+        (one, other), _ = await _hashes(seat.others[:2], store, session)
+        return (one.hash, one.compact_revision) == (other.hash, other.compact_revision)
+    return False
+
+
+async def _hashes(
+    members: list[Address], store: etcd.Etcd, session: aiohttp.ClientSession
+) -> tuple[list[_Hash], float]:
+    """Each one's hash at a revision that all have reached, and the seconds that the first took."""
+    statuses = [await store.call_member(client_url(each), "maintenance/status", {}, 30) for each in members]
+    revision = min(int(status["header"]["revision"]) for status in statuses)
+    hashes, seconds = [], []
+    async with Notices(store) as notices:
+        for member in members:
+            if int(statuses[0]["dbSize"]) > _STALLS_FROM:
+                await notices.give(member)
+            began = time.monotonic()
+            hashes.append(await _hash_of(member, revision, session))
+            seconds.append(time.monotonic() - began)
+    return hashes, seconds[0]
 
 
 async def _hash_of(member: Address, revision: int, session: aiohttp.ClientSession) -> _Hash:

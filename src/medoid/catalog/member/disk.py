@@ -7,6 +7,7 @@ A log file is a run of frames: 8 bytes of length and padding, then protobuf {1: 
 import contextlib
 import functools
 import os
+import secrets
 import shutil
 import struct
 from collections.abc import Iterator
@@ -41,6 +42,7 @@ NOWHERE = Position(0, 0)
 class Contents(NamedTuple):
     member_id: int
     position: Position
+    cluster: str = ""
 
 
 UNUSABLE = Contents(0, NOWHERE)
@@ -79,6 +81,14 @@ class Disk:
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
 
+    def set_aside(self, cluster: str) -> Path | None:
+        """Keep the data if it is of another cluster than that, since it may be the last copy."""
+        contents = self.read()
+        if not contents or contents.cluster in ("", cluster):
+            return None
+        self.mark(untrusted=True)
+        return (self._folder / "member").rename(self._folder / f"foreign-member-{secrets.token_hex(4)}")
+
     def mark(self, untrusted: bool) -> None:
         if untrusted:
             (self._folder / _UNTRUSTED).touch()
@@ -106,7 +116,7 @@ def _read_log(log: bytes) -> Contents | None:
         return None
     # A member that was sent a snapshot is further on than its last entry.
     sent = Position(snapshot[2], snapshot[1]) if snapshot else NOWHERE
-    return Contents(metadata[1], max(Position(entry[2], entry[3]), sent))
+    return Contents(metadata[1], max(Position(entry[2], entry[3]), sent), str(metadata[2]))
 
 
 def _records(log: bytes) -> Iterator[slice]:

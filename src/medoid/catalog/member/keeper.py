@@ -6,6 +6,7 @@ A machine without a seat stands by as a spare.
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from typing import Literal
@@ -14,8 +15,23 @@ import aiohttp
 from msgspec.structs import replace
 
 from medoid.catalog.etcd import Etcd, Refused
-from medoid.catalog.member.admission import STANCE, Stance, latest_roster, may_found, step_among
-from medoid.catalog.member.audit import cluster_version, until_damaged, until_hung
+from medoid.catalog.member.admission import (
+    STANCE,
+    Stance,
+    founding_token,
+    is_outvoted,
+    latest_roster,
+    may_found,
+    seated,
+    step_among,
+)
+from medoid.catalog.member.audit import (
+    cluster_version,
+    others_agree,
+    until_damaged,
+    until_hung,
+    until_miscounting,
+)
 from medoid.catalog.member.config import (
     MEMBERS,
     PORTS,
@@ -25,7 +41,7 @@ from medoid.catalog.member.config import (
     name_of,
     raft_url,
 )
-from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
+from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import common_flags, etcd_process
 from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.seats import Seat, Unseated
@@ -79,10 +95,20 @@ class _Keeper:
         # The option may outlive its purpose, and the machine that it names may have a seat again.
         self._replaces = None if self._seat.saved.epoch else config.replaces
         self._upkeep = Upkeep(config, others, self._seat)
-        self._wait_with(self._disk.read())
+        self._token = ""
+        if self._seat.has_strange_disk:
+            log.warning("%s is the folder of a cluster on other machines", config.data_dir)
+        self._wait_with(self._read_disk())
 
     async def tell_stance(self, _: None, __: memoryview) -> Stance:
-        return replace(self._stance, roster=self._seat.saved, replaces=self._replaces)
+        return self._told()
+
+    def _told(self) -> Stance:
+        return replace(self._stance, roster=self._seat.saved, replaces=self._replaces, nonce=self._nonce)
+
+    def _read_disk(self) -> Contents | None:
+        contents = self._disk.read()
+        return UNUSABLE if contents and self._seat.has_strange_disk else contents
 
     async def run(self) -> None:
         way, rest = await self._admission(), 0.0
@@ -117,21 +143,30 @@ class _Keeper:
                 "name it with --replaces; to be a spare, list it in --members after the three that are"
             )
         self._wait_with(UNUSABLE)
-        self._disk.erase(untrusted=True)
+        self._erase(untrusted=True)
         log.info("standing by as a spare")
         await Spare(config, self._others, self._seat, self._stance_of).until_seated(self._replaces)
         return "learn"
+
+    def _erase(self, untrusted: bool) -> None:
+        if kept := self._disk.set_aside(self._seat.roster.cluster):
+            log.warning(
+                "the data of another catalog has been moved to %s: delete it if it is not needed", kept
+            )
+        self._disk.erase(untrusted)
+        self._seat.has_strange_disk = False
 
     async def _readmission(self) -> Way:
         try:
             return await asyncio.wait_for(self._admission(), _DISTRUST_FOR)
         except TimeoutError:
             # The cause may have hit the others too, as a full disk does on one box. Try this disk again.
-            self._wait_with(self._disk.read())
+            self._wait_with(self._read_disk())
             return await self._admission()
 
     def _wait_with(self, contents: Contents | None) -> None:
-        self._contents = contents
+        self._contents, self._nonce = contents, secrets.token_hex(16)
+        self._roster_of_contents = self._seat.saved
         self._stance = (
             Stance(self._name, "waiting", contents.position) if contents else Stance(self._name, "blank")
         )
@@ -155,9 +190,11 @@ class _Keeper:
     async def _ask_quorum(self) -> Way:
         while True:
             try:
-                if self._config.address not in (await self._seat.refresh()).members:
+                roster = await self._seat.refresh()
+                if self._config.address not in roster.members:
                     return "stand by"
-                return "rejoin" if await self._seat.is_current(self._contents) else "learn"
+                contents = self._contents if self._roster_of_contents.is_kin(roster) else UNUSABLE
+                return "rejoin" if await self._seat.is_current(contents) else "learn"
             except (Unavailable, Refused):
                 await asyncio.sleep(0.1)
 
@@ -166,8 +203,14 @@ class _Keeper:
             asked = list({*self._rest, *self._seat.others})
             stances = await asyncio.gather(*map(self._stance_of, asked))
             heard = {member: stance for member, stance in zip(asked, stances, strict=True) if stance}
-            self._seat.believe(roster := latest_roster(self._seat.roster, heard))
+            if self._stance.position != NOWHERE and is_outvoted(self._roster_of_contents, heard):
+                log.warning("this disk holds another catalog than the other members' disks")
+                self._wait_with(UNUSABLE)
+            self._seat.believe(roster := latest_roster(self._told(), heard))
             step = step_among(self._config.address, self._stance, roster, heard)
+            if step == "found":
+                founders = {self._config.address: self._told(), **seated(heard)}
+                self._token = founding_token({member: founders[member] for member in roster.members})
             if step in ("found", "start"):
                 return step
             if step == "agree to found" and may_found(roster, stances):
@@ -186,7 +229,8 @@ class _Keeper:
         cluster = {name_of(member): raft_url(member) for member in {self._config.address, *self._seat.others}}
         # Look each time, since a package may have been upgraded, and before giving up the seat or the disk.
         program = await asyncio.to_thread(find_etcd)
-        own_flags = program.own_flags(compare=way == "rejoin")
+        compare = way == "rejoin" and await others_agree(self._seat, self._others, self._session)
+        own_flags = program.own_flags(compare)
         await asyncio.to_thread(program.try_flags, common_flags(self._config, cluster, False) | own_flags)
         into_quorum = way in ("rejoin", "learn")
         if into_quorum and (version := await cluster_version(self._seat.others, self._session)):
@@ -200,8 +244,10 @@ class _Keeper:
             log.info("starting %s", "a new catalog" if way == "found" else "on this disk")
             self._stance = Stance(self._name, "voting")
         if way in ("found", "learn"):  # only once the others have committed the old seat's removal
-            self._disk.erase(untrusted=way == "learn")
-        command = program.command(common_flags(self._config, cluster, way == "found") | own_flags)
+            self._erase(untrusted=way == "learn")
+        command = program.command(
+            common_flags(self._config, cluster, way == "found", self._token) | own_flags
+        )
         try:
             async with etcd_process(command) as process:
                 self._on_pid(process.pid)
@@ -230,6 +276,7 @@ class _Keeper:
         async with running(self._keep_up()):
             fault = await first_of(
                 until_damaged(self._config, self._seat, self._others, self._session),
+                until_miscounting(self._config, self._seat, self._others),
                 until_hung(self._config, self._seat, self._others, False),
                 self._keep_seated(),
             )

@@ -50,7 +50,9 @@ async def _relay(process: asyncio.subprocess.Process) -> None:
         log.log(level, "%s", line.decode(errors="replace").rstrip())
 
 
-def common_flags(config: MemberConfig, cluster: Mapping[str, str], founding: bool) -> dict[str, object]:
+def common_flags(
+    config: MemberConfig, cluster: Mapping[str, str], founding: bool, token: str = ""
+) -> dict[str, object]:
     """`cluster` maps names to Raft URLs, and matters on an empty disk."""
     tls = {
         "cert-file": config.credentials / CERTIFICATE,
@@ -67,6 +69,7 @@ def common_flags(config: MemberConfig, cluster: Mapping[str, str], founding: boo
         "initial-advertise-peer-urls": raft_url(config.address),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.items()),
         "initial-cluster-state": "new" if founding else "existing",
+        "initial-cluster-token": token or "etcd-cluster",  # etcd's default
         **tls,
         **{f"peer-{name}": value for name, value in tls.items()},
         "pre-vote": "true",  # a member that comes back does not unseat the leader

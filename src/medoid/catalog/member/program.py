@@ -72,8 +72,15 @@ def parse_version(text: str) -> Version:
 
 
 def environment() -> dict[str, str]:
-    """etcd reads its settings from variables too, and none of the operator's may override ours."""
-    return {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    """etcd reads its settings from variables too, and none of the operator's may override ours.
+
+    It would also send Raft through a proxy, which no other process of the cluster does.
+    """
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
+    }
 
 
 def _locate() -> str:

@@ -29,6 +29,17 @@ class Roster(msgspec.Struct, frozen=True):
     def others(self, member: Address) -> list[Address]:
         return [each for each in self.members if each != member]
 
+    def is_kin(self, other: "Roster") -> bool:
+        """Whether a disk with this roster can be of use beside one with the other.
+
+        Up to release 0.3.0 a catalog that was founded again had the lost one's ID, and only a far later
+        epoch. A member that keeps up is never two behind, since each change of seats waits for it.
+        """
+        if not (self.cluster and other.cluster):
+            return True
+        is_near = not (self.epoch and other.epoch) or abs(self.epoch - other.epoch) <= 1
+        return self.cluster == other.cluster and is_near
+
     def after(self, handover: Handover) -> "Roster":
         return Roster((*self.others(handover.leaving), handover.coming), self.epoch + 1, self.cluster)
 

@@ -33,9 +33,16 @@ class Seat:
         self._etcd = store
         self._disk = disk
         self._progress = PROGRESS + name_of(config.address)
-        self.saved = disk.read_roster() or Roster(config.members[:MEMBERS])
+        saved, contents = disk.read_roster(), disk.read()
+        self.has_strange_disk = bool(saved and set(saved.members).isdisjoint(config.members))
+        """It names none of the machines that may have a seat, so nothing on it is believed."""
+        if saved is None or self.has_strange_disk:
+            saved = Roster(config.members[:MEMBERS])
+        if contents and contents.cluster not in ("", saved.cluster):
+            saved = Roster(saved.members, cluster=contents.cluster)
+        self.saved = saved
         """The roster that this machine would know after a crash."""
-        self.believe(self.saved)
+        self.believe(saved)
 
     @property
     def others(self) -> list[Address]:

@@ -1,0 +1,76 @@
+"""No disk or process passes from one catalog into another."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from medoid.catalog import coordinators, etcd
+from medoid.catalog.member.roster import ROSTER
+from tests.operations.test_etcd_members import assert_all_hold, copy_disk, member_ids, until, write
+from tests.support.foreground import Machines
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path) as machines:
+        yield machines
+
+
+async def found(machines, writes):
+    """A new catalog, with its roster on every disk."""
+    for i in machines.members:
+        shutil.rmtree(machines.data_dir("etcd", i), ignore_errors=True)
+        machines.start("etcd", i)
+    async with machines.etcd() as store:
+        await member_ids(store)
+        await write(store, written := set(), writes)
+        await until(lambda: ROSTER.get(store, ""))
+
+    async def saved():
+        return all((machines.data_dir("etcd", i) / "roster.json").exists() for i in machines.members)
+
+    await until(saved)
+    return written
+
+
+def kill(machines, members):
+    for i in members:
+        machines.kill("etcd", i)
+
+
+@pytest.mark.parametrize(
+    "earlier_members, restarted", [([0, 1, 2], [0]), ([0, 1, 2], [0, 1, 2]), ([3, 4, 5], [0, 1, 2])]
+)
+async def test_a_disk_of_another_catalog_is_set_aside(tmp_path, earlier_members, restarted):
+    """It is of a lost catalog on these machines, or of another cluster, and its log is the longest."""
+    with Machines(tmp_path, count=6) as machines:
+        machines.members = earlier_members
+        strange = await found(machines, 200)
+        kill(machines, earlier_members)
+        copy_disk(machines.data_dir("etcd", earlier_members[0]), tmp_path / "data/earlier")
+        machines.members = [0, 1, 2]
+        written = await found(machines, 5)
+        kill(machines, restarted)
+        copy_disk(tmp_path / "data/earlier", machines.data_dir("etcd", 0))
+        for i in restarted:
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            await assert_all_hold(store, written)
+            for url in store.urls:
+                held = await etcd.Etcd([url], store._session, wary=False).scan("test/")
+                assert strange.isdisjoint(entry.key for entry in held)
+        assert any(machines.data_dir("etcd", 0).glob("foreign-member-*/snap/db"))
+
+
+async def test_a_coordinator_that_outlives_its_catalog_ends_and_writes_nothing(machines):
+    await found(machines, 0)
+    coordinator = machines.start("coordinator", 0)
+    async with machines.etcd() as store:
+        await until(lambda: coordinators.list_all(store))
+    kill(machines, machines.members)
+    await found(machines, 0)
+    assert await asyncio.to_thread(coordinator.wait, 60) == 3
+    assert "replaced by another" in machines.log("coordinator", 0)
+    async with machines.etcd() as store:
+        assert all(entry.key.startswith(("etcd-", "witness/")) for entry in await store.scan(""))
