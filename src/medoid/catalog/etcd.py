@@ -14,6 +14,7 @@ counts as not answering unless its answer passes two checks:
 import asyncio
 import contextlib
 import itertools
+import math
 import secrets
 import time
 from base64 import b64decode, b64encode
@@ -21,18 +22,19 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Itera
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 import xxhash
 
-from medoid.errors import Error, TooLarge, Unavailable
+from medoid.errors import Error, TooLarge, Unauthorized, Unavailable
 from medoid.net.hangups import if_open
 from medoid.net.hedging import Hedges
 
 Compare = dict[str, Any]
 Op = dict[str, Any]
+T = TypeVar("T")
 
 MAX_OPS = 120  # etcd allows 128 in a transaction and those nested in it, and a few are ours
 _BATCH = 64  # operations, which leaves room for as many in each that is nested
@@ -61,6 +63,10 @@ class Refused(Error):
 
 class Overflow(Error):
     """A reply was too long. Its request may have taken effect."""
+
+
+class Unreachable(Unavailable):
+    """No member gave an answer that stands, for as long as the call would wait."""
 
 
 class LeaseEnded(Unavailable):
@@ -114,6 +120,22 @@ class Fence:
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
+_PERMIT: ContextVar[tuple[object, Entry | None]] = ContextVar("permit", default=(None, None))
+
+
+@contextlib.contextmanager
+def permitted_by(token: Entry | None) -> Iterator[None]:
+    """This task writes only while that record is unchanged. Tasks that it starts are not bound."""
+    earlier = _PERMIT.set((asyncio.current_task(), token))
+    try:
+        yield
+    finally:
+        _PERMIT.reset(earlier)
+
+
+def _of_this_task(variable: ContextVar[tuple[object, T | None]]) -> T | None:
+    task, value = variable.get()
+    return value if task is asyncio.current_task() else None
 
 
 def _key(key: str) -> str:
@@ -260,6 +282,9 @@ class Etcd:
         """The highest revision seen."""
         self.lost: str | None = None
         """Why this is no longer the catalog that it was. Every transaction then fails."""
+        self.disputed = "", -math.inf
+        """The last time that two members gave different answers: which two, and when."""
+        self._failing_since = math.inf
         self._wary = wary
         self._founding: bytes | None = None
         self._session = session
@@ -267,6 +292,17 @@ class Etcd:
         self._witness = self.urls[-1]
         self._pages: dict[str, int] = {}
         """How many of each table's records fill a page. etcd can limit only their number."""
+
+    @property
+    def failing_for(self) -> float:
+        """Seconds since an attempt at the records failed, if none has succeeded since."""
+        return max(0, time.monotonic() - self._failing_since)
+
+    async def end_when_lost(self) -> None:
+        """Raises once the catalog is another. What a process remembers is then wrong, so it must end."""
+        while not self.lost:
+            await asyncio.sleep(0.1)
+        raise Unavailable(f"{self.lost}. Start it again")
 
     def prefer(self, members: Sequence[str]) -> None:
         """From now on, try the other configured URLs only when all of these have failed."""
@@ -281,9 +317,10 @@ class Etcd:
 
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
-        task, fence = _FENCE.get()
-        if task is not asyncio.current_task() or all("request_range" in op for op in then):
-            fence = None
+        writes = any("request_range" not in op for op in then)
+        fence, permit = (_of_this_task(_FENCE), _of_this_task(_PERMIT)) if writes else (None, None)
+        if permit:
+            when, otherwise = [*when, holds(permit.key, permit.value)], [*otherwise, read(permit.key)]
         if fence:
             # etcd's quota overlooks nested puts, but counts the note in the branch that is seldom taken.
             then, otherwise = [fence.around([*then, _note()], [_note()])], [*otherwise, _note()]
@@ -297,7 +334,10 @@ class Etcd:
             if not reply["responses"][0]["response_txn"].get("succeeded"):
                 raise Fenced("the request has been answered, or has come too late")
             fence.last_write = revision
-        return Outcome(succeeded, revision, [_entries(found) for found in _ranges(reply)][:-1])
+        reads = [_entries(found) for found in _ranges(reply)][:-1]
+        if permit and not succeeded and [entry.value for entry in reads.pop()] != [permit.value]:
+            raise Unauthorized("the token has been revoked")
+        return Outcome(succeeded, revision, reads)
 
     async def _commit(
         self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op]
@@ -476,16 +516,19 @@ class Etcd:
                 reply = await self.call_member(member, path, body, timeout)
                 if confirm:
                     await self._confirm(member, path, body, reply, timeout)
+                    self._failing_since = math.inf
                 return reply
             except LeaseEnded:
                 raise
             except Unavailable as error:
                 failures += 1
+                if confirm:
+                    self._failing_since = min(self._failing_since, time.monotonic())
                 if self._current == member or self._current not in known:
                     after = choices.index(member) + 1 if member in choices else 0
                     self._current = choices[after % len(choices)]
                 if self._session.closed or time.monotonic() - start > patience:
-                    raise Unavailable(f"the catalog (etcd) cannot be reached: {error}") from None
+                    raise Unreachable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)
 
     async def _confirm(
@@ -515,6 +558,7 @@ class Etcd:
 
         async def ask(url: str) -> str:
             if not await agrees(url):
+                self.disputed = f"{member} and {url}", time.monotonic()
                 raise Unavailable(f"{url} says otherwise")
             return url
 

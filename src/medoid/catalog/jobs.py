@@ -12,7 +12,6 @@ results/DIGEST          the ID of the last job that answered this very request
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
 """
 
-import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -24,6 +23,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import Stored, Table
+from medoid.catalog.turns import Turns
 from medoid.errors import Busy, NotFound
 
 MAX_JOBS_OF_TEAM = 100
@@ -182,7 +182,7 @@ def _job_of(history: Entry) -> str:
 class JobCatalog:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
-        self._creating = asyncio.Lock()  # or a burst's submissions would all fail each other's compares
+        self._creating = Turns()  # or a burst's submissions would all fail each other's compares
 
     async def check_room(self, job: str, team: str) -> int:
         """Refuse a job that would pass a limit. Returns the revision at which it would not."""

@@ -15,6 +15,7 @@ from medoid.net.security import Security
 TTL = 2  # the least that etcd grants
 RENEW_EVERY = 0.4
 _HUNG_AFTER = 30.0  # seconds for which the event loop may stand still and still count as busy
+_USELESS_AFTER = 10.0  # seconds without a transaction, which takes two members, where a lease takes one
 
 
 class Lease:
@@ -37,7 +38,7 @@ class Lease:
 
     async def _renew_until(self, stop: threading.Event, security: Security) -> None:
         async def renew_lease() -> None:
-            if time.monotonic() - self._loop_seen < _HUNG_AFTER:
+            if time.monotonic() - self._loop_seen < _HUNG_AFTER and self._etcd.failing_for < _USELESS_AFTER:
                 own.urls = self._etcd.urls
                 await self.renew(own)
 

@@ -1,6 +1,5 @@
 """Records of one type under one prefix."""
 
-import asyncio
 import itertools
 from collections.abc import Sequence
 from typing import Generic, TypeVar
@@ -9,6 +8,7 @@ import msgspec
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+from medoid.catalog.turns import Turns
 from medoid.errors import Unavailable
 from medoid.net.loops import breathing
 
@@ -88,7 +88,7 @@ class Mirror(Generic[T]):
         self._etcd = store
         self._table = table
         self._revision = 0
-        self._lock = asyncio.Lock()
+        self._lock = Turns()
         self._records: dict[str, Stored[T]] = {}
 
     async def refresh(self) -> list[Stored[T]]:
@@ -105,6 +105,8 @@ class Mirror(Generic[T]):
         cuts = sorted(itertools.islice(self._records, _COUNTED_AT_ONCE, None, _COUNTED_AT_ONCE))
         try:
             changed, count, revision = await self._etcd.changes(self._table.prefix, self._revision, cuts)
+        except etcd.Unreachable:
+            raise
         except Unavailable:
             return False
         async for key, entry in breathing(changed.items()):

@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.api.operations import TokenInfo
 from medoid.catalog import etcd, records
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import Entry, Etcd
 from medoid.errors import NotFound
 
 _TOKENS = "tokens/"
@@ -30,6 +30,8 @@ class Tokens:
         self._revision = 0
         self.by_digest: dict[str, TokenInfo] = {}
         """As they were at the last `refresh`."""
+        self.entries: dict[str, Entry] = {}
+        """Their records, by digest too."""
 
     async def refresh(self) -> None:
         changed = await self._etcd.get(_CHANGED)
@@ -37,9 +39,9 @@ class Tokens:
             entries = await self._etcd.scan(_TOKENS)
             if changed.revision > self._revision:
                 self._revision = changed.revision
+                self.entries = {entry.key.removeprefix(_TOKENS): entry for entry in entries}
                 self.by_digest = {
-                    entry.key.removeprefix(_TOKENS): records.decode(entry.value, TokenInfo)
-                    for entry in entries
+                    hashed: records.decode(entry.value, TokenInfo) for hashed, entry in self.entries.items()
                 }
 
     async def add(self, hashed: str, info: TokenInfo, *when: etcd.Compare) -> None:

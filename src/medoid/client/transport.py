@@ -250,12 +250,12 @@ class Transport:
         outcomes.put((url, outcome))
 
     def _is_alive(self, url: str) -> bool:
-        """Any answer will do, even "not found": it shows that the process runs and can be reached."""
+        """Any answer will do, even "not found", but for the coordinator's own word that it cannot serve."""
         try:
-            self._pool.urlopen("GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT))
+            reply = self._pool.urlopen("GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT))
         except HTTPError:
             return False
-        return True
+        return reply.status != Unavailable.status
 
 
 def _sliced(body: Any) -> Iterator[Any]:

@@ -40,6 +40,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         ]
         api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
         async with running(
+            etcd.end_when_lost(),
             context.lease.keep(config.security),
             every(0.5, members.refresh),
             every(1, members.keep_warm),

@@ -25,6 +25,7 @@ _SLOW = 0.4  # seconds beyond the median ping
 _ETCD_PATIENCE = 1.5
 _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
+_DISPUTED_FOR = 10.0  # as long as keepers rest between audits
 
 
 class Prober:
@@ -141,6 +142,9 @@ class Prober:
                 health.notes.append(f"{name} is catching up, and does not vote yet")
             if "dbSize" in reply:
                 health.gauges.append(Gauge("catalog_bytes", int(reply["dbSize"]), {"member": name}))
+        pair, when = store.disputed
+        if time.monotonic() - when < _DISPUTED_FOR:
+            health.problems.append(f"etcd's members {pair} disagree, until the damaged one has been replaced")
         waiting = [_spare(address) for address in offered if client_url(address) not in urls]
         if not waiting and len(store.configured) > MEMBERS:
             health.notes.append("no spare stands by to take the seat of an etcd member")

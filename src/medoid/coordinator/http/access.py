@@ -11,6 +11,7 @@ from aiohttp import web
 
 from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
 from medoid.catalog.tokens import PREFIX, Tokens, digest, id_of
+from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Caller, Route
 from medoid.errors import Forbidden, Unauthorized
@@ -25,7 +26,7 @@ class Access:
         self._security = context.config.security
         self._tokens = Tokens(context.etcd)
         self._read_at = float("-inf")
-        self._reading = asyncio.Lock()
+        self._reading = Turns()
         self.routes = [
             Route(
                 "POST",
@@ -55,7 +56,7 @@ class Access:
             )
         if _RANKS.index(info.role) < _RANKS.index(role):
             raise Forbidden(f"this needs a token with the {role} role; this one has the {info.role} role")
-        return Caller(info.team, info.role)
+        return Caller(info.team, info.role, self._tokens.entries[hashed])
 
     async def _read_since(self, moment: float) -> None:
         """Have a copy read at `moment` or later. A flood of unknown tokens shares one read at a time."""
@@ -82,7 +83,7 @@ class Access:
         return sorted(self._tokens.by_digest.values(), key=lambda info: (info.team, info.created))
 
     async def _revoke(self, call: Call) -> TokenInfo:
-        """Revoke a token. Once this returns, no coordinator accepts it."""
+        """Revoke a token. Once this returns, it is refused, and no request under way with it writes."""
         info = await self._tokens.revoke(call.path["id"])
         await asyncio.sleep(_TRUSTED_FOR)
         return info

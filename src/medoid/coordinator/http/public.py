@@ -19,12 +19,13 @@ from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Prober
-from medoid.errors import Error
+from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 
 _ANNOUNCE_EVERY = 1.0
 _SIGN_OFF_WITHIN = 1.5
+_CUT_OFF_AFTER = 2.0  # seconds; an election is over sooner
 
 
 class PublicApi:
@@ -50,9 +51,9 @@ class PublicApi:
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
             Route("GET", "/metrics", self._metrics, "read"),
         )
-        # These two need no token: they say nothing about this cluster.
+        # These two need no token: they say nothing about this cluster's data.
         app.router.add_get("/openapi.json", self._describe)
-        app.router.add_get("/ping", _ping)
+        app.router.add_get("/ping", self._ping)
 
     async def run(self) -> None:
         try:
@@ -78,13 +79,14 @@ class PublicApi:
         """This coordinator's requests and the cluster's state, for Prometheus."""
         return metrics.exposition(await self._prober.probe(self._checks))
 
+    async def _ping(self, _: web.Request) -> web.Response:
+        if self._context.etcd.failing_for > _CUT_OFF_AFTER:
+            raise Unavailable("this coordinator cannot reach the catalog (etcd)")
+        return web.Response(text="ok\n")
+
     async def _describe(self, _: web.Request) -> web.Response:
         return web.Response(body=self._description, content_type="application/json")
 
     @functools.cached_property
     def _description(self) -> bytes:
         return msgspec.json.encode(openapi.describe(self._router.routes))
-
-
-async def _ping(_: web.Request) -> web.Response:
-    return web.Response(text="ok\n")

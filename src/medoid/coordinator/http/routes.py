@@ -12,7 +12,7 @@ from aiohttp import web
 
 from medoid.api import headers
 from medoid.api.operations import Role
-from medoid.catalog.etcd import Fence
+from medoid.catalog.etcd import Entry, Fence, permitted_by
 from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
@@ -28,6 +28,8 @@ _LONGEST_CAUSE = 500
 class Caller:
     team: str
     role: Role
+    token: Entry | None = None
+    """Its record in the catalog. The cluster's secret has none."""
 
 
 @dataclass(frozen=True)
@@ -121,6 +123,7 @@ class Router:
             await refuse_body(request)
         receiving = route.body and self._bodies.receive(request, caller.team, route.most_bytes)
         async with receiving or contextlib.nullcontext() as raw:
+            await self._authorize(request, route.role)  # the body may have taken long
             try:
                 query = read_query(request, route.query)
                 body = raw if raw is None or route.bulk else read_json(raw, route.body)
@@ -128,9 +131,10 @@ class Router:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 
             async def handle(fence: Fence | None) -> web.StreamResponse:
-                reply = await route.handler(
-                    Call(request, caller, dict(request.match_info), query, body, fence)
-                )
+                with permitted_by(caller.token):
+                    reply = await route.handler(
+                        Call(request, caller, dict(request.match_info), query, body, fence)
+                    )
                 if isinstance(reply, web.StreamResponse):
                     return reply
                 return web.Response(body=msgspec.json.encode(reply), content_type="application/json")

@@ -7,14 +7,18 @@ from collections.abc import AsyncIterator
 
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd
-from medoid.catalog.clock import Clock
+from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.catalog.layout import FRAMES, frame_name
+from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
 
+_TIMELINE = Table("timeline", list[tuple[float, int]])  # the cluster's clock, and the revision at that time
+_MARKS_A_TTL = 200
+_CLOCK_STEP = 3.0  # seconds, at most
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/
 _DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request ID cannot create it again
 _UNCLAIMED_FOR = 3_600  # seconds; release 0.1.0 stores a job's lists before its record
@@ -48,13 +52,26 @@ class Expiry:
             await self._etcd.in_batches([op async for op in kind(stock)])
 
     async def _jobs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
-        long_ago = time.time() - self._config.job_ttl
+        long_ago = await self._revision_before(self._config.job_ttl)
         async for stored in breathing(stock.jobs):
             info = stored.record.info
-            if info.state != "running" and not info.kept and info.submitted + info.seconds < long_ago:
+            if info.state != "running" and not info.kept and stored.revision <= long_ago:
                 yield etcd.only_if(
                     [OUTLINES.unchanged(stored)], [OUTLINES.delete(stored.key), *erasing(stored.record)]
                 )
+
+    async def _revision_before(self, seconds: float) -> int:
+        """A revision that is at least that old by the cluster's clock. A machine's date may be wrong."""
+        found = await self._etcd.txn((), [_TIMELINE.read(""), TIME.read("")])
+        stored, clock = _TIMELINE.one(found.reads[0]), TIME.one(found.reads[1])
+        now, marks = clock.record.now if clock else 0, stored.record if stored else []
+        # The clock moves in steps, so a mark's revision may be up to one step younger than its time.
+        old = [mark for mark in marks if mark[0] < now - seconds - _CLOCK_STEP]
+        if not marks or marks[-1][0] < now - seconds / _MARKS_A_TTL:
+            marks = [*old[-1:], *marks[len(old) :], (now, found.revision)]
+            unchanged = _TIMELINE.unchanged(stored) if stored else _TIMELINE.absent("")
+            await self._etcd.txn([unchanged], [_TIMELINE.put("", marks)])
+        return old[-1][1] if old else 0
 
     async def _snapshots(self, stock: Stock) -> AsyncIterator[etcd.Op]:
         """Those that were deleted, or are automatic and old, unless a result names them."""
