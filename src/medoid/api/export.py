@@ -12,6 +12,7 @@ from medoid.rows.schema import ID, VECTOR, Schema
 PARQUET = "application/vnd.apache.parquet"
 
 _KEY = b"medoid.export"
+_ATTRIBUTES = b"medoid.export.attributes"
 
 
 class Stamp(msgspec.Struct, frozen=True, kw_only=True):
@@ -48,6 +49,14 @@ def stamp_in(columns: pa.Schema) -> Stamp | None:
     return stamp if {stamp.id_column, stamp.vector_column} <= set(columns.names) else None
 
 
+def attributes_in(columns: pa.Schema) -> list[str] | None:
+    """Those that the export had, of which a table that was made from it may lack some."""
+    try:
+        return msgspec.json.decode((columns.metadata or {}).get(_ATTRIBUTES, b"null"), type=list[str] | None)
+    except msgspec.DecodeError as error:
+        raise BadRequest(f"its record of an export is damaged: {error}") from None
+
+
 class ExportWriter:
     """One file. It is whole only after `finish`."""
 
@@ -56,9 +65,11 @@ class ExportWriter:
 
         self._names = {ID: stamp.id_column, VECTOR: stamp.vector_column}
         self._own = [ID, VECTOR, *sorted(schema.attributes)]
-        empty = schema.arrow().empty_table().select(self._own).rename_columns(self._names)
+        empty = pa.Table.from_batches([], schema.arrow()).select(self._own).rename_columns(self._names)
         origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}
-        self._columns = labelled(empty, origins).schema.with_metadata({_KEY: msgspec.json.encode(stamp)})
+        self._columns = labelled(empty, origins).schema.with_metadata(
+            {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(sorted(schema.attributes))}
+        )
         scalars = [stamp.id_column, *schema.attributes]
         self._writer = pq.ParquetWriter(
             sink,

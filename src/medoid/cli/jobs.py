@@ -163,7 +163,7 @@ def report(source: str, out: str | None, **columns: Any) -> None:
     is_file = "." in source or os.sep in source  # no job's ID has either
     if out is None:
         out = f"{os.path.splitext(source)[0]}.html"
-    if os.path.realpath(out) == os.path.realpath(source) and is_file:
+    if is_file and writers.resolved(out) == writers.resolved(source):
         raise BadRequest(f"{out} is also the input, which writing it would destroy")
     writers.check_writable(out)
     if is_file:

@@ -1,6 +1,5 @@
 """Where a finished job's result goes."""
 
-import os
 import sys
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, fields
@@ -12,6 +11,7 @@ import pyarrow as pa
 from medoid.api.results import list_size
 from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
+from medoid.client.readers.files import File
 from medoid.client.result import Result
 from medoid.errors import BadRequest
 from medoid.jobs.request import NEAR_COPY, PARAMETERS
@@ -28,21 +28,22 @@ class Destinations:
     as_json: bool
 
     @classmethod
-    def take_from(cls, values: dict[str, Any], inputs: Iterable[str] = ()) -> Self:
+    def take_from(cls, values: dict[str, Any]) -> Self:
         """From a command's options. A file that cannot be written is refused now, before the job runs."""
         self = cls(**{field.name: values.pop(field.name) for field in fields(cls)})
-        if len({os.path.realpath(path) for path in self.files}) < len(self.files):
+        if len(set(map(writers.resolved, self.files))) < len(self.files):
             raise BadRequest("--out, --assignments and --report must name different files")
         if self.assignments and self.assignments.lower().endswith((".txt", ".npy")):
             raise BadRequest(".txt and .npy hold only IDs; write the assignments as .parquet, .csv or .jsonl")
         if self._shown and not self.report:
             raise BadRequest(f"--{next(iter(self._shown)).replace('_', '-')} applies only with --report")
-        read = {os.path.realpath(path) for path in inputs}
         for path in self.files:
-            if os.path.realpath(path) in read:
-                raise BadRequest(f"{path} is also an input, which writing it would destroy")
             (writers.check_writable if path == self.report else writers.check_table_path)(path)
         return self
+
+    def spare(self, inputs: Iterable[File]) -> None:
+        """Refuse to write over any of the files that are read."""
+        writers.refuse_inputs(self.files, (path for file in inputs if (path := file.on_disk)))
 
     @property
     def files(self) -> list[str]:

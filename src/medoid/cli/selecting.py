@@ -72,11 +72,13 @@ def score(**values: Any) -> None:
 def _run(values: dict[str, Any]) -> None:
     target, paths = values.pop("target"), values.pop("paths")
     from medoid.client.options import IdFile
+    from medoid.client.readers.id_files import list_files
     from medoid.jobs.request import ID_LISTS
 
-    lists = [*filter(None, (values.get("ids"), values["metadata"]))]
+    lists = [values["ids"]] if values.get("ids") else []
     lists += [path for name in ID_LISTS for path in values[name]]
-    destinations = Destinations.take_from(values, inputs=[*paths, *target, *lists])
+    destinations = Destinations.take_from(values)
+    destinations.spare(file for path in lists for file in list_files(path))
     for name in ID_LISTS:
         values[name] = tuple(map(IdFile, values[name]))
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
@@ -119,6 +121,7 @@ def _run_here(
         request.pop(without_effect, None)
     with RoundProgress("prepare  read"):
         points = Points.read(paths, **reading)
+    destinations.spare(points.files)
     list_skipped(points.skipped)
     for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
         request[name] = union_of_ids(request[name], points.schema.id_type, points.id_column)

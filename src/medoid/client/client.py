@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Self, Unpack
@@ -18,15 +19,12 @@ from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Prog
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
 from medoid.client.readers.files import PathLike, shown
-from medoid.client.readers.reader import in_batches
 from medoid.client.status import WAIT, ask, until_healthy
-from medoid.client.streams import PIECE_BYTES
+from medoid.client.streams import in_even_pieces
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, SPLIT_AT, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
-
-_ATTRIBUTE_BYTES = 64  # a guess, to size the parts of a copy
 
 
 class Client:
@@ -141,11 +139,14 @@ class Client:
         if expected and collection:
             info, wanted = collection.info, default_partitions(expected)
             placing["partitions"] = max(wanted, info.partitions) if info.split_at else wanted
-        if collection is None and (exported := source.placing):
+        if collection is None and source.stamp:
+            exported = source.placing
             if placing["placement_key"] is None:
                 placing["placement_key"] = exported["placement_key"]
             if placing["partitions"] is None and not expected:  # the export's digest now, and splits later
-                most = max(SPLIT_AT, -(-source.expected_rows // exported["partitions"]))
+                most = max(
+                    SPLIT_AT, -(-max(source.expected_rows, source.stamp.rows) // exported["partitions"])
+                )
                 placing |= {"partitions": exported["partitions"], "split_at": most}
         collection = self._target(name, collection, source.schema, expected or source.expected_rows, placing)
 
@@ -192,20 +193,25 @@ class Client:
         progress: Progress | None = None,
     ) -> Imported:
         """Copy a snapshot's rows into a new collection, by default with partitions to suit their number."""
-        original = self.collection(name)
+        original, target = self.collection(name), self._find(to)
+        unfinished = target.imports() if target else []
+        if snapshot is None:  # a copy that was stopped goes on with the snapshot that it began with
+            begun = (re.match(rf"copy of {re.escape(name)}@(\S+)", each.source) for each in unfinished)
+            snapshot = next((match[1] for match in begun if match), None)
+        exists = Conflict(f"collection {to!r} exists already")
+        if target and snapshot is None:
+            raise exists
         info = original.snapshot() if snapshot is None else original.snapshot_info(snapshot)
         begin = BeginImport(fingerprint=f"copy of {info.digest}", source=f"copy of {name}@{info.name}")
-        target = self._find(to)
-        if target and begin.fingerprint not in (unfinished.fingerprint for unfinished in target.imports()):
-            raise Conflict(f"collection {to!r} exists already")
+        if target and begin.fingerprint not in (each.fingerprint for each in unfinished):
+            raise exists
         placing = {"partitions": partitions, "placement_key": original.info.placement_key}
-        target = self._target(to, target, info.schema, info.rows, placing)
-        rows = PIECE_BYTES // (4 * info.schema.dim + _ATTRIBUTE_BYTES * (1 + len(info.schema.attributes)))
+        target = self._target(to, target, info.schema, info.rows, placing, may_share=False)
 
         def feed(partition: int) -> Iterator[Part]:
             patience = self._transport.patience * PATIENCE_FACTOR
             tables = original.read_rows(info.name, partition, patience)
-            return ((table, ()) for table in in_batches(tables, rows))
+            return ((table, ()) for table in in_even_pieces(tables))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]
         return Import(self._transport, target, begin).run(feeds, info.rows, progress)
@@ -217,7 +223,13 @@ class Client:
             return None
 
     def _target(
-        self, name: str, found: Collection | None, schema: Schema, rows: int, placing: Mapping[str, Any]
+        self,
+        name: str,
+        found: Collection | None,
+        schema: Schema,
+        rows: int,
+        placing: Mapping[str, Any],
+        may_share: bool = True,
     ) -> Collection:
         """The collection to import into. One that exists must be placed as was asked."""
         asked = {key: value for key, value in placing.items() if value is not None}
@@ -233,6 +245,8 @@ class Client:
                     **asked,
                 )
             except Conflict:  # another import has just created it
+                if not may_share:
+                    raise
                 found = self.collection(name)
         for key, value in asked.items():
             if (actual := getattr(found.info, key)) != value:

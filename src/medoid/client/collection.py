@@ -5,7 +5,6 @@ import re
 import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Unpack
 
 import msgspec
@@ -41,8 +40,10 @@ from medoid.client.options import (
 )
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
+from medoid.client.threads import each_on_threads
 from medoid.client.transport import Transport, path_of
-from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
+from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
@@ -108,14 +109,33 @@ class Collection:
             raise BadRequest("insert takes IDs and vectors, or one table that holds both")
         if not len(batch):
             return 0
-        rows = check_rows(batch, self.schema)
-        pieces = in_pieces(rows)
-        if len(pieces) == 1:
+        checked_by = self.schema
+        rows = check_rows(batch, checked_by)
+        if len(in_pieces(rows)) == 1:  # the cluster checks it again, as a whole
             self._insert_piece(rows)
-        else:
-            with ThreadPoolExecutor(2 * len(self._transport.urls)) as pool:
-                list(pool.map(self._insert_piece, in_pieces(_last_of_each_id(rows))))
+            return len(rows)
+        if self.refresh().schema.attributes != checked_by.attributes:
+            rows = check_rows(batch, self.schema)
+        self._insert_pieces(_last_of_each_id(rows))
         return len(rows)
+
+    def _insert_pieces(self, rows: pa.Table) -> None:
+        pieces, known = in_pieces(rows), self.schema.attributes
+        landed: list[int] = []
+
+        def send(piece: pa.Table) -> None:
+            self._insert_piece(piece)
+            landed.append(len(piece))
+
+        try:
+            # One piece goes ahead to settle the types of new attributes, or to be refused alone.
+            if merge_attributes(known, attributes_of(rows.schema)) != known:
+                send(pieces.pop(0))
+            each_on_threads(send, pieces, 2 * len(self._transport.urls))
+        except Error as error:
+            if landed:
+                error.add_note(f"{sum(landed):,} of the {len(rows):,} rows were written before that")
+            raise
 
     def _insert_piece(self, rows: pa.Table) -> None:
         self._ticket = self.send_rows(rows, self._once()).ticket, time.monotonic()

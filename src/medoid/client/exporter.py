@@ -4,8 +4,10 @@ The files wait in a subfolder that readers pass over until all are there, so par
 for the whole. Run again, an export keeps the files that it had finished.
 """
 
+import fcntl
 import os
 import re
+import secrets
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -28,7 +30,7 @@ from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.disk import sync_path
 
 _UNFINISHED = "_unfinished"
-_PART = re.compile(r"part-[0-9]+-of-[0-9]+\.parquet(\.tmp)?")
+_PART = re.compile(r"part-[0-9]+-of-[0-9]+\.parquet((\.[0-9a-f]+)?\.tmp)?")
 _WRITERS = 8
 _GROUP_ROWS = 1 << 15
 _GROUP_VALUES = 1 << 23
@@ -81,7 +83,7 @@ class Export:
 
     def run(self, progress: Callable[[Exported], None] | None) -> Exported:
         self._progress = progress or (lambda state: None)
-        with plain_errors(self._folder):
+        with plain_errors(self._folder), self._alone():
             self._prepare()
             try:
                 self._write_all()
@@ -94,16 +96,33 @@ class Export:
                 raise Conflict(
                     f"the rows in {self._folder} do not have the snapshot's digest; use a new folder"
                 )
-            for draft in self._drafts.iterdir():
-                draft.replace(self._folder / draft.name)
+            for name in self._names:
+                if (self._drafts / name).exists() or not (self._folder / name).exists():
+                    (self._drafts / name).replace(self._folder / name)
             self._drafts.rmdir()
             for folder in (self._folder, self._folder.resolve().parent):
                 sync_path(folder)
         return self._state
 
+    @contextmanager
+    def _alone(self) -> Iterator[None]:
+        self._folder.mkdir(parents=True, exist_ok=True)
+        with ExitStack() as stack:
+            stack.callback(os.close, folder := os.open(self._folder, os.O_RDONLY))
+            try:
+                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise Conflict(
+                    f"another export is writing to {self._folder}; let it end, or stop it"
+                ) from None
+            except OSError:
+                pass  # some shared disks have no locks, and there the drafts' names keep the runs apart
+            else:
+                stack.callback(fcntl.flock, folder, fcntl.LOCK_UN)  # a forked child may have it open too
+            yield
+
     def _prepare(self) -> None:
         """An import reads the whole folder, so it may hold nothing else. Only our own drafts are deleted."""
-        self._folder.mkdir(parents=True, exist_ok=True)
         for path in [*self._folder.iterdir(), *self._drafts.glob("*")]:
             is_draft = path.parent == self._drafts
             if path == self._drafts or (path.name in self._names and self._is_ours(path)):
@@ -138,7 +157,8 @@ class Export:
         for path in (self._drafts / name, self._folder / name):
             if path.exists():
                 return self._count_again(path)
-        writing = self._drafts / f"{name}.tmp"
+        # The lock may not reach a run on another machine, whose half-written file must not pass for this one.
+        writing = self._drafts / f"{name}.{secrets.token_hex(8)}.tmp"
         with self._unless_stopped():
             file = pa.OSFile(str(writing), "wb")
         with file, ExitStack() as stack:

@@ -108,7 +108,7 @@ class Import:
         If a bad file was removed instead, part of it is still there, and the user must decide.
         """
         same = self._info.source  # of which release 0.2.0 left out the last word
-        earlier = other.source in (same, same.rpartition(" ")[0]) and other.started < self._info.started
+        earlier = other.source in (same, same.rpartition(" ")[0]) and _number(other) < _number(self._info)
         # URLs that differ only in their hidden queries may be different inputs.
         return earlier and f"?{HIDDEN}" not in other.source and other.rows <= self._state.replaced
 
@@ -163,8 +163,17 @@ class Import:
             self._state.bytes_sent += sent
             self._progress(self._state)
 
+    def _is_shared(self) -> bool:
+        """Whether another importer of the same input has written to this import, or may have."""
+        try:
+            return any(
+                each.rows for each in self._collection.imports() if each.import_id == self._info.import_id
+            )
+        except Unavailable:
+            return True
+
     def _explained(self, failure: BaseException) -> BaseException:
-        if isinstance(failure, BadRequest) and not self._wrote:
+        if isinstance(failure, BadRequest) and not self._wrote and not self._is_shared():
             self._collection.abandon_import(self._info.import_id)
             failure.add_note("nothing was written")
         else:
@@ -172,6 +181,11 @@ class Import:
                 f"import {self._info.import_id} is unfinished: run it again to complete it, or abandon it"
             )
         return failure
+
+
+def _number(info: ImportInfo) -> int:
+    """Imports are numbered as they begin. Their times are by the clocks of different coordinators."""
+    return int(info.import_id.rpartition("-")[2])
 
 
 def _place_of(file: File | None) -> str:

@@ -26,6 +26,7 @@ from medoid.client.options import (
     split_options,
     with_subject,
 )
+from medoid.client.readers.files import File
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.errors import BadRequest, Unavailable
@@ -44,6 +45,7 @@ from medoid.rows.origins import after_write, origins_in, unwritten
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
 from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
 from medoid.rows.vector_shapes import doubts
+from medoid.rows.vectors import MAX_DIM
 
 _log = logging.getLogger(__name__)
 
@@ -87,6 +89,7 @@ class Points:
         self.threads = threads
         self.id_column = id_column
         self.skipped: list[BadRow] = []
+        self.files: list[File] = []
         self._last: tuple[object, Result] | None = None
         """The latest result, and all that its picks depend on."""
         schema = infer_schema(batch)
@@ -96,7 +99,7 @@ class Points:
         rows = with_attributes(check_rows(batch, schema), schema)
         if not is_table(vectors):
             is_bare = ids is None and not attributes
-            for doubt in doubts(to_matrix(rows[VECTOR][: schema.dim + 256]), len(rows) if is_bare else None):
+            for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
         self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
@@ -118,6 +121,7 @@ class Points:
         key = options.get("placement_key", source.placing.get("placement_key", DEFAULT_PLACEMENT_KEY))
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
         points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
+        points.files = source.files_read
         return points
 
     def __len__(self) -> int:

@@ -1,10 +1,12 @@
 """What Python callers pass, in process and on a cluster, and its conversion."""
 
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias, TypedDict, cast
+from itertools import groupby
+from typing import Any, Literal, TypeAlias, TypedDict
 
+import numpy as np
 import pyarrow as pa
 
 from medoid.client.readers import ReadOptions, Source, open_source, read_ids
@@ -139,11 +141,18 @@ def as_ids(ids: IdList, id_type: IdType, id_column: str | None = None) -> pa.Arr
 
 
 def union_of_ids(lists: IdLists, id_type: IdType, id_column: str | None = None) -> pa.Array:
-    first = native(lists[0]) if isinstance(lists, list | tuple) and lists else None
-    if isinstance(first, str | bytes) or not isinstance(first, Result | os.PathLike | Iterable):
+    lists = list(lists) if isinstance(lists, Iterator) else lists
+    if not isinstance(lists, list | tuple) or not any(map(_is_list, set(map(type, lists)))):
         return as_ids(lists, id_type, id_column)
-    parts = [as_ids(part, id_type, id_column) for part in cast(Sequence[IdList], lists)]
+    parts = []
+    for are_lists, run in groupby(map(native, lists), lambda part: _is_list(type(part))):
+        parts += [as_ids(part, id_type, id_column) for part in (run if are_lists else [list(run)])]
     return parts[0] if len(parts) == 1 else pa.concat_arrays(parts).unique()
+
+
+def _is_list(kind: type) -> bool:
+    is_list = issubclass(kind, Result | os.PathLike | Iterable) or hasattr(kind, "__getitem__")
+    return is_list and not issubclass(kind, str | bytes | np.generic)
 
 
 def plain(value: Any) -> Any:

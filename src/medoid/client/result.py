@@ -8,6 +8,7 @@ from typing import Any, Self
 
 import msgspec
 import pyarrow as pa
+import xxhash
 
 from medoid.api import jobs
 from medoid.api.results import read_result, to_json
@@ -15,6 +16,8 @@ from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
 
+_PICKS = b"medoid.picks"
+_CHANGED = "was changed after medoid wrote it, so its figures no longer hold"
 _log = logging.getLogger(__name__)
 
 
@@ -25,7 +28,11 @@ class Result(jobs.Result, dict=True):
     def from_arrow(cls, table: pa.Table) -> Self:
         """The inverse of `to_arrow`. It also reads a table that was saved as Parquet."""
         result = read_result(table, cls)
-        vars(result)["table"] = table
+        # Arrow hands the metadata on to a table that is filtered or sorted, for which the figures are wrong.
+        picks = xxhash.xxh3_64_hexdigest(to_json([result.ids, result.gains, result.represents])).encode()
+        if table.schema.metadata.get(_PICKS, picks) != picks:
+            raise BadRequest(f"the table {_CHANGED}")
+        vars(result)["table"] = table.replace_schema_metadata(table.schema.metadata | {_PICKS: picks})
         return result
 
     @classmethod
@@ -50,10 +57,10 @@ class Result(jobs.Result, dict=True):
             whole = table.column_names[:3] == ["id", "gain", "represents"] and math.isclose(
                 result.value, math.fsum([result.given_value, *result.gains]), rel_tol=1e-12
             )
-        except (ValueError, TypeError):
+        except (BadRequest, ValueError, TypeError):
             whole = False
         if not whole:
-            raise BadRequest(f"{path} was changed after medoid wrote it, so its figures no longer hold")
+            raise BadRequest(f"{path} {_CHANGED}")
         return result
 
     def announced(self) -> Self:

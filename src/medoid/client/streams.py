@@ -1,9 +1,11 @@
 """Tables too large for one message: received a piece at a time, and cut into pieces to send."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from urllib3.exceptions import HTTPError
 
 from medoid.api.jobs import ARROW
@@ -42,10 +44,10 @@ def download(
                 reader = pa.ipc.open_stream(reply)
                 if delivered is None:
                     delivered = 0
-                    yield reader.schema.empty_table()
+                    yield pa.Table.from_batches([], reader.schema)
                 for batch in reader:
                     if position + len(batch) > delivered:
-                        yield pa.table(batch.slice(delivered - position))
+                        yield pa.Table.from_batches([batch.slice(delivered - position)])
                         delivered, failures = position + len(batch), 0
                     position += len(batch)
                 reply.read()  # raises unless the body ends as it should
@@ -53,6 +55,27 @@ def download(
         except (HTTPError, OSError, pa.ArrowInvalid) as error:
             problem, failures = error, failures + 1
     raise Unavailable(f"the download of {path} broke off {_TRIES} times: {problem}")
+
+
+def in_even_pieces(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    """Stored rows in pieces of about PIECE_BYTES. The cuts depend on the rows, and not on how they came."""
+    waiting: list[pa.Table] = []
+    before = 0
+    for table in filter(len, tables):
+        sizes = np.zeros(len(table), np.int64)
+        for column in table.columns:
+            if column.type == pa.large_string():
+                sizes += pc.binary_length(column).fill_null(0).to_numpy()
+            is_vector = pa.types.is_fixed_size_list(column.type)
+            sizes += column.type.list_size * column.type.value_type.byte_width if is_vector else 8
+        marks = (before + np.r_[0, np.cumsum(sizes)]) // PIECE_BYTES
+        before, start = before + int(sizes.sum()), 0
+        for end in (np.flatnonzero(np.diff(marks)) + 1).tolist():
+            yield pa.concat_tables([*waiting, table[start:end]])
+            waiting, start = [], end
+        waiting += [table[start:]] * (start < len(table))
+    if waiting:
+        yield pa.concat_tables(waiting)
 
 
 def in_pieces(table: pa.Table) -> list[pa.Table]:

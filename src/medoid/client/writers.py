@@ -38,6 +38,25 @@ def check_writable(path: PathLike) -> None:
         draft.unlink()
 
 
+def resolved(path: PathLike) -> Path:
+    return Path(os.path.realpath(os.path.expanduser(path)))
+
+
+def refuse_inputs(outputs: Iterable[PathLike], inputs: Iterable[PathLike]) -> None:
+    """By whatever names they are given. `inputs` is looked at only if an output exists."""
+    existing = {identity: path for path in outputs if (identity := _identity(path))}
+    for identity in map(_identity, inputs if existing else ()):
+        if identity in existing:
+            raise BadRequest(f"{existing[identity]} is also an input, which writing it would destroy")
+
+
+def _identity(path: PathLike) -> tuple[int, int] | None:
+    with plain_errors(path), contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        found = resolved(path).stat()
+        return found.st_dev, found.st_ino
+    return None
+
+
 def write_tables(path: PathLike, tables: Iterable[pa.Table]) -> None:
     """Write one or more tables with the same columns, in the format that the path's ending names."""
     ending = _ending(path)
@@ -64,13 +83,15 @@ def whole_file(path: PathLike) -> Iterator[BinaryIO]:
                 if target.exists():
                     draft.chmod(target.stat().st_mode)
                 yield file
+                file.flush()
+                os.fsync(file.fileno())  # or a crash could leave the new name on an empty file
             draft.replace(target)
         finally:
             draft.unlink(missing_ok=True)
 
 
 def _target(path: PathLike) -> Path:
-    target = Path(os.path.realpath(os.path.expanduser(path)))
+    target = resolved(path)
     if target.exists() and not target.is_file():
         raise BadRequest(f"cannot write {path}: it is not a regular file")
     if target.exists() and not os.access(target, os.W_OK):

@@ -117,6 +117,8 @@ def cast_attribute(name: str, column: Column, kind: AttributeType) -> Column:
     try:
         own_type = pc.CastOptions(ARROW_TYPES[sent], allow_time_truncate=True)
         column = decoded(column)
+        if pa.types.is_decimal(column.type) and kind == "int64":  # a float on the way would round it
+            return column.cast(pa.decimal256(76, column.type.scale)).cast(target)
         if pa.types.is_decimal(column.type):  # Arrow's own cast often misses the nearest float
             column = column.cast(pa.string())
         column = column.cast(options=own_type)

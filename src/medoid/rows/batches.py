@@ -26,11 +26,10 @@ from medoid.rows.ids import as_id_column, id_array
 from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
 from medoid.rows.origins import labelled, origins_in
 from medoid.rows.schema import ID, VECTOR, from_matrix
+from medoid.rows.values import CONVERSION_ERRORS, check_ordered, column_of, table_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
 from medoid.rows.vector_shapes import unwrapped
 from medoid.rows.vectors import check_dim
-
-_CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 
 
 def from_table(
@@ -47,10 +46,10 @@ def from_table(
         table = native(table)
         if isinstance(table, Mapping):
             table = {name: _column(values) for name, values in table.items()}
-        table = table if isinstance(table, pa.Table) else pa.table(table)
+        table = table if isinstance(table, pa.Table) else table_of(table)
         for name, numbers in named_ranges(table.schema, len(table)).items():
             table = table.append_column(name, pa.array(numbers, pa.int64()))
-    except _CONVERSION_ERRORS as error:
+    except CONVERSION_ERRORS as error:
         raise BadRequest(f"the rows cannot be read as an Arrow table: {error}") from None
     check_distinct(table.column_names)
     if VECTOR in table.column_names:  # checked before, perhaps by a release that kept no origins
@@ -116,7 +115,7 @@ def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = N
             raise BadRequest(f"{name!r} cannot name an attribute")
         try:
             columns[name] = pa.repeat(values, len(vectors)) if np.isscalar(values) else _column(values)
-        except _CONVERSION_ERRORS as error:
+        except CONVERSION_ERRORS as error:
             raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
     for name, column in columns.items():
         if len(column) != len(vectors):
@@ -156,9 +155,14 @@ def vector_array(vectors: Any) -> pa.Array | pa.ChunkedArray:
         if isinstance(vectors, list | tuple):
             if vectors and np.ndim(vectors[0]) > 1:
                 vectors = [row if row is None else np.squeeze(row) for row in vectors]
+            kinds = set(map(type, vectors))
+            for kind in kinds:
+                check_ordered(kind)
+            if any(issubclass(kind, np.ma.MaskedArray) for kind in kinds):
+                vectors = list(map(_unmasked, vectors))
             half = bool(vectors) and all(getattr(row, "dtype", None) == np.float16 for row in vectors)
             return pa.array(vectors, pa.large_list(pa.float16() if half else pa.float64()))
-        matrix = np.asarray(vectors)
+        matrix = np.asarray(_unmasked(vectors))
         if matrix.dtype == object and matrix.ndim == 1:
             return vector_array(list(matrix))
         if matrix.ndim > 2 and matrix[:1].size == max(matrix.shape[1:]):  # a batch axis, or pooled ones
@@ -169,14 +173,15 @@ def vector_array(vectors: Any) -> pa.Array | pa.ChunkedArray:
             )
         check_dim(matrix.shape[1])
         return from_matrix(np.ascontiguousarray(matrix, matrix.dtype.newbyteorder("=")))
-    except _CONVERSION_ERRORS as error:
+    except CONVERSION_ERRORS as error:
         raise BadRequest(f"vectors must be lists of numbers: {error}") from None
+
+
+def _unmasked(values: Any) -> Any:
+    """A hidden value is no part of a vector, so its row is bad."""
+    return np.where(values.mask, np.nan, values.data) if np.ma.is_masked(values) else values
 
 
 def _column(values: Any) -> pa.Array | pa.ChunkedArray:
     values = native(values)
-    if isinstance(values, np.ndarray) and values.ndim > 1:
-        return vector_array(values)
-    if isinstance(values, pa.Array | pa.ChunkedArray):
-        return values
-    return pa.chunked_array(values) if hasattr(values, "__arrow_c_stream__") else pa.array(values)
+    return vector_array(values) if isinstance(values, np.ndarray) and values.ndim > 1 else column_of(values)

@@ -1,7 +1,7 @@
 """Users' IDs as a collection's ID type. A conversion never changes what an ID says."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import Any
 
 import pyarrow as pa
@@ -11,6 +11,7 @@ from medoid.errors import BadRequest
 from medoid.rows.attributes import Column, attribute_type, decoded, is_text
 from medoid.rows.foreign import native
 from medoid.rows.schema import ARROW_TYPES, IdType
+from medoid.rows.values import CONVERSION_ERRORS, column_of
 
 MAX_ID_BYTES = 4096
 WHOLE_FLOAT = r"^(0|-?[1-9][0-9]{0,14})\.0+$"  # how pandas writes integers once one is missing
@@ -54,19 +55,14 @@ def id_array(ids: Any) -> Column:
     if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
         raise BadRequest(f"IDs must be a list or an array, not one {type(ids).__name__}")
     try:
-        if hasattr(ids, "__arrow_c_stream__"):
-            return pa.chunked_array(ids)
-        try:
-            return pa.array(ids)
-        except OverflowError:
-            return pa.array(ids, pa.uint64())
-    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+        return column_of(ids)
+    except CONVERSION_ERRORS as error:
         raise BadRequest(f"IDs must be all 64-bit integers or all strings: {error}") from None
 
 
 def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
     """A list of IDs in the given type. One that cannot be an ID of that type is refused."""
-    original = id_array(ids)
+    original = id_array(list(ids) if isinstance(ids, Set) else ids)
     if _is_mask(original):
         raise BadRequest("the list holds only 0 and 1, as a mask does; give the IDs, as np.flatnonzero does")
     cast = usable_ids(original, id_type)

@@ -99,6 +99,6 @@ def _prints_as(floats: Column, decimals: Column) -> bool:
     """Whether each float's shortest spelling is its decimal, and no two integers share it."""
     try:
         same = _same(floats.cast(pa.string()).cast(decimals.type), decimals)
-    except pa.ArrowInvalid:
+    except pa.ArrowException:
         return False
     return same and pc.max(pc.abs(floats)).as_py() < 2**53

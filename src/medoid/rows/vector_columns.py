@@ -18,7 +18,7 @@ from medoid.rows import vector_text
 from medoid.rows.attributes import Column, attribute_type, decoded
 from medoid.rows.columns import existing, is_frame_index, listed
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
-from medoid.rows.vector_shapes import all_whole, odd_end, unwrapped
+from medoid.rows.vector_shapes import all_whole, odd_end, token_length, unwrapped
 from medoid.rows.vectors import check_dim, is_vector_type, usual_length
 
 SAMPLE_ROWS = 256  # from which the column of vectors is chosen
@@ -29,7 +29,8 @@ VECTOR_WORD = re.compile("(?i)emb|vec|feat")
 
 _VECTOR_NAME = re.compile(r"(?i)(emb|embed|embedding|vec|vector|feat|feature)s?\*?$")
 _NOT_VECTORS = re.compile(r"(?i)(^|[_.])(ids|tokens|mask|labels?|shape|size|b?box(es)?|logits)$")
-_NUMBERED = re.compile(r"\W*(.*?)[\W_]*([0-9]{1,6})\W*")
+# For a name that is reversed: from its start, matching would take cubic time.
+_NUMBERED = re.compile(r"\W*+([0-9]{1,6}+)(.*)")
 
 
 class NoVectors(BadRequest):
@@ -73,7 +74,8 @@ class VectorColumns:
                 texts = pa.concat_arrays([_whole(sample[n]).cast(pa.large_string()) for _, n in run[:8]])
                 are_counts = _are_counts(vector_text.numbers(texts, decimal_comma)[0])
                 likes[name] = _Likeness(_Rank.POSSIBLE, 0 if are_counts else len(run))
-            has_others = any(like.length > FEW for like in likes.values())  # then it must not be passed over
+            # If so, it must not be passed over.
+            has_others = any(like.length > FEW and like.rank < _Rank.UNREADABLE for like in likes.values())
             named = named or _choose(likes, [*others, *runs])
             existing(named, [*others, *runs], BadRequest if has_others else NoVectors)
         self.name = named
@@ -141,6 +143,10 @@ def _choose(likes: Mapping[str, _Likeness], names: list[str]) -> str:
     plausible = {name: like for name, like in likes.items() if like.rank <= _Rank.POSSIBLE}
     if any(like.length > FEW for like in plausible.values()):
         plausible = {name: like for name, like in plausible.items() if not 0 < like.length <= FEW}
+    if tokens := [
+        name for name, like in likes.items() if like.rank == _Rank.UNREADABLE and like.length > FEW
+    ]:
+        plausible = {n: like for n, like in plausible.items() if like.length > FEW or VECTOR_WORD.search(n)}
     best = min((like.rank for like in plausible.values()), default=None)
     choices = [name for name, like in plausible.items() if like.rank == best]
     if not any(map(VECTOR_WORD.search, choices)):
@@ -161,6 +167,8 @@ def _choose(likes: Mapping[str, _Likeness], names: list[str]) -> str:
             f"{listed(doubtful)} may hold token IDs, boxes, logits, bytes (uint8) or the pieces of a sparse "
             "vector, and is taken as dense vectors only if --vector-column names it"
         )
+    if tokens:
+        raise NoVectors(f"{listed(tokens)} has a vector for each token or patch; pool them into one")
     raise NoVectors(f"no column holds lists of numbers; the columns are {listed(names)}")
 
 
@@ -170,8 +178,8 @@ def _likenesses(sample: Mapping[str, Column], length_is_known: bool) -> dict[str
         kind = attribute_type(column.type)
         if is_frame_index(name) or kind not in (None, "string"):  # under a title, no column has a name
             continue
-        likes[name] = _Likeness(_Rank.UNREADABLE)
         if (vectors := _as_lists(column)) is None:
+            likes[name] = _Likeness(_Rank.UNREADABLE, token_length(column))
             continue
         lists[name] = vectors
         values = pc.list_flatten(vectors).to_numpy(zero_copy_only=False)
@@ -223,11 +231,11 @@ def _runs(sample: Mapping[str, Column]) -> dict[str, list[tuple[int, str]]]:
     """Columns such as e0, e1, e2 count as one named "e*"."""
     numbered = defaultdict(list)
     for name, column in sample.items():
-        match, kind = _NUMBERED.fullmatch(name), attribute_type(column.type)
+        match, kind = _NUMBERED.fullmatch(name[::-1]), attribute_type(column.type)
         if not match or is_frame_index(name):
             continue
         if kind in ("int64", "float64") or (kind == "string" and not vector_text.are_vectors(column)):
-            numbered[f"{match[1].lower()}*"].append((int(match[2]), name))
+            numbered[f"{_prefix(match[2][::-1])}*"].append((int(match[1][::-1]), name))
     return {
         prefix: sorted(run)
         for prefix, run in numbered.items()
@@ -249,7 +257,7 @@ def _check_run(name: str, run: list[tuple[int, str]], sample: Mapping[str, Colum
 
 
 def _prefix(name: str) -> str:
-    return re.sub(r"^\W+|[\W_]+$", "", name).lower()
+    return re.sub(r"^\W+", "", re.sub(r"^[\W_]+", "", name[::-1])[::-1]).lower()
 
 
 def _whole(column: Column) -> pa.Array:

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.rows.attributes import Column
-from medoid.rows.vectors import LIST_TYPES, check_dim, is_vector_type
+from medoid.rows.vectors import LIST_TYPES, MAX_DIM, check_dim, is_vector_type
 
 SPARK_FIELDS = ["type", "size", "indices", "values"]
 
@@ -44,17 +44,30 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
             raise BadRequest(f"{doubt}; leave it out, or {way_out}")
         yield doubt
     dim, advice = first.shape[1], "each row must be one vector"
-    if bare_rows is None or not 1 < bare_rows < dim:
+    if bare_rows is None or not 1 < bare_rows <= MAX_DIM:
         return
-    if len(first) == bare_rows and _are_unit(first.T) and not _are_unit(first):
+    has_unit_columns = len(first) == bare_rows and _are_unit(first.T) and not _are_unit(first)
+    if has_unit_columns and bare_rows < dim:
         raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {advice}")
-    if bare_rows % 64 == 0 and dim % 16:  # as widths nearly always are, and counts seldom
-        # Each dimension of real embeddings has a mean of its own, and each point has about the same.
-        # Centred vectors have none, so the rows' means must also differ by more than chance.
-        usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim)
-        if not is_named and first.mean(1, np.float64).var() > 10 * usual:
-            raise BadRequest(f"its shape and its means say that it is transposed; {advice}, or {way_out}")
+    is_odd = bare_rows < dim and bare_rows % 64 == 0 and dim % 16  # as widths seldom are, and counts often
+    is_a_width = bare_rows % 32 == 0 or bare_rows in (50, 100, 200, 300)
+    # Each dimension of real embeddings has a mean of its own, and each point has about the same.
+    # Centred vectors have none, so the rows' means must also differ by more than chance.
+    usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim) if len(first) else np.inf
+    sign = None
+    if has_unit_columns and not _are_orthogonal(first.T[:32]):  # as eigenvectors would be
+        sign = "its columns have length 1 and its rows do not, so"
+    elif len(first) and (is_a_width or bare_rows < dim) and first.mean(1, np.float64).var() > 10 * usual:
+        sign = "its shape and its means say that"
+    if sign and is_a_width and not is_named:
+        raise BadRequest(f"{sign} it is transposed; {advice}, or {way_out}")
+    if sign or is_odd:
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
+
+
+def _are_orthogonal(rows: np.ndarray) -> bool:
+    rows = rows.astype(np.float64)
+    return np.allclose(np.einsum("ik,jk", rows, rows), np.eye(len(rows)), atol=0.005)
 
 
 def _are_unit(rows: np.ndarray) -> bool:
@@ -69,6 +82,8 @@ def unwrapped(column: Column) -> Column:
     """Flat lists in place of tensors, Spark's vectors, and lists with an axis of length 1."""
     if isinstance(column, pa.ChunkedArray):
         return pa.chunked_array([unwrapped(chunk) for chunk in column.chunks or [column.combine_chunks()]])
+    if len(axes := [length for length in getattr(column.type, "shape", ()) if length != 1]) > 1:
+        raise _several(axes[0])
     column = getattr(column, "storage", column)
     if is_spark_vector(column.type):
         return _from_spark(column)
@@ -78,9 +93,7 @@ def unwrapped(column: Column) -> Column:
     if isinstance(values.type, LIST_TYPES):
         totals = np.diff(_offsets(_lengths(values))[_offsets(lengths)])
         if len(several := lengths[(lengths > 1) & (totals != lengths)]):
-            raise BadRequest(
-                f"a row holds {several[0]:,} vectors, as for tokens or patches; pool them into one"
-            )
+            raise _several(several[0])
         values, lengths = values.flatten(), totals
     elif pa.types.is_struct(values.type) and values.type.num_fields == 1:  # as BigQuery exports an array
         values = values.flatten()[0]
@@ -89,6 +102,22 @@ def unwrapped(column: Column) -> Column:
     else:
         return column
     return unwrapped(pa.LargeListArray.from_arrays(_offsets(lengths), values, mask=column.is_null()))
+
+
+def token_length(column: Column) -> int:
+    """How long the vectors are, if each row holds several. Else 0."""
+    if axes := [length for length in getattr(column.type, "shape", ()) if length != 1]:
+        return axes[-1] if len(axes) > 1 else 0
+    lists = column.cast(column.type.storage_type) if hasattr(column.type, "storage_type") else column
+    while isinstance(lists.type, LIST_TYPES) and isinstance(lists.type.value_type, LIST_TYPES):
+        lists = pc.list_flatten(lists)
+        if is_vector_type(lists.type):
+            return int(_lengths(lists).max(initial=0))
+    return 0
+
+
+def _several(count: int) -> BadRequest:
+    return BadRequest(f"a row holds {count:,} vectors, as for tokens or patches; pool them into one")
 
 
 def _from_spark(column: pa.StructArray) -> pa.Array:

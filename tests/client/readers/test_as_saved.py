@@ -419,9 +419,12 @@ def test_lists_that_would_let_ids_through(caplog):
     with pytest.raises(BadRequest, match="mask does"):
         read_ids("mask.npy", "int64")
     text("d/a.txt", [1])
-    text("d/_more/b.txt", [2])
+    text("d/_temporary/b.txt", [2])
     assert read_ids("d", "int64").to_pylist() == [1]
-    assert "left out: 'd/_more'" in caplog.text
+    assert "left out: 'd/_temporary'" in caplog.text
+    text("d/_more/b.txt", [2])
+    with pytest.raises(BadRequest, match=r"d/_more/b\.txt is in a folder whose name starts with '_'"):
+        read_ids("d", "int64")
 
 
 @pytest.mark.parametrize(

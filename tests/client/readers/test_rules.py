@@ -3,6 +3,7 @@
 Each rule is tried on every format, and on Python's tables.
 """
 
+import gc
 import io
 import json
 import pickle
@@ -520,15 +521,20 @@ def test_a_filter_is_refused_with_its_cause(where, cause):
 
 def test_arrow_holds_no_python_object_once_a_csv_file_is_refused(monkeypatch):
     """Its thread may be the last to let go, and aborts the process if the exit has begun by then."""
-    handlers, open_csv = [], pyarrow.csv.open_csv
+    handlers, read_csv = [], pyarrow.csv.read_csv
 
-    def on_busy_cores(source, reading, parsing, converting):
+    def watched(source, reading, parsing, converting):
         handlers.append(weakref.ref(parsing.invalid_row_handler))
-        threading.Timer(0.2, lambda _: None, [parsing]).start()
-        return open_csv(source, reading, parsing, converting)
+        assert isinstance(source, pa.BufferReader)
+        assert not reading.use_threads  # so only its source goes to another thread
+        assert pa.total_allocated_bytes() >= before + source.size()  # and that is Arrow's own memory
+        return read_csv(source, reading, parsing, converting)
 
-    monkeypatch.setattr(pyarrow.csv, "open_csv", on_busy_cores)
-    text("a.csv", ["title", "id,v"])
+    monkeypatch.setattr(pyarrow.csv, "read_csv", watched)
+    monkeypatch.delattr(pyarrow.csv, "open_csv")  # which hands the handler to a thread too
+    text("a.csv", ["title", "id," + "v" * 100_000])
+    gc.collect()
+    before = pa.total_allocated_bytes()
     with pytest.raises(BadRequest):
         read("a.csv")
     assert [handler() for handler in handlers] == [None]

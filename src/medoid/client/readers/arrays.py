@@ -18,8 +18,9 @@ from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import vector_array
 from medoid.rows.schema import VECTOR, AttributeType, from_matrix
+from medoid.rows.values import column_of
 from medoid.rows.vector_columns import NoVectors, VectorColumns
-from medoid.rows.vectors import check_dim
+from medoid.rows.vectors import MAX_DIM, check_dim
 
 # Each row is its length as an int32, then its values.
 _VECS = {".fvecs": "<f4", ".ivecs": "<i4", ".bvecs": "u1"}
@@ -85,17 +86,20 @@ class ArrayReader(Reader):
         self._arrays = {VECTOR: vectors}
         for name, array in arrays.items():
             self.names.append(name)
-            if array.shape == (self.rows,) and array.dtype.kind in "biufUSM" and array.dtype.itemsize:
-                self._arrays[name] = array
-                self.kinds[name] = attribute_type(as_column(np.empty(0, array.dtype)).type) or "string"
-                if array.dtype == np.uint64:  # only the values tell whether int64 holds them
-                    with self._open(name) as source:
-                        if _read(source, array, 0, self.rows).max(initial=0) >= 2**63:
-                            self.kinds[name] = "string"
-            else:
+            # In a file of one row, a lone value is that row's or else a setting. Other files tell which.
+            is_lone = self.rows == 1 and not array.shape
+            if (
+                (is_lone or array.shape == (self.rows,))
+                and array.dtype.kind in "biufUSM"
+                and array.dtype.itemsize
+            ):
+                self._arrays[name] = array._replace(shape=(self.rows,))
+                (self.untyped if is_lone else self.kinds)[name] = self._kind(name)
+            if name not in self.kinds:
                 self.unusable[name] = f"{_described(array)}, beside vectors of shape {vectors.shape}"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        kinds = self.kinds | self.untyped
         with ExitStack() as stack:
             sources = {name: stack.enter_context(self._open(name)) for name in [VECTOR, *columns]}
             for start in range(0, self.rows, rows):
@@ -103,10 +107,16 @@ class ArrayReader(Reader):
                 blocks = {name: _read(src, self._arrays[name], start, count) for name, src in sources.items()}
                 matrix = blocks.pop(VECTOR)
                 vectors = vector_array(_vecs_values(matrix, start) if matrix.dtype.names else matrix)
-                table = {
-                    name: as_column(block, self.kinds[name] == "string") for name, block in blocks.items()
-                }
+                table = {name: as_column(block, kinds[name] == "string") for name, block in blocks.items()}
                 yield pa.table({VECTOR: vectors} | table)
+
+    def _kind(self, name: str) -> AttributeType:
+        array = self._arrays[name]
+        if array.dtype == np.uint64:  # only the values tell whether int64 holds them
+            with self._open(name) as source:
+                if _read(source, array, 0, self.rows).max(initial=0) >= 2**63:
+                    return "string"
+        return attribute_type(as_column(np.empty(0, array.dtype)).type) or "string"
 
     def _choose(self, named: str | None) -> str:
         arrays, chosen = self._arrays, next(iter(self._arrays), "")
@@ -126,6 +136,8 @@ class ArrayReader(Reader):
     def _sample(self, name: str) -> pa.Array:
         """The first rows of a matrix. Anything else only shows whether it might be meant as vectors."""
         array = self._arrays[name]
+        if len(array.shape) == 3 and array.dtype.kind == "f":  # a vector for each token
+            return pa.array([[[0.5] * min(array.shape[2], MAX_DIM)] * 2])
         if not _is_matrix(array):
             return pa.array([True if len(array.shape) < 2 and not array.dtype.hasobject else b""])
         if 0 in array.shape:
@@ -265,7 +277,7 @@ def _vecs_values(block: np.ndarray, start: int) -> np.ndarray:
 
 
 def as_column(block: np.ndarray, as_text: bool = False) -> pa.Array:
-    if block.dtype.kind == "S":
+    if block.dtype.kind in "SU":
         return pa.array(block.tolist(), pa.large_string())
-    column = pa.array(block.astype(block.dtype.newbyteorder("="), copy=False))
+    column = column_of(block)
     return column.cast(pa.large_string()) if as_text else column

@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -12,6 +13,8 @@ from medoid.rows.vector_text import NUMBER
 
 _THOUSANDS = r"-?[0-9]{1,3}([,.'\s][0-9]{3})+([.,][0-9]+)?"
 _LOCAL_DATE = r"[0-9]{1,4}(?P<gap>[./ -])([0-9]{1,2}|[A-Za-z]{3,9})(?P=gap)[0-9]{2,4}( .*)?"
+_ROUNDED = r"^-?([1-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+|[1-9][0-9]{15,}\.0+)$"
+_SAVETXT = r"-?[0-9]\.[0-9]{18}e[+-][0-9]+"
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
 _MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
@@ -50,6 +53,33 @@ def convert(name: str, cells: pa.Array, kind: AttributeType, decimal_comma: bool
         raise BadRequest(f"attribute {name!r} is {kind}: {error}") from None
 
 
+def long_integers(cells: pa.Array) -> pa.Array:
+    """Those with more digits than a float keeps."""
+    cells = cells.filter(pc.greater(pc.binary_length(cells), 15))
+    return cells.filter(pc.match_substring_regex(cells, r"^\s*[+-]?[0-9]{16,}\s*$"))
+
+
+def rounded(cells: pa.Array) -> pa.Array:
+    """Those that show, by an exponent or a point, that a long integer has been a float."""
+    return cells.filter(pc.match_substring_regex(cells, _ROUNDED))
+
+
+def saved_floats(cells: pa.Array) -> pa.Array | None:
+    """The cells as floats, if they are as numpy.savetxt writes even an integer."""
+    are_saved = all(_matches(some, _SAVETXT) for some in (cells[:1], cells))
+    return cells.cast(pa.float64()) if are_saved else None
+
+
+def exact_integers(floats: pa.Array | None) -> pa.Array | None:
+    """These floats as integers, if each can stand for only one."""
+    if floats is None:
+        return None
+    values = floats.drop_null().to_numpy()
+    most = 2.0 ** (np.finfo(values.dtype).nmant + 1)
+    are_exact = ((np.abs(values) < most) & (np.floor(values) == values)).all()
+    return floats.cast(pa.float64()).cast(pa.int64()) if are_exact else None
+
+
 def why_text(name: str, cells: pa.Array, decimal_comma: bool = False) -> dict[str, str]:
     """A note, if most cells of this column of text look like numbers or dates."""
     values = _values(cells, decimal_comma)
@@ -76,6 +106,8 @@ def _matches(values: pa.Array, pattern: str) -> bool:
 def _parse(values: pa.Array, kind: AttributeType) -> pa.Array:
     if kind == "int64":  # pandas writes 3.0 for 3 once a value is missing
         values = pc.replace_substring_regex(values, r"^\+?(-?[0-9]+)(\.0*)?$", r"\1")
+    if kind == "float64":  # refuse an integer that it would round
+        pc.utf8_ltrim(long_integers(values), "+").cast(pa.int64()).cast(pa.float64())
     if kind == "timestamp":
         return times_in_text(pc.ascii_upper(values))
     return values.cast(ARROW_TYPES[kind])

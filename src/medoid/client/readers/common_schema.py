@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import Any, get_args
 
 from medoid.client.readers.files import reading
 from medoid.client.readers.reader import Reader, widest
@@ -61,21 +62,34 @@ def common_attributes(
     attributes = {}
     for name in names:
         readers = [shard.columns[name] for shard in shards if name in shard.columns]
-        typed = [reader for reader in readers if name in reader.kinds]
-        by_kind: dict[AttributeType, list[Reader]] = defaultdict(list)
-        agree = len({reader.kinds[name] for reader in typed} | {required.get(name)} - {None}) == 1
-        for reader in [reader for reader in typed if agree or not reader.is_empty(name)]:
-            by_kind[reader.kinds[name]].append(reader)
-        if not typed:
-            continue
-        kind = attributes[name] = required.get(name) or widest(by_kind or [typed[0].kinds[name]])
-        for sent, senders in by_kind.items():
-            for reader in senders:
-                if not convertible(sent, kind) and not (reader.is_text and kind == "string"):
-                    others = (f"{rs[0].file.name} as {k}" for k, rs in by_kind.items() if k != sent)
-                    other = f"the collection as {kind}" if name in required else next(others)
-                    raise Conflict(
-                        f"{reader.file.name} has column {name!r} as {sent}, and {other}; "
-                        "use --attributes to leave it out"
-                    )
+        if any(name in each.kinds or (name in required and name in each.untyped) for each in readers):
+            attributes[name] = _common_kind(name, readers, required.get(name))
     return attributes
+
+
+def _common_kind(name: str, readers: list[Reader], required: AttributeType | None) -> AttributeType:
+    """Every file that has values in this column must be able to give them."""
+    held = {
+        reader: reader.kinds.get(name) or reader.untyped.get(name) or reader.unusable.get(name)
+        for reader in readers
+    }
+    typed = [reader.kinds[name] for reader in readers if name in reader.kinds]
+    agree = len({*held.values(), required} - {None}) == 1
+    senders: dict[Any, list[Reader]] = defaultdict(list)
+    for reader, sent in held.items():
+        if sent and (agree or not reader.is_empty(name)):
+            senders[sent].append(reader)
+    kind = required or widest([sent for sent in senders if sent in get_args(AttributeType)] or typed[:1])
+    if kind == "float64" and not required and any(name in reader.long_integers for reader in readers):
+        kind = "string"
+    for sent, some in senders.items():
+        for reader in some:
+            is_readable = name in reader.kinds or name in reader.untyped
+            if not (is_readable and (convertible(sent, kind) or (reader.is_text and kind == "string"))):
+                others = (f"{rs[0].file.name} as {k}" for k, rs in senders.items() if k != sent)
+                other = f"the collection as {kind}" if required else next(others, f"other files as {kind}")
+                raise Conflict(
+                    f"{reader.file.name} has column {name!r} as {sent}, and {other}; "
+                    "use --attributes to leave it out"
+                )
+    return kind

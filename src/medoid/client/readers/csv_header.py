@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from itertools import count, islice
+from itertools import count, islice, takewhile
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -27,7 +27,9 @@ class FirstLine(NamedTuple):
     cells: list[str]
     skipped: int  # empty lines and comments before it
     lines: int  # up to its end
-    is_last: bool
+    gaps: int = 0  # of the skipped lines, the last that are rows of empty cells
+    has_empty_rows: bool = False  # an empty line is a row, as in a file of one column
+    texts: frozenset[int] = frozenset()  # in a result as medoid wrote it, the columns of text
 
     @property
     def padded(self) -> bool:
@@ -49,8 +51,25 @@ def read_first_line(file: File) -> FirstLine:
             reader = csv.reader(lines[skipped:], delimiter=delimiter)
             first = next(reader)
             end = skipped + reader.line_num
-            return FirstLine(delimiter, first, skipped, end, end == len(lines))
-    return FirstLine(",", [], len(lines), len(lines), True)
+            is_lone = len(first) == 1 and "\r\r\n" not in top  # Python on Windows may double the line ends
+            empty = [delimiter * (len(first) - 1)] * (is_lone or len(first) > 1) + ['""']
+            gaps = len(
+                list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))
+            )
+            return FirstLine(delimiter, first, skipped, end, gaps, is_lone, _own_texts(top))
+    return FirstLine(",", [], len(lines), len(lines))
+
+
+def _own_texts(top: str) -> frozenset[int]:
+    """medoid quotes all text and no number, so that "7" is text. A file that was saved again may not."""
+    if not top.startswith('"id","gain","represents",'):
+        return frozenset()
+    texts, place, is_header = set(), 0, True
+    for cell, end in re.findall(r'("[^"]*+(?:""[^"]*+)*+"|[^",\n]*+)([,\n])|(?s:.+)', top):
+        if cell.startswith('"') and not is_header:
+            texts.add(place)
+        place, is_header = (place + 1, is_header) if end == "," else (0, False)
+    return frozenset(() if 1 in texts else texts)
 
 
 def has_decimal_comma(first: FirstLine, sample: list[pa.Array]) -> bool:

@@ -7,11 +7,13 @@ import os
 import posixpath
 import re
 import stat
+import threading
+import weakref
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
-from dataclasses import dataclass, field
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, NamedTuple
 from urllib.parse import unquote
@@ -19,11 +21,18 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
+from medoid.client.readers import listing
 from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
 
-_HIDDEN_PART = re.compile(r"(?<![^/])(\.[^/]*|_[^/=]*(?=/))")
+# Hidden names, and the folders in which writers keep their drafts and logs.
+_HIDDEN_PART = re.compile(
+    r"(?<![^/])(\.[^/]*|(__[^/=]*|_(temp|tmp|unfinished|staging|logs?|delta_log|\w*metadata)[^/=]*)(?=/))"
+)
+# Other protocols, such as tar and ftp, may read all their files through one position or connection.
+_CONCURRENT = {"http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
+_TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
 _VERSION_KEYS = (
@@ -48,14 +57,21 @@ class File:
     """Equal however it was named. A path alone leaves out the protocol, and the host or archive."""
 
     filesystem: Any = field(repr=False)
-    path: str = field(repr=False)  # only for opening it: a URL may hold credentials
+    path: str = field(repr=False, compare=False)  # only for opening it: a URL may hold credentials
     name: str = field(compare=False)  # as the user would write it, less any credentials
     size: int
     changed: str  # differs once the file is rewritten
+    resolved: str = field(repr=False)  # the path, with any links to folders followed
 
     @property
     def is_local(self) -> bool:
-        return "local" in self.filesystem.protocol
+        return listing.is_local(self.filesystem)
+
+    @property
+    def on_disk(self) -> str | None:
+        """The file on this machine that holds its bytes: itself, or its archive."""
+        source = self.name.rpartition("::")[2].removeprefix("file://")
+        return self.path if self.is_local else source if "::" in self.name and "://" not in source else None
 
     @property
     def place(self) -> str:
@@ -117,7 +133,15 @@ class File:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
         if self.is_local:
             return pa.OSFile(self.path)
+        protocols = self.filesystem.protocol
+        if _CONCURRENT.isdisjoint([protocols] if isinstance(protocols, str) else protocols):
+            return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
         return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
+
+    def check_unchanged(self) -> None:
+        """Few formats would show that they were rewritten between two reads."""
+        if self.is_local and _version(self.filesystem.info(self.path)) != (self.size, self.changed):
+            raise BadRequest("it has changed while it was read")
 
     def stream(self) -> Any:
         """The bytes after decompression. Through a buffer they are Arrow's own, which any thread may free."""
@@ -131,6 +155,24 @@ class File:
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
 
 
+class _InTurn:
+    """An open file, each of whose calls has the filesystem to itself."""
+
+    def __init__(self, filesystem: Any, path: str) -> None:
+        self._turn = _TURNS.setdefault(filesystem, threading.RLock())
+        with self._turn:
+            self._file = filesystem.open(path, "rb")
+
+    def __getattr__(self, name: str) -> Any:
+        member = getattr(self._file, name)
+
+        def in_turn(*arguments: Any) -> Any:
+            with self._turn:
+                return member(*arguments)
+
+        return in_turn if callable(member) else member
+
+
 class Found(NamedTuple):
     """What one path stands for."""
 
@@ -138,6 +180,7 @@ class Found(NamedTuple):
     files: list[File]  # in natural order
     is_folder: bool
     hidden: list[str]  # the files and folders in it that writers hide, such as `_temporary`
+    set_apart: list[File]  # those under any other folder such as `_old`, which Spark would pass over
 
 
 def shown(path: PathLike) -> str:
@@ -193,47 +236,56 @@ def find_files(path: PathLike) -> list[Found]:
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
-        if filesystem.exists(root):
+        is_pattern = glob.has_magic(root) and not (listing.is_web(filesystem) and "?" in root)
+        # A file's own name may hold a "[".
+        if listing.is_there(filesystem, root) if is_pattern else listing.look_up(filesystem, root):
             return [_found(filesystem, root, name)]
-        is_web = "http" in filesystem.protocol
-        if glob.has_magic(root) and not (is_web and "?" in root):
-            if matches := sorted(filesystem.glob(root), key=_natural):
-                local = "local" in filesystem.protocol
-                names = [match if local else shown(filesystem.unstrip_protocol(match)) for match in matches]
-                return [_found(filesystem, *pair) for pair in zip(matches, names, strict=True)]
-        else:
-            # `exists` hides the reason, such as a refused password. On the web any reason is "not found".
-            with nullcontext() if is_web else suppress(FileNotFoundError):
-                filesystem.info(root)
+        if is_pattern and (found := find_matches(filesystem, root)):
+            return found
     raise NotFound(f"there is no file or folder {name}")
 
 
-def _found(filesystem: Any, root: str, name: str) -> Found:
-    def file(path: str, name: str) -> File:
-        info = filesystem.info(path)
-        return File(filesystem, path, name, info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS]))
+def find_matches(filesystem: Any, pattern: str) -> list[Found]:
+    return [found_at(filesystem, path) for path in sorted(listing.matches(filesystem, pattern), key=_natural)]
 
-    if filesystem.isfile(root) or not filesystem.isdir(root):
-        return Found(name, [file(root, name)], False, [])
-    # A store's keys are not folders: a walk would miss a//b. A disk's links are followed only by a walk.
-    paths = _walk(root) if "local" in filesystem.protocol else filesystem.find(root)
-    files, hidden = [], set()
+
+def found_at(filesystem: Any, path: str) -> Found:
+    return _found(filesystem, path, name_of(filesystem, path))
+
+
+def name_of(filesystem: Any, path: str) -> str:
+    return path if listing.is_local(filesystem) else shown(filesystem.unstrip_protocol(path))
+
+
+def _found(filesystem: Any, root: str, name: str) -> Found:
+    if filesystem.info(root)["type"] != "directory":
+        return Found(name, [_file(filesystem, root, name)], False, [], [])
+    paths = listing.files_under(
+        filesystem, root, lambda path: _HIDDEN_PART.match(f"{posixpath.basename(path)}/")
+    )
+    files, hidden, set_apart = dict[File, None](), set(), list[File]()
     for path in sorted((path for path in paths if not path.endswith("/")), key=_natural):
         inside = path.removeprefix(root.rstrip("/") + "/")
         if match := _HIDDEN_PART.search(inside):
             hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
+        elif match := re.search(r"(?<![^/])_[^/=]*(?=/)", inside):
+            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
+            set_apart.append(_file(filesystem, path, f"{name.rstrip('/')}/{inside}"))
         else:
-            files.append(file(path, f"{name.rstrip('/')}/{inside}"))
-    return Found(name, files, True, sorted(hidden))
+            file = _file(filesystem, path, f"{name.rstrip('/')}/{inside}")
+            # What a folder holds twice, by way of a link, is judged as a copy would be.
+            files[replace(file, resolved=inside) if file in files else file] = None
+    return Found(name, list(files), True, sorted(hidden), set_apart)
 
 
-def _walk(folder: str) -> Iterator[str]:
-    """Of a hidden folder, only one made-up entry."""
-    for entry in list(os.scandir(folder)):
-        if not entry.is_dir():
-            yield entry.path
-        else:
-            yield from [f"{entry.path}/*"] if _HIDDEN_PART.match(f"{entry.name}/") else _walk(entry.path)
+def _file(filesystem: Any, path: str, name: str) -> File:
+    info, (folder, own) = filesystem.info(path), posixpath.split(path)
+    resolved = posixpath.join(os.path.realpath(folder), own) if listing.is_local(filesystem) else path
+    return File(filesystem, path, name, *_version(info), resolved)
+
+
+def _version(info: listing.Info) -> tuple[int, str]:
+    return info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS])
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

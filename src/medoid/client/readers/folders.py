@@ -8,11 +8,12 @@ import glob
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import cache, partial
 from itertools import product
 
+from medoid.client.readers import listing
 from medoid.client.readers.files import File, Found, reading
 from medoid.client.readers.formats import FORMATS, format_of
 from medoid.client.readers.reader import Reader, in_batches
@@ -27,6 +28,8 @@ _NAME_THEM = "name the files to read, for instance with a pattern such as '*.par
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
+_UNREAD = {".h5", ".hdf5", ".hdf", ".orc", ".avro", ".lance", ".tfrecord", ".tfrecords", ".mat"}
+_MODEL = re.compile(r"(?i)model|weights|checkpoint|ckpt|encoder|optimizer")
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
@@ -53,21 +56,33 @@ def pattern_of(file: File) -> tuple[str, ...]:
 
 
 def lost_shards(left_out: Sequence[File], read: Sequence[Reader]) -> Iterator[File]:
-    """Those that may hold rows: by a name like the shards', or by text that looks like their vectors."""
+    """Those that may hold rows: by format, by a name like the shards', or by text like their vectors."""
     bases, patterns = {_base(each.file) for each in read}, {pattern_of(each.file) for each in read}
     endings = {each.file.suffix for each in read}
     companions = {file.suffix for file in left_out if _base(file) in bases} - endings  # pictures, or copies
     first = max(read, key=lambda reader: reader.dim or 0)
     lines = rf"(?:^.{{0,80}}?(?:[0-9]+\.[0-9eE+-]++[ \t,;\]]*+-?){{{min(first.dim or 1, 16)}}}.*\n){{2}}"
     keyed = rf'"{re.escape(first.vector or "vector")}"\s*:\s*\[\s*-?[0-9]+\.'
-    for file in (file for file in left_out if file.size and file.suffix not in companions):
-        if pattern_of(file) in patterns or posixpath.splitext(file.stem)[1] in endings - {""}:
+    for file in (file for file in left_out if file.size):
+        if file.suffix in _UNREAD and _base(file) not in bases and not _MODEL.search(file.stem):
+            yield file
+        elif file.suffix in companions:
+            continue
+        elif pattern_of(file) in patterns or posixpath.splitext(file.stem)[1] in endings - {""}:
             yield file
         elif file.suffix in ("", ".txt", ".json") or (file.suffix in endings and first.is_text):
             with reading(file.name), file.stream() as source:
                 text = source.read(1 << 18)
             if re.search((keyed if format_of(file) == "JSON" else lines).encode(), text, re.M):
                 yield file
+
+
+def refuse_set_apart(folder: Found, holds_rows: Callable[[File], object]) -> None:
+    for file in filter(holds_rows, folder.set_apart):
+        raise BadRequest(
+            f"{file.name} is in a folder whose name starts with '_', so it may or may not be meant; "
+            f"rename that folder, or {_NAME_THEM}"
+        )
 
 
 def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list[Reader]:
@@ -178,10 +193,11 @@ def logged_table(files: Iterable[File]) -> str | None:
                 above[folder], folder = file.filesystem, posixpath.dirname(folder)
     for folder, filesystem in above.items():
         parent, name = posixpath.split(folder)
-        if name == "data" and filesystem.glob(f"{glob.escape(parent)}/metadata/*.metadata.json"):
+        has_notes = name == "data" and listing.is_there(filesystem, f"{parent}/metadata")
+        if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
             return "Iceberg"
         for log, kind in _TABLE_LOGS.items():
-            if filesystem.exists(f"{folder}/{log}"):
+            if listing.is_there(filesystem, f"{folder}/{log}"):
                 return kind
     return None
 

@@ -8,9 +8,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.client.readers.files import File, Found, PathLike, find_files, is_pipe, reading
-from medoid.client.readers.folders import has_format, refuse_logged_table
+from medoid.client.readers.folders import has_format, refuse_logged_table, refuse_set_apart
 from medoid.client.readers.formats import foreign_format, format_of, open_reader
 from medoid.client.readers.lists import lines_of, read_list
+from medoid.client.readers.reader import is_result
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
@@ -38,6 +39,12 @@ def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> p
     return pa.concat_arrays([_from_file(file, id_type, id_column) for file in files])
 
 
+def list_files(path: PathLike) -> list[File]:
+    """Those that `read_ids` reads."""
+    found = [] if is_pipe(path) else find_files(path)
+    return [file for each in found for file in (_lists_in(each) if each.is_folder else each.files)]
+
+
 def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
     if is_text(ids.type):  # spaces may be part of a string ID, but never of a number
         ids = ids if id_type == "string" else pc.utf8_trim_whitespace(ids)
@@ -48,17 +55,16 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
 def _lists_in(folder: Found) -> list[File]:
     """An ID that is passed over leaks, so whatever may hold some is read, or refused."""
     refuse_logged_table(folder.name, folder.files)
-    files = [
-        file
-        for file in folder.files
-        if has_format(file)
-        or file.suffix == ".txt"
-        or foreign_format(file)
-        or (re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix)
-    ]
+    refuse_set_apart(folder, _may_hold_ids)
+    files = list(filter(_may_hold_ids, folder.files))
     if not files:
         raise BadRequest(f"{folder.name} holds no table, .npy or .txt file")
     return [file for file in files if file.stem not in ("state", "dataset_info")] or files
+
+
+def _may_hold_ids(file: File) -> bool:
+    is_numbered = re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix
+    return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
 
 
 def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
@@ -74,9 +80,11 @@ def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
         if name is None and not names and not reader.rows:
             return cast_ids([], id_type)
         # The lone column of a CSV file may have no header, and then its name would be a lost ID.
-        if name is None and (len(names) != 1 or kind == "CSV"):
+        # Beside pandas' index, the IDs could be either.
+        if name is None and (len(reader.names) != 1 or not names or kind == "CSV"):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         reader.id_type(name)  # refuses IDs that were rounded
         ids = reader.texts(name)
-        return cast_ids(unescape_text(ids) if kind == "CSV" else ids, id_type)
+        # A list may have been cut out of a result, whose reader would have removed the escapes.
+        return cast_ids(unescape_text(ids) if kind == "CSV" and not is_result(reader.names) else ids, id_type)

@@ -6,6 +6,7 @@ import json
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from functools import cached_property
 from itertools import islice
 from typing import Any
 
@@ -14,12 +15,13 @@ import pyarrow as pa
 
 from medoid.client.readers import cells
 from medoid.client.readers.files import File
-from medoid.client.readers.json_shapes import Row, rows_in
+from medoid.client.readers.json_shapes import UNEVEN, Row, holds_rows, rows_in
 from medoid.client.readers.reader import Reader, widest
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
 from medoid.rows.columns import MOST_NESTED
 from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType
+from medoid.rows.values import CONVERSION_ERRORS, column_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
 from medoid.rows.vector_shapes import unwrapped
 from medoid.rows.vectors import usual_length
@@ -30,7 +32,6 @@ _BLOCK_ROWS = 1024
 _OPEN_END = re.compile(rb"\s*(\[|\{.*[\[{,]\s*$|\{\s*$)", re.S)
 _KINDS: dict[type, AttributeType] = {bool: "bool", int: "int64", float: "float64", str: "string"}
 _VECTORS = pa.large_list(pa.float64())
-_CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 
 
 class JsonReader(Reader):
@@ -62,6 +63,8 @@ class JsonReader(Reader):
                 self.kinds[name] = widest(_KINDS.get(kind, "string") for kind in seen)
             elif seen:
                 self.unusable[name] = "lists or objects"
+                if name not in self._too_wide:  # a column that mixes types is text, across files too
+                    self.untyped[name] = "string"
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         for block in self._blocks():
@@ -91,7 +94,8 @@ class JsonReader(Reader):
         return read[VECTOR]
 
     def _infer_schema(self, block: list[Row]) -> None:
-        taken = {FAULT, *(self._vectors.columns if self._vectors else ())}
+        self.uneven = self.uneven or next((str(row[UNEVEN]) for row in block if UNEVEN in row), None)
+        taken = {FAULT, UNEVEN, *(self._vectors.columns if self._vectors else ())}
         names = [name for name in _names(block) if name not in taken]
         # An object whose keys are data, such as counts of words, does not become columns.
         parents = Counter(name.partition(".")[0] for name in {*self._types, *names} if "." in name)
@@ -111,6 +115,10 @@ class JsonReader(Reader):
         types = set(map(type, present))
         if int in types and not all(-(2**63) <= value < 2**63 for value in present if type(value) is int):
             types.add(str)
+        if int in types and any(abs(value) > 2**53 for value in present if type(value) is int):
+            self.long_integers.add(name)
+        if float in types:
+            self.note_rounded(name, (one for one in present if type(one) is float and abs(one) >= 2**53))
         if types - {int, float} or (float in types and not all(map(_is_whole, present))):
             self.not_integers.add(name)
         if str in types and types & {int, float} and name not in self.notes:
@@ -123,6 +131,20 @@ class JsonReader(Reader):
             yield block
 
     def _rows(self) -> Iterator[Row]:
+        for value, number, alone in self._values():
+            if isinstance(value, json.JSONDecodeError):
+                yield {FAULT: f"line {number} is not JSON: {value.msg} at character {value.pos + 1}"}
+            elif value != [] or not self._has_batches:
+                yield from rows_in(value, f"line {number}", alone, self._has_vectors)
+
+    @cached_property
+    def _has_batches(self) -> bool:
+        """Whether its lines are lists of rows. If not, an empty list is a vector that is missing."""
+        lists = (value for value, _, _ in self._values() if value and isinstance(value, list | dict))
+        return isinstance(first := next(lists, None), list) and holds_rows(first)
+
+    def _values(self) -> Iterator[tuple[Any, int, bool]]:
+        """Each value or the reason that it is none, its line, and whether it is the whole file."""
         with io.BufferedReader(self.file.stream(), 1 << 20) as source:
             lines = enumerate(iter(lambda: source.readline(MAX_DOCUMENT_BYTES + 1), b""), 1)
             first = True
@@ -136,12 +158,12 @@ class JsonReader(Reader):
                 except json.JSONDecodeError as error:
                     if not (first and _OPEN_END.match(line)):
                         first = False
-                        yield {FAULT: f"line {number} is not JSON: {error.msg} at character {error.pos + 1}"}
+                        yield error, number, False
                         continue
                     _check_size(whole := line + source.read(MAX_DOCUMENT_BYTES + 1))
                     value = _document(whole)
                 alone, first = first and not source.peek(1).strip(), False
-                yield from rows_in(value, f"line {number}", alone, self._has_vectors)
+                yield value, number, alone
 
 
 def _decode(data: bytes) -> Any:
@@ -176,7 +198,7 @@ def _names(rows: list[Row]) -> list[str]:
 def _sample(values: list[Any]) -> pa.Array:
     """The values as Arrow; where they mix types, the first that Arrow takes."""
     for some in values, *([value] for value in values if value):
-        with contextlib.suppress(*_CONVERSION_ERRORS):
+        with contextlib.suppress(*CONVERSION_ERRORS):
             return pa.array(some)
     return pa.nulls(1)
 
@@ -203,8 +225,8 @@ def _column(name: str, values: list[Any], kind: AttributeType) -> pa.Array:
             [value if type(value) is str else _text(value) for value in values], ARROW_TYPES[kind]
         )
     try:
-        return cast_attribute(name, pa.array(values, from_pandas=True), kind)
-    except (pa.ArrowException, OverflowError) as error:
+        return cast_attribute(name, column_of([one if one == one else None for one in values]), kind)
+    except CONVERSION_ERRORS as error:
         raise BadRequest(f"attribute {name!r} is {kind}: {error}") from None
 
 

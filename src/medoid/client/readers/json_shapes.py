@@ -12,24 +12,49 @@ from medoid.rows.vector_shapes import SPARK_FIELDS
 Row = dict[str, Any]
 
 BARE = "$value"  # the column of a list whose entries are no objects
+UNEVEN = "$uneven"  # says which list was left out, which does no harm if only the IDs are wanted
 _DEEPEST = 8
+_ABOUT_THE_BATCH = ("included", "shape")  # Chroma lists the keys that it has filled
 
 
 def rows_in(value: Any, place: str, alone: bool, has_vectors: bool) -> Iterable[Row]:
     """`alone` says that the value is the whole file, and not one of its lines."""
     if not alone and type(value) is dict and FAULT not in value and not any(map(_is_nested, value.values())):
         return (value,)  # the usual line, for which the tests below would double the time
-    if isinstance(value, list) and not (has_vectors and _is_vector(value)):
+    if isinstance(value, list) and (not has_vectors or holds_rows(value, alone)):
         return (_row(each, f"an entry in {place}", has_vectors) for each in value)
-    row = _row(value, place, has_vectors)
     if not isinstance(value, dict):
-        return [row]
-    ids = [each for name, each in row.items() if name.lower() in ID_NAMES]
-    if any(isinstance(each, list) for each in ids):  # a batch, as Chroma returns it
-        return _from_columns(row, len(next(each for each in ids if isinstance(each, list))))
-    if ids or not alone:
+        return [_row(value, place, has_vectors)]
+    value.pop(FAULT, None)
+    columns = _flattened(value, are_columns=True)
+    if (count := _batch_size(columns, has_vectors)) is not None:
+        return _from_columns(columns, count, has_vectors)
+    row = _flattened(value)
+    if not alone or any(name.lower() in ID_NAMES for name in row):
         return [row]
     return _from_document(value, row, has_vectors)
+
+
+def holds_rows(value: list[Any], alone: bool = False) -> bool:
+    """Whether a list is several rows, and not one vector, however bad."""
+    if _is_vector(value):
+        return False
+    kinds = set(map(type, value)) - {type(None)}
+    return not (value and kinds <= {int, float}) if alone else bool(kinds) and kinds <= {dict, list}
+
+
+def _batch_size(columns: Row, has_vectors: bool) -> int | None:
+    """How many rows an object holds, if it is a batch as Chroma returns it, with a list of IDs."""
+    ids = [each for name, each in columns.items() if name.lower() in ID_NAMES and each is not None]
+    lists = [each for each in ids if isinstance(each, list)]
+    if not lists:
+        return None
+    count, others = len(lists[0]), [each for each in columns.values() if isinstance(each, list)]
+    nests = [each for each in others if any(map(_is_vector, each))]
+    if len(lists) < len(ids):  # it has an ID of its own
+        return count if has_vectors and count > 1 and count in map(len, nests) else None
+    is_row = has_vectors and not nests and any(_is_vector(each) and len(each) != count for each in others)
+    return None if is_row else count
 
 
 def _from_document(value: Row, flat: Row, has_vectors: bool) -> Iterable[Row]:
@@ -45,7 +70,7 @@ def _from_document(value: Row, flat: Row, has_vectors: bool) -> Iterable[Row]:
         return ({"id": name, "vector": each} for name, each in value.items())
     for each in flat.values():
         if isinstance(each, list) and len(each) > 1 and all(map(_is_vector, each)):
-            return _from_columns(flat, len(each))
+            return _from_columns(_flattened(value, are_columns=True), len(each), has_vectors)
     if "columns" in value or not any(_is_vector(each) or isinstance(each, str) for each in value.values()):
         raise BadRequest(
             "it is one object, and no row; write one object a line, as pandas does with orient='records'"
@@ -53,13 +78,22 @@ def _from_document(value: Row, flat: Row, has_vectors: bool) -> Iterable[Row]:
     return [flat]
 
 
-def _from_columns(columns: Row, count: int) -> Iterable[Row]:
-    lists = {name: each for name, each in columns.items() if isinstance(each, list)}
-    for name, each in lists.items():
-        if len(each) != count and each and isinstance(each[0], list):
-            raise BadRequest(f"it is one object of lists with {count:,} rows, but {name!r} has {len(each):,}")
-    lists = {name: each for name, each in lists.items() if len(each) == count}
-    return (_flattened(dict(zip(lists, row, strict=True))) for row in zip(*lists.values(), strict=True))
+def _from_columns(columns: Row, count: int, has_vectors: bool) -> Iterable[Row]:
+    """Each list has an entry for each row, and any other value holds for them all."""
+    lists, shared = {}, Row()
+    for name, each in columns.items():
+        if not isinstance(each, list):
+            shared |= {} if name.lower() in ID_NAMES else {name: each}
+        elif name in _ABOUT_THE_BATCH or (count and not each):
+            continue
+        elif len(each) != count:
+            shared[UNEVEN] = f"it is one object of lists with {count:,} rows, but {name!r} has {len(each):,}"
+            if has_vectors:
+                raise BadRequest(shared[UNEVEN])
+        else:
+            lists[name] = each
+    rows = zip(*lists.values(), strict=True)
+    return (_flattened(dict(zip(lists, row, strict=True))) | shared for row in rows)
 
 
 def _row(value: Any, place: str, has_vectors: bool) -> Row:
@@ -73,15 +107,15 @@ def _row(value: Any, place: str, has_vectors: bool) -> Row:
     return {FAULT: f"{place} is not a JSON object"}
 
 
-def _flattened(row: Row, prefix: str = "") -> Row:
+def _flattened(row: Row, prefix: str = "", are_columns: bool = False) -> Row:
     """The keys of nested objects, also of one that is alone in a list, as "metadata.lang"."""
     flat = {}
     for name, value in row.items():
-        inner = value[0] if type(value) is list and len(value) == 1 else value
+        inner = value[0] if type(value) is list and len(value) == 1 and not are_columns else value
         if type(inner) is dict and len(inner) == 1 and next(iter(inner)).startswith("$"):
             (flat[prefix + name],) = inner.values()  # as MongoDB writes {"$oid": ...}
         elif type(inner) is dict and inner and prefix.count(".") < _DEEPEST and not _is_spark_vector(inner):
-            flat |= _flattened(inner, f"{prefix}{name}.")
+            flat |= _flattened(inner, f"{prefix}{name}.", are_columns)
         else:
             flat[prefix + name] = value
     return flat

@@ -1,5 +1,6 @@
 """Which of the user's files hold the vectors, and which holds the metadata of each."""
 
+import glob
 import posixpath
 import re
 from collections import Counter
@@ -7,9 +8,19 @@ from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import cache, partial
 
-from medoid.client.readers import folders
+from medoid.client.readers import folders, listing
 from medoid.client.readers.arrays import ArrayReader
-from medoid.client.readers.files import File, Found, PathLike, find_files, shown
+from medoid.client.readers.files import (
+    File,
+    Found,
+    PathLike,
+    find_files,
+    find_matches,
+    found_at,
+    name_of,
+    reading,
+    shown,
+)
 from medoid.client.readers.formats import FORMATS, format_of, open_reader
 from medoid.client.readers.lists import ListReader
 from medoid.client.readers.reader import Reader
@@ -55,6 +66,8 @@ class Layout:
         for inside in (set(folder.files) for folder in self._folders):
             own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
             self.notes += folders.check_versions(own, pool)
+        for folder in self._folders:
+            folders.refuse_set_apart(folder, partial(self._holds_rows, {*taken, *tables}, readers))
         self._leave_out(_without(files, taken + paired), readers)
 
     def _find(self, paths: Paths) -> list[Found]:
@@ -65,7 +78,9 @@ class Layout:
                 named += matches[0].files
             else:
                 folders.refuse_logged_table(shown(path), (file for each in matches for file in each.files))
-        if kind := folders.logged_table(named):
+        with reading(named[0].name if named else ""):
+            kind = folders.logged_table(named)
+        if kind:
             self.notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
         return found
 
@@ -74,6 +89,15 @@ class Layout:
             return open_reader(file, self._named)
         except BadRequest as error:
             return error
+
+    def _holds_rows(self, used: set[File], read: list[Reader], file: File) -> bool:
+        """Whether a file that is not used has rows like those that are read, or may have."""
+        if file in used:
+            return False
+        reader = self._attempt(file) if folders.has_format(file) else None
+        if isinstance(reader, Reader):
+            return reader.dim in {each.dim for each in read if each.rows}
+        return any(folders.lost_shards([file], read))
 
     def _why_not(self, files: list[File], otherwise: str) -> BadRequest:
         """The largest of the files is most likely the one that was meant."""
@@ -152,14 +176,18 @@ class Layout:
         unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
         for file in folders.lost_shards(unread, readers):
             raise self._why_not([file], f"{file.name} may hold rows, but its ending is not read; move it")
-        names = [file.name for file in sorted(files, key=lambda file: file.suffix not in FORMATS)]
+        # The rarest endings come first, so that a crowd of pictures hides no other kind.
+        counts = Counter(file.suffix for file in files)
+        files = sorted(files, key=lambda file: (counts[file.suffix], file.suffix not in FORMATS))
+        names = [file.name for file in files]
         if names := names + [name for folder in self._folders for name in folder.hidden]:
             self.notes.append(f"left out: {listed(names)}")
 
 
 def _without(files: list[File], others: list[File]) -> list[File]:
-    unwanted = set(others)
-    return [file for file in dict.fromkeys(files) if file not in unwanted]
+    """A file that was given twice takes its last place, where its rows win."""
+    unwanted, places = set(others), {file: place for place, file in enumerate(files)}
+    return [file for file in sorted(places, key=places.__getitem__) if file not in unwanted]
 
 
 def _metadata_in(found: Found) -> list[File]:
@@ -180,12 +208,15 @@ def _siblings(arrays: list[File]) -> list[File]:
         parent, name = posixpath.split(file.folder)
         own = posixpath.join(file.folder, file.stem + ".parquet")
         filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
-    urls = [
-        path if "local" in filesystem.protocol else filesystem.unstrip_protocol(path)
-        for path, filesystem in filesystems.items()
-        if filesystem.exists(path)
-    ]
-    return [file for url in urls for file in find_files(url)[0].files if file.suffix == ".parquet"]
+    found = []
+    for path, filesystem in filesystems.items():
+        with reading(name_of(filesystem, path)):
+            if listing.is_web(filesystem) and not path.endswith(".parquet"):  # there a folder is a page
+                if listing.is_there(filesystem, f"{path}/"):
+                    found += find_matches(filesystem, f"{glob.escape(path)}/*.parquet")
+            elif listing.is_there(filesystem, path):
+                found.append(found_at(filesystem, path))
+    return [file for each in found for file in each.files if file.suffix == ".parquet"]
 
 
 def _shard(file: File) -> int | None:

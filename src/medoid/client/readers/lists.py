@@ -16,8 +16,6 @@ from medoid.errors import BadRequest
 from medoid.rows.ids import as_id_column, integers_in_text
 from medoid.rows.schema import AttributeType
 
-_SAVETXT = re.compile(r"-?[0-9]\.[0-9]{18}e[+-][0-9]+")  # how numpy.savetxt writes even an integer
-
 
 class ListReader(Reader):
     """Metadata that is one line or array entry for each row. Distinct integers or texts are IDs."""
@@ -26,12 +24,16 @@ class ListReader(Reader):
 
     def __init__(self, file: File, values: pa.Array) -> None:
         super().__init__(file)
+        are_floats = pa.types.is_floating(values.type)
+        if are_floats and (integers := cells.exact_integers(values)) is not None:
+            values, are_floats = integers, False
         self._values = values = values.cast(pa.large_string())
-        kind = cells.kind_of(values) or "string"
+        kind = "float64" if are_floats else cells.kind_of(values) or "string"
         are_ids = kind in ("int64", "string") and pc.count_distinct(values).as_py() == len(values)
         name = "id" if are_ids else file.unnumbered
         self.rows, self.names, self.kinds = len(values), [name], {name: kind}
         self.not_integers |= {name} if integers_in_text(values).null_count else set()
+        self.note_rounded(name, values if are_floats else cells.rounded(values))
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
         yield pa.table({name: cells.convert(name, self._values, kind) for name, kind in columns.items()})
@@ -42,12 +44,10 @@ class PartitionReader(Reader):
 
     is_text = True
 
-    def __init__(self, file: File, rows: int, taken: Iterable[str]) -> None:
+    def __init__(self, file: File, rows: int, names: Iterable[str]) -> None:
         super().__init__(file)
         self._values = {
-            name: value.replace("__HIVE_DEFAULT_PARTITION__", "")
-            for name, value in file.partition.items()
-            if name not in taken
+            name: file.partition[name].replace("__HIVE_DEFAULT_PARTITION__", "") for name in names
         }
         kinds = {name: cells.kind_of(self._cell(name, "int64")) for name in self._values}
         self.rows, self.names = rows, list(self._values)
@@ -81,9 +81,8 @@ def read_list(file: File) -> pa.Array:
 
 
 def lines_of(text: Iterable[str]) -> pa.Array:
-    lines = [line.rstrip("\r\n") for line in text]
+    lines = [line.rstrip("\r\n").removeprefix("\ufeff") for line in text]  # joined files each have their mark
     while lines and not lines[-1]:
         lines.pop()
-    if lines and all(map(_SAVETXT.fullmatch, lines)):
-        return pa.array(map(float, lines))
-    return pa.array(lines, pa.large_string())
+    texts = pa.array(lines, pa.large_string())
+    return texts if (floats := cells.saved_floats(texts)) is None else floats

@@ -3,6 +3,7 @@
 import string
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 
 import pyarrow as pa
 
@@ -11,6 +12,8 @@ from medoid.client.readers.files import File
 from medoid.errors import BadRequest
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
+_OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represents"})
+
 
 class Reader(ABC):
     """One file. Making a reader infers its schema; it holds nothing open."""
@@ -18,7 +21,10 @@ class Reader(ABC):
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
     is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
+    has_gaps = False  # rows of empty cells lie before or among the others
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
+    exported: list[str] | None = None  # the attributes that it had then
+    uneven: str | None = None  # why a list of IDs cannot be metadata: another column has another length
 
     def __init__(self, file: File) -> None:
         self.file = file
@@ -27,6 +33,10 @@ class Reader(ABC):
         self.kinds: dict[str, AttributeType] = {}  # of those that can be attributes
         self.unusable: dict[str, str] = {}  # what the others hold
         self.all_null: set[str] = set()
+        self.untyped: dict[
+            str, AttributeType
+        ] = {}  # how to read those others, if other files make them attributes
+        self.long_integers: set[str] = set()  # of text with more digits than a float keeps
         self.not_integers: set[str] = set()  # of numbers that must stay text as IDs, such as +7 or 1.5
         self.not_ids: dict[str, str] = {}  # why a column cannot be the ID
         self.vector: str | None = None  # the column's name
@@ -43,9 +53,20 @@ class Reader(ABC):
             raise BadRequest(self.not_ids[name])
         return "string" if name in self.not_integers or self.kinds.get(name) == "string" else "int64"
 
+    def note_rounded(self, name: str, examples: Iterable[object]) -> None:
+        """`examples` are those of a column's values that have been floats too large to tell IDs apart."""
+        for example in islice(examples, 1):
+            self.not_ids[name] = (
+                f"a spreadsheet or a column of floats has rounded IDs, such as {example}, so that different "
+                f"ones may now be equal; save column {name!r} as text or integers"
+            )
+
     def is_empty(self, name: str) -> bool:
         """Writers guess the type of a column with no values, so it must not count against other shards."""
         return name in self.all_null
+
+    def keep_empty_rows(self, at_the_end: bool) -> None:  # noqa: B027
+        """Count rows of empty cells from now on, since the places of the others say what they are."""
 
     def note_integers(self, dtype: object) -> None:
         self.notes["$integers"] = (
@@ -63,6 +84,11 @@ class Reader(ABC):
 
         Text is converted to the given types. Other formats keep their own.
         """
+
+
+def is_result(names: Iterable[str]) -> bool:
+    """Whether these are the columns of picks or assignments that medoid wrote."""
+    return any(own <= set(names) for own in _OWN_COLUMNS)
 
 
 def in_batches(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:

@@ -1,31 +1,45 @@
 """One file of vectors, joined row by row with its metadata file if it has one."""
 
+import re
 from collections.abc import Iterator, Mapping
 
 import pyarrow as pa
 
 from medoid.client.readers.files import reading
 from medoid.client.readers.lists import PartitionReader
-from medoid.client.readers.reader import Reader, in_batches
+from medoid.client.readers.reader import Reader, in_batches, is_result
 from medoid.errors import BadRequest
+from medoid.rows.columns import listed
 from medoid.rows.schema import AttributeType
-
-_OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represents"})
 
 
 class Shard:
     def __init__(self, vectors: Reader, metadata: Reader | None) -> None:
         self.vectors, file = vectors, vectors.file
         self.readers = [self.vectors]
-        self.name, self.rows = file.name, self.vectors.rows
+        self.name = file.name
         self.metadata = metadata
         if self.metadata is not None:
+            if vectors.has_gaps and (self.metadata.has_gaps or self.metadata.rows != self.rows):
+                for reader in vectors, self.metadata:
+                    reader.keep_empty_rows(at_the_end=False)
             self._check_metadata(self.metadata)
             self.readers.append(self.metadata)
         self.columns = {name: reader for reader in self.readers for name in reader.names}
-        if file.partition and not vectors.stamp:  # an export must read back to its digest
-            self.readers.append(PartitionReader(file, self.rows, taken=self.columns))
+        if folders := self._folders():
+            self.readers.append(PartitionReader(file, self.rows, folders))
             self.columns |= dict.fromkeys(self.readers[-1].names, self.readers[-1])
+
+    @property
+    def rows(self) -> int:
+        return self.vectors.rows
+
+    def number_rows(self, on_into_the_next: bool) -> None:
+        """The rows' places become their IDs, so an empty one is a bad row, unless metadata has none."""
+        if self.metadata is None:
+            self.vectors.keep_empty_rows(at_the_end=on_into_the_next)
+            for reader in self.readers:
+                reader.rows = self.rows
 
     def tables(
         self, columns: Mapping[str, AttributeType], rows: int, id_column: str | None
@@ -48,8 +62,24 @@ class Shard:
                 )
             yield pa.table({name: part[name] for part in parts for name in part.column_names})
 
+    def _folders(self) -> list[str]:
+        """The attributes that folders such as lang=en give. An export must read back to its digest, so it
+        takes only those that it has lost to them, when it was split."""
+        vectors, file = self.vectors, self.vectors.file
+        names = [name for name in file.partition if name not in self.columns]
+        if not vectors.stamp:
+            return names
+        had = vectors.exported
+        if had is None:  # release 0.3.0 kept no list, but no other writer names its files so
+            had = [] if re.fullmatch(r"part-[0-9]+-of-[0-9]+", file.stem) else names
+        if others := [name for name in names if name not in had]:
+            vectors.notes["$folders"] = f"it is an export, so it takes no {listed(others)} from its folders"
+        return [name for name in names if name in had]
+
     def _check_metadata(self, table: Reader) -> None:
-        if any(own <= set(table.names) for own in _OWN_COLUMNS):
+        if table.uneven:
+            raise BadRequest(f"{table.file.name}: {table.uneven}")
+        if is_result(table.names):
             raise BadRequest(
                 f"{table.file.name} is a result of medoid's, whose rows are in another order, so it is "
                 f"not the metadata of {self.name}; move it, or name the files to read"
@@ -72,6 +102,7 @@ def _read(reader: Reader, columns: Mapping[str, AttributeType], rows: int) -> It
             if table.num_rows != min(rows, left):
                 break
             table.validate(full=True)  # an array's text is not checked to be UTF-8 as it is read
+            reader.file.check_unchanged()
             left -= table.num_rows
             yield table
         else:

@@ -17,7 +17,7 @@ import xxhash
 
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.client.readers import account, common_schema
-from medoid.client.readers.files import PathLike, reading, shown
+from medoid.client.readers.files import File, PathLike, reading, shown
 from medoid.client.readers.layout import Layout
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
@@ -31,7 +31,7 @@ from medoid.rows.vector_shapes import doubts
 BATCH_BYTES = 1 << 24
 
 _THREADS = 8
-_READING = 3  # raised when the same files come to give other batches
+_READING = 4  # raised when the same files come to give other batches
 _log = logging.getLogger(__name__)
 
 
@@ -70,8 +70,6 @@ class Source:
     def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None) -> None:
         self.files = files
         self.options = options
-        self.expected_rows = sum(shard.rows for shard in files)
-        self._first_rows = [0, *accumulate(shard.rows for shard in files)]
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
@@ -81,6 +79,10 @@ class Source:
             )
         common_schema.check_vector_columns(shards)
         self.id_column, id_type = self._ids(shards)
+        for shard in files if self.id_column is None else ():
+            shard.number_rows(on_into_the_next=options.id_from_path is None and shard is not files[-1])
+        self.expected_rows = sum(shard.rows for shard in files)
+        self._first_rows = [0, *accumulate(shard.rows for shard in files)]
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
         )
@@ -116,9 +118,13 @@ class Source:
         return {"partitions": self.stamp.partitions, "placement_key": self.stamp.placement_key}
 
     @property
+    def files_read(self) -> list[File]:
+        return [reader.file for shard in self.files for reader in shard.readers]
+
+    @property
     def fingerprint(self) -> str:
         """Changes when the files, the options or the batches do."""
-        files = [reader.file for shard in self.files for reader in shard.readers]
+        files = self.files_read
         with ThreadPoolExecutor(_THREADS) as pool:
             facts = list(
                 pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
@@ -152,7 +158,7 @@ class Source:
         columns: dict[str, AttributeType] = {
             name: kind
             for name, kind in self.schema.attributes.items()
-            if name in shard.columns and name in shard.columns[name].kinds
+            if (reader := shard.columns.get(name)) and (name in reader.kinds or name in reader.untyped)
         }
         if self.id_column is not None:
             columns[self.id_column] = "string"

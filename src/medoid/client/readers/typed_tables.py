@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from medoid.api.export import stamp_in
+from medoid.api.export import attributes_in, stamp_in
 from medoid.client.readers.files import File, reading
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
@@ -30,6 +30,7 @@ class _TypedReader(Reader):
         self._schema = self._infer_schema()
         empty = pa.Table.from_batches([], self._schema)
         self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
+        self.exported = attributes_in(self._schema)
         self._ranges = named_ranges(self._schema, self.rows)
         empty = self._whole(empty, 0)
         check_distinct(empty.column_names)

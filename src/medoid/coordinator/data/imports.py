@@ -66,17 +66,21 @@ class Imports:
             if stored is None or stored.record.uid != collection.uid:
                 raise NotFound(f"collection {collection.name!r} has been dropped")
             unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
-            for known in unfinished:
-                if known.record.fingerprint == request.fingerprint:
-                    parts = await PARTS.scan(self._etcd, known.key + "/")
-                    return _progress(collection, known.record, parts, with_names=True)
-            if len(unfinished) >= MAX_UNFINISHED:
-                raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
-            number, claim, files = stored.record.imports + 1, None, {}
+            known = next(
+                (each for each in unfinished if each.record.fingerprint == request.fingerprint), None
+            )
+            number, claim, files, are_taken = stored.record.imports + 1, None, dict[str, str](), False
             if made := request.made_ids:
                 under = f"{collection.uid}/{_digest(made.prefix)}/"
-                files = await self._unclaimed(under, made, request.source, [s.record for s in unfinished])
+                others = [each.record for each in unfinished]
+                files, are_taken = await self._unclaimed(under, made, request.source, others)
                 claim = f"{under}{number:06}" if files else None
+            # If another file has taken its IDs since, its parts are overwritten, and it must start over.
+            if known and not are_taken:
+                parts = await PARTS.scan(self._etcd, known.key + "/")
+                return _progress(collection, known.record, parts, with_names=True)
+            if len(unfinished) >= MAX_UNFINISHED and not known:
+                raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             await self._quota.reserve(
                 collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files))
             )
@@ -88,6 +92,7 @@ class Imports:
                 claim=claim,
             )
             ops = [
+                *(_ending(collection, known.key) if known else []),
                 *([ID_CLAIMS.put(claim, files)] if claim else []),
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
                 IMPORTS.put(_key(collection, number), new),
@@ -97,18 +102,22 @@ class Imports:
 
     async def _unclaimed(
         self, under: str, made: MadeIds, source: str, unfinished: list[Import]
-    ) -> dict[str, str]:
-        """The files to record for a new import. Beginnings rewrite the collection, so none is missed."""
+    ) -> tuple[dict[str, str], bool]:
+        """The files to record for a new import, and whether other files hold any of their IDs.
+
+        Beginnings rewrite the collection, so none is missed.
+        """
         sources = {each.claim: each.source for each in unfinished}
         held: dict[str, tuple[str, str]] = {}
         for stored in await ID_CLAIMS.scan(self._etcd, under):
             held = {} if _digest(EVERY_FILE) in stored.record else held
             held |= {name: (content, stored.key) for name, content in stored.record.items()}
-        files = {}
+        files, are_taken = {}, False
         for name, content in made.files.items():
             own = held.get(_digest(name))
             rival = own or held.get(_digest(EVERY_FILE))
             rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
+            are_taken |= any(old != content for old, _ in rivals)
             # An unfinished import of the same path on the same machine is of the files before their mending.
             if not made.replace and any(old != content and sources.get(by) != source for old, by in rivals):
                 raise Conflict(
@@ -120,7 +129,7 @@ class Imports:
                 not own or own[0] != content or own[1] in sources
             ):  # an unfinished import may give its claim up
                 files[_digest(name)] = content
-        return files
+        return files, are_taken
 
     async def unfinished(self, collection: Collection) -> list[ImportInfo]:
         found = await IMPORTS.scan(self._etcd, collection.uid + "/")

@@ -1,0 +1,127 @@
+"""What a disk, a store or a web server holds. Only "not found" means absent, and any other failure is raised.
+
+fsspec's `exists`, `isdir`, `glob` and `walk` take a failure for "nothing there", so readers ask here.
+"""
+
+import os
+import posixpath
+import re
+import secrets
+from collections.abc import Callable, Iterator
+from typing import Any
+
+Info = dict[str, Any]
+
+
+def is_local(filesystem: Any) -> bool:
+    return "local" in filesystem.protocol
+
+
+def is_web(filesystem: Any) -> bool:
+    return "http" in filesystem.protocol
+
+
+def look_up(filesystem: Any, path: str) -> Info | None:
+    try:
+        return filesystem.info(path)
+    except (FileNotFoundError, NotADirectoryError) as error:
+        if is_web(filesystem) and error.__cause__ and _status(error.__cause__) not in (404, 410):
+            raise error.__cause__ from None  # on the web fsspec calls any failure "not found"
+        return None
+
+
+def is_there(filesystem: Any, path: str) -> bool:
+    """For a name that the user did not give. Some stores deny whatever they lack, such as a made-up name."""
+    try:
+        return look_up(filesystem, path) is not None
+    except Exception as error:
+        if not _is_denial(error):
+            raise
+        try:
+            look_up(filesystem, posixpath.join(posixpath.dirname(path), secrets.token_hex(8)))
+        except Exception as other:
+            if _is_denial(other):
+                return False
+        raise
+
+
+def files_under(filesystem: Any, root: str, is_hidden: Callable[[str], object]) -> Iterator[str]:
+    """Of a hidden folder there may be only one made-up entry."""
+    if _lists_keys(filesystem):
+        yield from filesystem.find(root)
+        return
+    for path, is_folder in _walk(filesystem, root, lambda path: not is_hidden(path)):
+        if not is_folder or is_hidden(path):
+            yield f"{path}/*" if is_folder else path
+
+
+def matches(filesystem: Any, pattern: str) -> list[str]:
+    """The files and folders that a pattern names, by way of links too."""
+    from fsspec.utils import glob_translate
+
+    parts = pattern.rstrip("/").split("/")
+    # On the web a "?" starts the query.
+    fixed = next(
+        at for at, part in enumerate(parts) if re.search("[*[]" if is_web(filesystem) else "[*[?]", part)
+    )
+    root = "/".join(parts[:fixed]) or filesystem.root_marker
+    starts = [re.compile(glob_translate("/".join(parts[:end]))) for end in range(fixed + 1, len(parts))]
+    whole = re.compile(glob_translate("/".join(parts)))
+    if parts[-1] == "**":
+        starts.append(whole)
+
+    def may_lead_on(folder: str) -> bool:
+        is_lost = posixpath.basename(folder) == "lost+found"  # which only root may list
+        return not is_lost and any(start.match(folder) for start in starts)
+
+    try:
+        top = filesystem.ls(f"{root}/" if is_web(filesystem) else root, detail=True)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    return [
+        path
+        for path, is_folder in _walk(filesystem, root, may_lead_on, top)
+        if whole.match(path) and (is_folder or not pattern.endswith("/"))
+    ]
+
+
+def _walk(
+    filesystem: Any,
+    folder: str,
+    enters: Callable[[str], bool],
+    entries: list[Info] | None = None,
+    above: frozenset[str] = frozenset(),
+) -> Iterator[tuple[str, bool]]:
+    """Each path under a folder, and whether it is a folder. A link back to one above is not followed."""
+    place = os.path.realpath(folder) if is_local(filesystem) else folder
+    if place in above:
+        return
+    if entries is None:
+        entries = filesystem.ls(f"{folder}/" if is_web(filesystem) else folder, detail=True)
+    for entry in entries:
+        path, kind = entry["name"].rstrip("/"), entry["type"]
+        name = posixpath.basename(path)
+        if path == folder.rstrip("/") or name in (".", ".."):
+            continue
+        # A link that leads nowhere may be to a disk that is not mounted. Editors' locks are such links too.
+        if kind not in ("file", "directory") and enters(path):
+            target = look_up(filesystem, path) if name.startswith(".") else filesystem.info(path)
+            kind = target["type"] if target else kind
+        yield path, kind == "directory"
+        if kind == "directory" and enters(path):
+            yield from _walk(filesystem, path, enters, None, above | {place})
+
+
+def _lists_keys(filesystem: Any) -> bool:
+    """Whether it is a store with a listing of its own. Its keys are not folders: a walk would miss a//b."""
+    own = getattr(type(filesystem), "_find" if filesystem.async_impl else "find")
+    walkers = ("fsspec.spec", "fsspec.asyn", "fsspec.implementations.dirfs")
+    return not is_local(filesystem) and own.__module__ not in walkers
+
+
+def _status(error: BaseException) -> object:
+    return getattr(error, "status", None)
+
+
+def _is_denial(error: BaseException) -> bool:
+    return isinstance(error, PermissionError) or _status(error) in (401, 403)
