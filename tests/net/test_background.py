@@ -7,7 +7,7 @@ import resource
 import pytest
 from aiohttp import web
 
-from medoid.net.loops import running
+from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.security import Security
 from medoid.net.server import make_app, serve_line
@@ -90,3 +90,15 @@ async def test_only_the_node_that_is_meant_is_up(listen):
             pass
         for url in node, node_url(node, "b-0"), node_url(coordinator, "a:1-0"), node_url(stranger, "a:1-0"):
             assert not await peers.probe(url)
+
+
+async def test_a_repeated_step_outlives_work_that_was_cancelled_under_it():
+    steps = asyncio.Queue()
+
+    async def step():
+        steps.put_nowait(None)
+        (future := asyncio.Future()).cancel()
+        await future
+
+    async with asyncio.timeout(60), running(every(0, step)):
+        assert [await steps.get(), await steps.get()] == [None, None]

@@ -85,3 +85,9 @@ def test_nothing_is_written_where_its_folder_was(disk, tmp_path, replaced):
     with pytest.raises(Unavailable, match="moved"):
         disk.write("c", 1, FILE.data)
     assert not (tmp_path / "node/files").exists()
+
+
+def test_a_disk_on_which_an_open_hangs_lists_nothing(disk, monkeypatch):
+    monkeypatch.setattr("medoid.storage.disk._HUNG_AFTER", 0.01)
+    with disk._lock, pytest.raises(Unavailable, match="hangs"):
+        disk.rescan()

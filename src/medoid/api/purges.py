@@ -32,7 +32,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     backups: list[str] = []
     """They held some of the rows, and restore the collection without them."""
     waits_for_nodes: list[str] = []
-    """They do not answer, and will erase their copies when they do."""
+    """They do not answer or cannot delete, and will erase their copies when they can."""
     waits_for_backups: list[str] = []
     """They keep files that may hold the rows, and that cannot be searched."""
 
@@ -40,7 +40,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
         if self.state == "done" and self.matched == 0:
             return "no row had any of these IDs, so check how they are spelled"
         waits = {
-            "these nodes will erase their copies once they answer": self.waits_for_nodes,
+            "these nodes will erase their copies once they answer and can delete": self.waits_for_nodes,
             "these backups may hold the rows until `medoid catalog release`": self.waits_for_backups,
         }
         told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]

@@ -88,7 +88,7 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
     cluster, began, shown = connect(), time.monotonic(), None
     draining = set(cluster.call("POST", "/v1/nodes/drain", list[str], {"names": names}))
     while True:
-        time.sleep(1)  # first, so that every coordinator has stopped giving them files
+        time.sleep(1)
         states = [node for node in cluster.call("GET", "/v1/nodes", list[NodeState]) if node.name in draining]
         if stopped := next((node for node in states if not node.draining), None):
             raise Unavailable(f"{stopped.name} has been told to stop draining")
@@ -126,6 +126,10 @@ def remove(names: tuple[str, ...]) -> None:
     if unknown := set(names) - {each.name for each in removable} - {each.machine for each in removable}:
         raise NotFound(f"there is no node, coordinator or machine {min(unknown)!r}")
     removed = cluster.call("POST", "/v1/nodes/remove", list[str], {"names": names})
+    # If it had to be asked anew, the first try may have removed some.
+    still = {each.name for each in cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes}
+    meant = [each.name for each in removable if {each.name, each.machine} & set(names) and not each.spare]
+    removed += [name for name in meant if name not in still and name not in removed]
     if local:
         removed += [each.name for each in spares if {each.name, each.machine} & set(names)]
         lifecycle.retire(Home(), removed)

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -138,8 +138,13 @@ class Members:
             ),
         ][:_MOST_DOUBTS]
 
-    async def set_draining(self, names: Collection[str], draining: bool) -> None:
-        """A drain is refused if too few machines would stay, counting any drain that comes first."""
+    async def set_draining(
+        self, names: Collection[str], draining: bool, begun: Callable[[], None] = lambda: None
+    ) -> None:
+        """A drain is refused if too few machines would stay, counting any drain that comes first.
+
+        Many nodes take several writes. `begun` is called after each.
+        """
         left = list(names)
         while left:
             await self.refresh()
@@ -155,6 +160,7 @@ class Members:
             some = left[: etcd.MAX_OPS]
             if await self._mark([self.nodes[name] for name in some], draining):
                 del left[: len(some)]
+                begun()
         await self.refresh()
 
     async def date_drains(self) -> None:

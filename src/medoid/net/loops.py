@@ -26,6 +26,10 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
             log.warning("%s must wait: %r", step.__qualname__, error)
         except Exception:
             log.exception("%s failed", step.__qualname__)
+        except asyncio.CancelledError:
+            if (task := asyncio.current_task()) is None or task.cancelling():
+                raise
+            log.warning("%s awaited work that was cancelled", step.__qualname__)
         await asyncio.sleep(seconds)
 
 

@@ -27,6 +27,7 @@ _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _UNFINISHED = ".tmp"
 _PROBE_SIZE = 1 << 20
 _MOST_RESERVED = 1 << 30
+_HUNG_AFTER = 3.0  # seconds for one open, rename or delete
 _SHORTAGES = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN}  # of the process or box, not the file
 
 
@@ -198,6 +199,9 @@ class Disk:
 
     def rescan(self) -> None:
         """Notice files that were removed, added or changed behind this process's back."""
+        if not self._lock.acquire(timeout=_HUNG_AFTER):
+            raise Unavailable("its disk hangs")
+        self._lock.release()
         touched = []
         self._check_folder()
         # Listing a large folder takes long, so writes go on meanwhile. Only what differs is looked at again.

@@ -1,6 +1,7 @@
 """The routes that take nodes out of service. A node is added just by starting it."""
 
 import asyncio
+from functools import partial
 
 from medoid.api.operations import NodeNames, NodeState
 from medoid.catalog import coordinators
@@ -10,6 +11,12 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.errors import Conflict, NotFound
 from medoid.protocol.nodes import NodeInfo
+
+
+def _carry_through(call: Call) -> None:
+    """Once part of it has taken effect, a node that starts meanwhile must not make it "not carried out"."""
+    if call.fence:
+        call.fence.meant.clear()
 
 
 class NodeRoutes:
@@ -53,14 +60,14 @@ class NodeRoutes:
         """Start moving all copies off these nodes or machines. Returns the nodes' names."""
         call.means(members.RECORDS)
         leaving = await self._named(call.body.names)
-        await self._members.set_draining(leaving, True)
+        await self._members.set_draining(leaving, True, partial(_carry_through, call))
         return list(leaving)
 
     async def _undrain(self, call: Call) -> list[str]:
         """Let draining nodes or machines take copies again. Returns the nodes' names."""
         call.means(members.RECORDS)
         returning = await self._named(call.body.names)
-        await self._members.set_draining(returning, False)
+        await self._members.set_draining(returning, False, partial(_carry_through, call))
         return list(returning)
 
     async def _remove(self, call: Call) -> list[str]:
@@ -80,6 +87,7 @@ class NodeRoutes:
         for node in nodes:
             if not await self._members.remove(node.name, as_of):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
+            _carry_through(call)
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return [*(node.name for node in nodes), *dead]
