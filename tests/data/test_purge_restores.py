@@ -9,7 +9,7 @@ import pytest
 from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups, etcd
 from medoid.catalog.data import BLOBS
-from medoid.catalog.purges import ERASED_BY, PURGES, mark_of
+from medoid.catalog.purges import ERASED_BY, PURGES
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
 from medoid.errors import Conflict, NotFound, Unauthorized, Unavailable
@@ -234,6 +234,13 @@ def stop_without(cluster, chosen):
     return bring_back
 
 
+def as_release_2_wrote_it(cluster, file):
+    backup = backups.decode(file.read_bytes())
+    backup.nodes = []
+    file.write_bytes(backups.encode(backup))
+    stop_without(cluster, lambda path: "-roll-" in path.name)
+
+
 def scan(cluster, table, under=""):
     async def read():
         async with cluster.etcd() as store:
@@ -253,9 +260,6 @@ def restoring(cluster, file, **options):
 
 def test_a_released_backup_brings_no_purged_row_back_from_a_node_that_was_away(cluster, steward, tmp_path):
     crowd, other, released, kept = Crowd(cluster), Crowd(cluster), tmp_path / "a.json", tmp_path / "b.json"
-    while mark_of(other.points.info.uid) == mark_of(crowd.points.info.uid):
-        other.points.drop()
-        other = Crowd(cluster)
     back_up(cluster, released)
     cluster.run("catalog", "release")
     cluster.kill("node-0")
@@ -318,7 +322,10 @@ def test_a_roll_from_before_the_backup_does_not_purge_rows_that_were_written_aga
     back_up(cluster, file)
     stop_without(cluster, lambda path: "-roll-" in path.name)
     shutil.copytree(tmp_path / "away", folder, dirs_exist_ok=True)
-    crowd.restore(file)
+    with pytest.raises(Conflict, match="as late as this backup"):
+        restoring(cluster, file)
+    cluster.run("catalog", "restore", file, "--skip-lost")
+    crowd.points.refresh()
     assert crowd.ids() == set(crowd.names)
 
 
@@ -327,7 +334,7 @@ def test_a_backup_that_a_purge_waits_for_restores_without_the_rows(cluster, stew
     back_up(cluster, older)
     crowd.write(crowd.names[:2])
     held = back_up(cluster, newer)
-    stop_without(cluster, lambda path: "-roll-" in path.name)  # as release 0.2.0 leaves the nodes
+    as_release_2_wrote_it(cluster, newer)
     lose_catalog(cluster)
     assert f"Ask again for any of: {crowd.name}" in cluster.run("catalog", "restore", newer).stdout
     steward.take_over()

@@ -103,7 +103,7 @@ def test_a_create_that_was_under_way_when_a_restore_began_is_refused(cluster, tm
 
     async def check_and_be_overtaken(store):
         compare = await check(store)
-        await backups.begin_restore(store, backups.decode(file.read_bytes()), "empty")
+        await backups.begin_restore(store, backups.decode(file.read_bytes()), "empty", "plan")
         return compare
 
     async def create():

@@ -6,14 +6,13 @@ import shutil
 import pytest
 from msgspec import structs
 
-from medoid.catalog import backups
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.steward.steward import STEWARD
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.nodes import Join
 from tests.data.helpers import coordinator, copies, flip
 from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_restores import stop_without
+from tests.data.test_purge_restores import as_release_2_wrote_it
 from tests.operations.test_backups import back_up
 from tests.support.cluster import eventually
 
@@ -49,13 +48,6 @@ def succeeds(call):
     except Unavailable:
         return False
     return True
-
-
-def as_release_2_wrote_it(cluster, file):
-    backup = backups.decode(file.read_bytes())
-    backup.nodes = []
-    file.write_bytes(backups.encode(backup))
-    stop_without(cluster, lambda path: "-roll-" in path.name)
 
 
 @pytest.mark.parametrize("release", [2, 3])

@@ -99,8 +99,12 @@ def test_files_that_only_a_backup_needs_are_drained_and_repaired(start_cluster, 
     cluster.kill("node")
     for path in copies(cluster, "segment"):
         path.unlink()
-    cluster.up().wait_healthy()
-    assert f"Make a new backup: files of {decode(backup.read_bytes()).id} " in cluster.run("status").stdout
+    said = cluster.up().run("status", code=3).stdout
+    assert f"no copy within reach: {decode(backup.read_bytes()).id}." in said
+    assert {each.name: each.value for each in cluster.client().status().gauges}["unreachable_files"] > 0
+    assert [each["whole"] for each in cluster.json("catalog", "list")["backups"]] == [False]
+    cluster.run("catalog", "release")
+    cluster.wait_healthy()
 
 
 def test_a_damaged_backup_or_missing_files_are_refused_and_nothing_is_written(start_cluster, tmp_path):

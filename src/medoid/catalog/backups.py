@@ -5,6 +5,7 @@ would be wrong later: leases, other jobs, and writes that are not sealed.
 """
 
 import asyncio
+from collections.abc import Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.clock import Time
 from medoid.catalog.data import (
     BLOBS,
+    BY_UID,
     COLLECTIONS,
     HEADS,
     ID_CLAIMS,
@@ -29,12 +31,14 @@ from medoid.catalog.data import (
     Import,
     SnapshotRecord,
 )
-from medoid.catalog.etcd import Compare, Etcd
-from medoid.catalog.holds import Label, Since
-from medoid.catalog.jobs import JOBS, JobRecord, erased, job_blob, read_kept, storing, unrepeatable
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.gaps import ASK_AGAIN
+from medoid.catalog.holds import HOLDS, Label, Since
+from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
-from medoid.catalog.mends import Mend
-from medoid.catalog.purges import PURGES, Purge
+from medoid.catalog.mends import MENDS, Mend
+from medoid.catalog.purges import PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
@@ -44,6 +48,7 @@ from medoid.rows.schema import Schema
 LEAP = 10**8
 """Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
 _EPOCHS = "epochs/"
+_UNDOING = "-"  # in place of a plan
 
 
 class Saved(msgspec.Struct, kw_only=True):
@@ -61,6 +66,8 @@ class Saved(msgspec.Struct, kw_only=True):
     claims: dict[str, dict[str, str]] = {}
     purges: dict[str, Purge] = {}
     """The unfinished ones whose deletes it has."""
+    lacks_writes: bool = False
+    """Some could not be sealed, since they were on no running node."""
 
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
@@ -78,6 +85,8 @@ class Backup(msgspec.Struct, kw_only=True):
     """The most later backups that this one, or any before it, was to outlast."""
     nodes: list[NodeInfo] = []
     """For a restore that finds no roll."""
+    stand_ins: list[str] = []
+    """Likewise."""
 
     @property
     def label(self) -> Label:
@@ -96,6 +105,8 @@ class Progress(msgspec.Struct, frozen=True):
     backup: str
     finished_by: str | None = None
     """The ID of the request that finished it."""
+    plan: str = ""
+    """Stands for what the last attempt found, and is writing."""
 
 
 RESTORE = Table("restore", Progress)
@@ -182,16 +193,33 @@ def mended(saved: Saved, mend: Mend) -> Saved:
     return replace(saved, head=head, snapshots=snapshots, retired=retired, blobs=blobs, jobs=jobs)
 
 
-async def begin_restore(store: Etcd, backup: Backup, catalog: str) -> Stored[Progress]:
-    """Claim an unused catalog for this backup, or find the claim of an earlier attempt."""
-    claim = [RESTORE.put("", Progress(backup.id))] if catalog != backup.time.catalog else []
-    outcome = await store.txn(
-        [RESTORE.absent(""), COLLECTIONS.none_under("")], [*claim, RESTORE.read("")], [RESTORE.read("")]
-    )
-    progress = RESTORE.one(outcome.reads[0])
-    if progress is None or progress.record.backup != backup.id:
-        raise in_use()
-    return progress
+async def begin_restore(store: Etcd, backup: Backup, catalog: str, plan: str) -> Stored[Progress]:
+    """Claim an unused catalog for this backup, or take over from an earlier attempt.
+
+    If that one found other things on the nodes, all that it wrote goes first.
+    """
+    claim = [RESTORE.put("", Progress(backup.id, plan=plan))] if catalog != backup.time.catalog else []
+    unused = [RESTORE.absent(""), COLLECTIONS.none_under(""), ABANDONED.absent(backup.time.catalog)]
+    step = unused, claim
+    while True:
+        outcome = await store.txn(step[0], [*step[1], RESTORE.read("")], [RESTORE.read("")])
+        progress = RESTORE.one(outcome.reads[0])
+        if progress is None or progress.record.backup != backup.id:
+            raise in_use()
+        # Release 0.3.0 had no plan, and let others write meanwhile.
+        if progress.record.finished_by is not None or progress.record.plan in (plan, ""):
+            return progress
+        same, is_undoing = [RESTORE.unchanged(progress)], progress.record.plan == _UNDOING
+        if is_undoing:
+            await store.in_batches(_undoing(backup), same)
+        step = same, [RESTORE.put("", Progress(backup.id, plan=plan if is_undoing else _UNDOING))]
+
+
+def _undoing(backup: Backup) -> Iterator[Op]:
+    yield from (table.delete_under("") for table in (COLLECTIONS, HEADS, *BY_UID, PURGES, ASK_AGAIN))
+    yield from map(BLOBS.delete_under, (_EPOCHS, HOLDS, MENDS, ids_name("")))
+    for job in (job for saved in backup.collections for job in saved.jobs):
+        yield etcd.only_if([], [JOBS.delete(job.info.job), *erasing(job)])
 
 
 async def is_being_restored(store: Etcd) -> bool:

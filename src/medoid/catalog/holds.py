@@ -42,6 +42,14 @@ class Label(msgspec.Struct, frozen=True):
     """Each collection's last, by uid."""
     purges: dict[str, Since] = {}
     """By key, the unfinished ones whose deletes it has."""
+    disks: list[str] = []
+    """Those whose files are among the UNKNOWN ones. Any other must be looked at before it loses a file."""
+    others: dict[str, int] = {}
+    """Backups that only the UNKNOWN files keep, each with the clock before which purges had mended it."""
+
+    @property
+    def is_given(self) -> bool:
+        return bool(self.epochs or self.disks)
 
 
 class Hold(NamedTuple):
@@ -66,7 +74,7 @@ def decode_hold(hold: bytes | memoryview) -> Hold:
     if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
         files[UNKNOWN] = set().union(*files.values())
     label = msgspec.json.decode(next((uid for uid in files if uid.startswith("{")), "{}"), type=Label)
-    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names})
+    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names or not uid})
 
 
 def backup_id(revision: int, suffix: str) -> str:

@@ -35,6 +35,10 @@ class Mend(msgspec.Struct, frozen=True, kw_only=True):
         new = filter(None, [*self.replaced.values(), self.manifest])
         return names.difference(self.replaced).union(file.name for file in new)
 
+    def named(self, needed: frozenset[str]) -> frozenset[str]:
+        """The other way round."""
+        return (needed - self.held(frozenset())).union(self.replaced)
+
     def replacing(self, files: dict[str, File | None]) -> dict[str, File | None]:
         """`replaced`, once some of the files that the backup needs now are replaced too."""
         origins = {file.name: name for name, file in self.replaced.items() if file}

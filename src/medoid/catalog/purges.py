@@ -1,5 +1,7 @@
 """The records of purges. Each is written with its delete, and then carried on by the steward."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from medoid.api.purges import PurgeInfo
@@ -8,6 +10,7 @@ from medoid.catalog.tables import Table
 EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
 """The file of a purge's IDs has its first record under this key, for a restore."""
+_ANYONES = "*"  # after a shared key: its last value by release 0.3.0
 
 
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,12 +45,29 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
 PURGES = Table("purges/", Purge)  # uid/purge, while it is unfinished
 FINISHED_PURGES = Table("finished-purges/", Purge)  # uid/purge; leased for the request window
 UNHELD = Table("unheld/", bool)  # backup/uid: a purge by release 0.2.0 gave up that part of the backup
-ERASED_BY = Table("erased-by/", int)  # mark_of(uid): the clock by which purges without a list had erased
+ERASED_BY = Table("erased-by/", int)  # uid: the clock by which its purges without a list had erased
 
 
 def mark_of(uid: str) -> str:
-    """A mark outlasts its collection. So that there are few, one stands for several."""
+    """Release 0.3.0 writes and reads only this key, which stands for several collections."""
     return uid[:3]
+
+
+def erased_by(marks: Mapping[str, int], uid: str) -> int:
+    """The collection's mark, or -1. A shared one counts unless it is known to be another's."""
+    shared = marks.get(short := mark_of(uid), -1)
+    if shared >= 0 and any(at == shared and key != short == mark_of(key) for key, at in marks.items()):
+        shared = -1
+    return max(marks.get(uid, -1), marks.get(short + _ANYONES, -1), shared)
+
+
+def marked(marks: Mapping[str, int], uid: str, at: int) -> dict[str, int]:
+    """What to write for a purge of this collection, given the marks that begin like its own."""
+    short = mark_of(uid)
+    new = {key: max(at, marks.get(key, at)) for key in (uid, short)}
+    if (anyones := erased_by(marks, short + _ANYONES)) >= 0:
+        new[short + _ANYONES] = anyones
+    return new
 
 
 def ids_name(key: str) -> str:

@@ -8,20 +8,24 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections import defaultdict
 
 from msgspec.structs import replace
 
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
-from medoid.catalog.data import BATCHES, COLLECTIONS, File
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
+from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
+from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import whereabouts
 from medoid.coordinator.steward.garbage import grace
+from medoid.coordinator.steward.held import HeldFiles
 from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
@@ -45,13 +49,9 @@ class Backups:
         """A backup that holds every write acknowledged before this call."""
         await backups.no_restore(self._etcd)
         # A backup of the empty catalog would look like a good one, to whatever rotates the files.
-        if others := await self._other_catalogs():
+        if others := await lost_catalogs(self._data):
             raise Conflict(f"no backup was made. {foreign.warning(min(others))}")
-        unsealed = {batch.key.partition("/")[0] for batch in await BATCHES.scan(self._etcd)}
-        for stored in await COLLECTIONS.scan(self._etcd):
-            if stored.record.uid in unsealed:
-                with contextlib.suppress(NotFound):
-                    await self._data.sealer.seal(stored.record)
+        unsealed = await self._seal()
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held())])
@@ -66,23 +66,64 @@ class Backups:
                 tokens=tokens.by_digest,
                 keep=keep,
                 nodes=list(self._data.context.members.nodes.values()),
+                stand_ins=sorted(await foreign.abandoned(self._etcd)),
             )
-            needed = await asyncio.gather(*(files_of(self._data, saved) for saved in backup.collections))
+            for saved in backup.collections:
+                saved.lacks_writes = saved.collection.uid in unsealed
+            needed = await asyncio.gather(*map(self._files_of, backup.collections))
             files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
             await self._hold(backup, asked.keep, files)
             if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
-                if (await whereabouts(self._data.context)).keys() >= set().union(*files.values()):
+                is_known = not (unsealed or any(map(_lacks_segments, backup.collections, needed)))
+                if is_known and (await whereabouts(self._data.context)).keys() >= set().union(*needed):
                     await self._holds.mark_whole(backup.id)
                 await self._data.publish_roll()
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
 
+    async def _seal(self) -> set[str]:
+        """Returns the collections that a lost file keeps from it, by uid. The others are worth a backup."""
+        waiting, unsealed = defaultdict[str, set[str]](set), set()
+        for batch in await BATCHES.scan(self._etcd):
+            waiting[batch.key.partition("/")[0]].add(batch.record.file.name)
+        for stored in await COLLECTIONS.scan(self._etcd):
+            if (uid := stored.record.uid) in waiting:
+                try:
+                    with contextlib.suppress(NotFound):
+                        await self._data.sealer.seal(stored.record)
+                except Unavailable:
+                    head = await self._data.layouts.head(stored.record)
+                    files = await self._files_of(Saved(collection=stored.record, head=head.record))
+                    if (await whereabouts(self._data.context)).keys() >= {*waiting[uid], *files}:
+                        raise
+                    unsealed.add(uid)
+        return unsealed
+
+    async def _files_of(self, saved: Saved) -> dict[str, File]:
+        try:
+            return await files_of(self._data, saved)
+        except Unavailable:
+            if not saved.head.layout or saved.head.layout.name in await whereabouts(self._data.context):
+                raise
+            return {file.name: file for file in (saved.head.layout, *saved.blobs.values())}
+
     async def held(self) -> HeldBackups:
-        given_up = {stored.key.partition("/")[0] for stored in await UNHELD.scan(self._etcd)}
-        held = [
-            replace(each, whole=False) if each.id in given_up else each for each in await self._holds.held()
-        ]
+        """`whole` is as of now."""
+        ledger, broken = await self._holds.held(), set[str]()
+        if ledger:
+            broken = {stored.key.partition("/")[0] for stored in await UNHELD.scan(self._etcd)}
+            broken |= await self._lacking_files()
+        held = [replace(each, whole=False) if each.id in broken else each for each in ledger]
         return HeldBackups(catalog=await self._catalog(), backups=held)
+
+    async def _lacking_files(self) -> set[str]:
+        lists = await BLOBS.scan(self._etcd, HOLDS) + await BLOBS.scan(self._etcd, MENDS)
+        needs = [(each.key.split("/")[1], frozenset([each.record.name])) for each in lists]
+        with contextlib.suppress(Unavailable):  # one of the lists, which is then missed below
+            held = await HeldFiles(self._etcd, self._data.replicas).read()
+            needs += [(each.backup, each.files) for each in held if not each.is_guess]
+        places = await whereabouts(self._data.context)
+        return {backup for backup, names in needs if not names <= places.keys()}
 
     async def mark_saved(self, backup: str) -> HeldBackups:
         return HeldBackups(catalog=await self._catalog(), backups=await self._holds.mark_saved(backup))
@@ -92,9 +133,20 @@ class Backups:
 
     async def abandon(self, catalog: str) -> None:
         unrestored = await backups.no_restore(self._etcd)
-        if catalog not in await self._other_catalogs() | await foreign.abandoned(self._etcd):
+        lost = await lost_catalogs(self._data)
+        if owner := next((name for name in lost if catalog in lost[name] - {name}), None):
+            raise Conflict(
+                f"the files of {catalog} belong to catalog {owner}, whose backups may need them: restore "
+                "that one, or abandon it"
+            )
+        if catalog not in lost and catalog not in await foreign.abandoned(self._etcd):
             raise NotFound(f"no running node holds the files of another catalog called {catalog}")
-        if not (await self._etcd.txn([unrestored], [ABANDONED.put(catalog, True)])).succeeded:
+        stand_ins = sorted(lost.get(catalog, set()) - {catalog})
+        # Its own name first, after which none of its backups is restored.
+        await self._etcd.in_batches(
+            (ABANDONED.put(name, True) for name in [catalog, *stand_ins]), [unrestored]
+        )
+        if not await ABANDONED.get(self._etcd, catalog):
             raise Conflict("a restore has begun meanwhile, so nothing was abandoned")
 
     async def _hold(self, backup: Backup, left: int, files: dict[str, set[str]]) -> None:
@@ -105,6 +157,7 @@ class Backups:
         await self._data.clock.refresh()
         return self._data.clock.time.catalog
 
-    async def _other_catalogs(self) -> set[str]:
-        found = foreign.catalogs_with_rows(await whereabouts(self._data.context))
-        return found - {await self._catalog()} - await foreign.abandoned(self._etcd)
+
+def _lacks_segments(saved: Saved, files: dict[str, File]) -> bool:
+    """Its layout was out of reach, though it may be back."""
+    return bool(saved.head.rows) and not any("-segment-" in name for name in files)

@@ -4,22 +4,24 @@ A restore has no records of them. It finds the roll and the mends by the kinds o
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.catalog import records
-from medoid.catalog.backups import Backup
+from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import File
-from medoid.catalog.holds import HOLDS, begun_at, decode_hold
+from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
+from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
-from medoid.catalog.purges import RECORD_KEY, Purge, ids_name, mark_of
+from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.data.roll import Roll
-from medoid.coordinator.data.whereabouts import Whereabouts, identify
+from medoid.coordinator.data.whereabouts import Whereabouts, read_named
 from medoid.errors import Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
@@ -32,6 +34,7 @@ class FoundHold(NamedTuple):
     needed: set[str]
     """The names of its files, after the mends."""
     epochs: dict[str, int]
+    hold: Hold
 
 
 class FoundPurge(NamedTuple):
@@ -62,29 +65,37 @@ class Leftovers:
         """The backups whose holds are out of reach."""
         self.lost_purges: list[str] = []
         """The collections, by uid, of the unfinished purges that cannot be carried on."""
+        self.stand_ins: set[str] = set()
+        self.gaps: list[Gap] = []
+        """Those of earlier restores."""
+        self.known_until: Moment = (0, 0)
 
     async def find(self, backup: Backup) -> None:
-        """What is on the catalog's latest roll."""
+        """What is on the catalog's latest roll, and on those that earlier restores have missed."""
         rolls = [records.decode(content, Roll) for _, content in await self._read_all(ROLL_KIND)]
-        self._nodes = backup.nodes
+        own = sorted(
+            (each for each in rolls if each.catalog == backup.time.catalog), key=lambda each: each.at
+        )
+        self._nodes, self.known_until = backup.nodes, _begun(backup)
+        self.stand_ins = set(backup.stand_ins).union(*(each.stand_ins for each in own))
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
-        least = backup.time.now, begun_at(backup.id)
-        if not (own := [each for each in rolls if each.catalog == backup.time.catalog and each.at >= least]):
+        if not own or own[-1].at < self.known_until:
             return
-        roll = max(own, key=lambda each: each.at)
+        roll = own.pop()
+        for earlier in reversed(own):
+            if since := unknown_since(roll.gaps, earlier.at, earlier.gaps):
+                roll = _joined(roll, earlier, since, backup)
         self.has_roll, self.erased_by, self._nodes = True, roll.erased_by, roll.nodes
-
-        def under(prefix: str) -> list[tuple[str, File]]:
-            keys = (key for key in roll.blobs if key.startswith(prefix))
-            return [(key.removeprefix(prefix), self._places.moved(roll.blobs[key])) for key in keys]
-
-        for key, file in under(ids_name("")):
-            await self._find_purge(key, file)
-        for name, file in under(HOLDS):
+        self.gaps, self.known_until, self.lost_purges = roll.gaps, roll.at, list(roll.ask_again)
+        for key, file in roll.under(ids_name("")).items():
+            await self._find_purge(key, self._places.moved(file))
+        for name, file in roll.under(HOLDS).items():
             try:
-                self.holds[name] = await self._hold(name, file)
+                self.holds[name] = await self._hold(name, self._places.moved(file))
             except Unavailable:
                 self.lost_holds.append(name)
+        if backup.id in self.lost_holds:  # only that says whether a purge has passed a collection over
+            self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, _begun(backup))]
 
     async def _find_purge(self, key: str, file: File) -> None:
         with contextlib.suppress(Unavailable):
@@ -95,24 +106,24 @@ class Leftovers:
         if key not in self.purges:
             self.lost_purges.append(key.partition("/")[0])
 
-    def missing(self, holders: Iterable[str]) -> list[NodeInfo]:
+    def missing(self, holders: Iterable[str], writers: Container[str]) -> list[NodeInfo]:
         """The lost catalog's nodes whose disks are out of reach. Release 0.2.0 named only files' holders."""
-        known = {node.name: node for node in self._nodes} or {
-            name: NodeInfo(name=name, machine=name, box=name, cores=1, url="", algorithm=ALGORITHM_VERSION)
+        nodes = self._nodes or [
+            NodeInfo(name=name, machine=name, box=name, cores=1, url="", algorithm=ALGORITHM_VERSION)
             for name in sorted(holders)
-        }
-        disks = {node.name: node.disk for node in self._places.answered}
-        renamed = {disk for name, disk in disks.items() if disk and name not in known}
-        return [
-            node
-            for name, node in known.items()
-            if not (node.disk in renamed or (name in disks and node.disk in ("", disks[name])))
         ]
+        return self._places.absent(nodes, writers)
 
-    def is_unmended(self, backup: Backup, uid: str) -> bool:
-        """Whether a purge may have passed it over, since it had been released."""
-        is_held = backup.id in self.holds or backup.id in self.lost_holds
-        return not is_held and int(backup.time.now) <= self.erased_by.get(mark_of(uid), -1)
+    def is_unmended(self, backup: Backup, saved: Saved) -> bool:
+        """Whether a purge may have passed the collection over, since it had been released."""
+        mark = erased_by(self.erased_by, uid := saved.collection.uid)
+        if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs):
+            return False
+        found = self.holds.get(backup.id)  # a restore holds a backup again, less what it left out
+        if found and (uid in found.hold.files or not found.hold.label.is_given):
+            return False
+        mended = [each.hold.label.others.get(backup.id, 0) for each in self.holds.values()]
+        return backup.id not in self.lost_holds and mark >= max(mended, default=0)
 
     async def mends(self, backup: str, uid: str) -> list[tuple[Mend, File | None]]:
         """Those that may be the last to have been committed, the latest first. Number 0 stands for none.
@@ -127,7 +138,7 @@ class Leftovers:
 
     async def _hold(self, backup: str, file: File) -> FoundHold:
         hold = decode_hold(await self._data.replicas.read(file))
-        found = FoundHold(file, [], {file.name}, dict(hold.label.epochs))
+        found = FoundHold(file, [], {file.name}, dict(hold.label.epochs), hold)
         for uid, named in hold.files.items():
             mends = await self.mends(backup, uid)
             found.mends.append(next((m for m in mends if m[0].held(named) <= self._places.keys()), mends[0]))
@@ -148,5 +159,38 @@ class Leftovers:
         return read
 
     async def _read(self, name: str) -> tuple[File, bytes]:
-        file = await identify(self._data.context, name, self._places.get(name, ()))
-        return file, bytes(await self._data.replicas.read(file))
+        return await read_named(self._data.context, self._data.replicas, name, self._places.get(name, ()))
+
+
+def _begun(backup: Backup) -> Moment:
+    return backup.time.now, begun_at(backup.id)
+
+
+def _joined(later: Roll, missed: Roll, since: Moment, backup: Backup) -> Roll:
+    """The roll that a restore would have led to, had it not `missed` one.
+
+    The purges on that one mended the backups that it holds. Whatever was made, held again or mended after
+    that restore has their rows.
+    """
+    holds, lists = later.under(HOLDS).keys(), ids_name("")
+    marks, again = dict(later.erased_by), {*later.ask_again, *missed.ask_again}
+    for key, at in missed.erased_by.items():
+        marks[key] = max(at, marks.get(key, at))
+    is_untouched = (
+        _begun(backup) <= missed.at
+        and holds <= missed.under(HOLDS).keys()
+        and later.under(lists).keys() <= missed.under(lists).keys()
+        and marks == missed.erased_by
+    )
+    if not is_untouched:
+        again.update(uid for uid in backup.label.epochs if missed.has_erased(uid, since))
+        again.update(key.partition("/")[0] for key in missed.under(lists).keys() - later.under(lists).keys())
+    names = {node.name for node in later.nodes}
+    return replace(
+        later,
+        blobs=missed.blobs | later.blobs if is_untouched else later.blobs,
+        erased_by=marks,
+        nodes=[*later.nodes, *(node for node in missed.nodes if node.name not in names)],
+        gaps=after_following(later.gaps, missed.at, missed.gaps),
+        ask_again=sorted(again),
+    )

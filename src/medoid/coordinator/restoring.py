@@ -17,19 +17,22 @@ from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import BLOBS, COLLECTIONS, File
 from medoid.catalog.etcd import Compare
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLDS, UNKNOWN, Holds, encode_hold
-from medoid.catalog.layout import Manifest, manifest_name
+from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap
+from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold
+from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
+from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.leftovers import Leftovers
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.schema import ID
+
+_TAKEN_OVER = "another attempt at this restore has taken over"
 
 
 class _Whole(NamedTuple):
@@ -45,7 +48,9 @@ class _Whole(NamedTuple):
 
 async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
     backup = backups.decode(file)
-    if backup.time.catalog in await foreign.abandoned(data.context.etcd):
+    store = data.context.etcd
+    # Release 0.3.0 let that happen in the middle of a restore, which is then the only way on.
+    if backup.time.catalog in await foreign.abandoned(store) and not await backups.is_being_restored(store):
         raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
     return await _Restore(data, backup, await whereabouts(data.context)).run(options)
 
@@ -65,40 +70,51 @@ class _Restore:
     async def run(self, options: RestoreOptions) -> Restored:
         backup, clock = self._backup, self._data.clock
         await self._left.find(backup)
+        self._writers |= self._left.stand_ins
         found = {saved.collection.name: await self._locate(saved) for saved in backup.collections}
         whole, lost = list(filter(None, found.values())), [name for name in found if not found[name]]
         again = [each.saved.collection.name for each in whole if each.mend.uid in self._left.lost_purges]
-        missing = self._left.missing(self._holders)
+        for hold in self._left.holds.values():
+            self._writers.update(map(foreign.writer, hold.needed))
+        self._writers.update(foreign.writer(each.file.name) for each in self._left.purges.values())
+        missing = self._left.missing(self._holders, self._writers)
         doubt = self._doubt(missing)
         is_sure = self._left.has_roll and not doubt
         if not options.skip_lost and (causes := "; ".join([*doubt, *self._obstacles(lost, again)])):
             raise Conflict(causes)
         request = options.request_id or secrets.token_hex(8)
         await clock.refresh()
-        progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog)
+        progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog, self._plan(whole))
         if progress.record.finished_by is None:
             guard = RESTORE.unchanged(progress)
             await self._data.context.members.expect(missing, guard)
             # An earlier restore may have put the clock further than this backup knows.
-            now = max(int(backup.time.now), self._places.latest_stamp) + LEAP
+            now = max(int(self._left.known_until[0]), self._places.latest_stamp) + LEAP
             for each in whole:
                 await self._write(each.saved, guard, now - int(backup.time.now))
-            await self._hold(whole, guard, is_sure and not self._left.lost_holds)
+            await self._hold(whole, guard, is_sure and not self._left.lost_holds, now)
             await self._resume_purges(whole, guard, now)
             await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
+            await self._etcd.in_batches(
+                (ASK_AGAIN.put(uid, True) for uid in {*self._left.lost_purges}), [guard]
+            )
             for hashed, info in backup.tokens.items() if options.with_tokens else ():
                 await Tokens(self._etcd).add(hashed, info, guard)
             # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
-            # Seals begin before it, in this restore as in earlier ones, and name their files after the empty
-            # catalog. Those files stay while they are listed, and the floor keeps more from being listed.
+            # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
+            # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
+            await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
             finish = [
                 *setting(Time(backup.time.catalog, now, now, now)),
-                *(ABANDONED.put(name, True) for name in stand_ins),
+                ABANDONED.delete(backup.time.catalog),
+                GAPS.put("", [*self._left.gaps, Gap(self._left.known_until, now)]),
                 RESTORE.put("", Progress(backup.id, request)),
             ]
             await self._etcd.txn([guard], finish)
         last = await RESTORE.get(self._etcd, "")  # another request may have got there first
+        if last and last.record.finished_by is None:
+            raise Unavailable(_TAKEN_OVER)
         if not last or last.record.finished_by != request:
             raise backups.in_use()
         await asyncio.sleep(2)  # until every coordinator has read the new clock
@@ -112,12 +128,20 @@ class _Restore:
             absent_nodes=[node.name for node in self._data.context.members.nodes.values() if not node.url],
         )
 
+    def _plan(self, whole: list[_Whole]) -> str:
+        """The same for two attempts that would write the same."""
+        left, mends = self._left, {each.mend.uid: each.mend_file and each.mend_file.name for each in whole}
+        others = {name: sorted(hold.needed) for name, hold in left.holds.items()}
+        return digest_of(mends, others, sorted(left.purges), sorted(left.lost_purges))
+
     def _doubt(self, missing: list[NodeInfo]) -> list[str]:
         """Why the roll and the mends that were found may not be the last, if that is so."""
         if len({node.machine for node in missing}) >= QUORUM:
             cause = f"the disks of {some_of([node.name for node in missing])} are out of reach, and"
         elif self._left.unread:
             cause = f"the files {some_of(sorted(self._left.unread))} are damaged, and"
+        elif self._backup.nodes and not self._left.has_roll:  # release 0.2.0 wrote neither
+            cause = "no running node has a roll that is as late as this backup, and others"
         else:
             return []
         return [
@@ -127,8 +151,8 @@ class _Restore:
 
     def _obstacles(self, lost: list[str], purged: list[str]) -> Iterator[str]:
         """What the user must agree to lose."""
-        uids = {saved.collection.name: saved.collection.uid for saved in self._backup.collections}
-        if unmended := [name for name in lost if self._left.is_unmended(self._backup, uids[name])]:
+        saved = {each.collection.name: each for each in self._backup.collections}
+        if unmended := [name for name in lost if self._left.is_unmended(self._backup, saved[name])]:
             yield (
                 f"this backup was released, and may have rows of {some_of(unmended)} that have been purged "
                 "since: restore a later one, or leave such collections out with --skip-lost"
@@ -138,11 +162,16 @@ class _Restore:
                 f"no running node has all the files of {some_of(missing)}: start every node and try "
                 "again, or leave such collections out with --skip-lost"
             )
+        if partial := [name for name, each in saved.items() if each.lacks_writes and name not in lost]:
+            yield (
+                f"this backup lacks the last writes to {some_of(partial)}, which were on no running node: "
+                "restore another, or go on without those writes with --skip-lost"
+            )
         if purged:
             yield (
-                f"a purge of {some_of(purged)} was unfinished and cannot go on, since release 0.2.0 began it "
-                "or no running node has its list: start every node and try again, or restore with "
-                "--skip-lost and then ask for that purge again"
+                f"a purge of {some_of(purged)} was unfinished and cannot go on, since release 0.2.0 began "
+                "it, no running node has its list, or an earlier restore missed it: start every node and try "
+                "again, or restore with --skip-lost and then ask for that purge again"
             )
         if holds := self._left.lost_holds:
             yield (
@@ -153,7 +182,7 @@ class _Restore:
     async def _locate(self, saved: Saved) -> _Whole | None:
         """With its latest mend that is whole."""
         places = self._places
-        if self._left.is_unmended(self._backup, saved.collection.uid):
+        if self._left.is_unmended(self._backup, saved):
             return None
         for mend, source in await self._left.mends(self._backup.id, saved.collection.uid):
             now = backups.mended(saved, mend)
@@ -176,28 +205,46 @@ class _Restore:
         )
         if epoch > head.epoch:
             manifest = Manifest.of(await self._data.layouts.load(uid, head, saved.collection.partitions))
-            await self._data.blobs.put(manifest_name(uid, epoch), records.encode(manifest), "manifest")
+            await self._put(manifest_name(uid, epoch), records.encode(manifest), "manifest", guard)
 
-    async def _hold(self, whole: list[_Whole], guard: Compare, has_all_holds: bool) -> None:
+    async def _put(self, name: str, content: bytes, kind: str, guard: Compare) -> None:
+        async with self._data.blobs.staged({name: content}, kind) as (in_time, named):
+            if not (await self._etcd.txn([guard, *in_time], named)).succeeded:
+                raise Unavailable(_TAKEN_OVER)
+
+    async def _hold(self, whole: list[_Whole], guard: Compare, has_all_holds: bool, now: int) -> None:
         """This may be the wrong backup, so all of them stay usable for a while."""
-        backup, places, ledger, holds = self._backup, self._places, Holds(self._etcd), dict(self._left.holds)
+        backup, ledger, holds = self._backup, Holds(self._etcd), self._left.holds
         held = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
+        own = self._own_hold(whole, has_all_holds, now)
         blobs = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
-        if not (has_all_holds and backup.id in holds):
-            files = {each.mend.uid: each.names - each.mend.held(frozenset()) for each in whole}
-            if not has_all_holds:  # so any file may be another backup's
-                rest = {name for name in places if foreign.writer(name) in self._writers}
-                lists = {each.file.name for each in self._left.purges.values()}
-                files[UNKNOWN] = rest.difference(lists, *files.values())
-            await ledger.add(held)
-            await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files))
-            holds.pop(backup.id, None)
+        if backup.id not in holds:
+            await ledger.add(replace(held, whole=len(whole) == len(backup.collections)))
         for name, hold in sorted(holds.items()):
             blobs = {mend_name(name, mend.uid): file for mend, file in hold.mends} | blobs
-            self._writers.update(map(foreign.writer, hold.needed))
-            await ledger.add(replace(held, id=name, whole=hold.needed <= places.keys()))
-            await self._etcd.txn([guard], [BLOBS.put(HOLDS + name, hold.file)])
-        await self._etcd.in_batches((BLOBS.put(key, to) for key, to in blobs.items() if to), [guard])
+            await ledger.add(replace(held, id=name))
+            if name != backup.id or own == hold.hold:
+                blobs[HOLDS + name] = hold.file
+        if HOLDS + backup.id not in blobs:
+            await self._put(HOLDS + backup.id, encode_hold(*own), "blob", guard)
+        # The holds first: a steward of an earlier release drops a mend that has none.
+        await self._etcd.in_batches((BLOBS.put(key, to) for key, to in sorted(blobs.items()) if to), [guard])
+
+    def _own_hold(self, whole: list[_Whole], has_all_holds: bool, now: int) -> Hold:
+        """It keeps whatever the one that was found did: a file that is out of reach may only be late."""
+        backup, left = self._backup, self._left
+        label, named = left.holds[backup.id].hold if backup.id in left.holds else (backup.label, {})
+        files = dict(named)
+        for each in (each for each in whole if each.names):
+            names = each.mend.named(frozenset(each.names))
+            files[each.mend.uid] = names.union(files.get(each.mend.uid, ()))
+        if not has_all_holds:  # so any file may be another backup's
+            rest = {name for name in self._places if foreign.writer(name) in self._writers}
+            lists = {each.file.name for each in left.purges.values()}
+            files[UNKNOWN] = frozenset(rest - lists).union(files.get(UNKNOWN, ()))
+            disks, others = list(map(disk_of, self._places.answered)), dict.fromkeys(left.lost_holds, now)
+            label = replace(backup.label, disks=disks, others=label.others | others)
+        return Hold(label, files)
 
     async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
@@ -205,7 +252,6 @@ class _Restore:
         restored, found = {each.mend.uid for each in whole}, self._left.purges
 
         async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
-            self._writers.add(foreign.writer(file.name))
             # Revisions start again in a new etcd, and every backup is searched again.
             record = replace(sealed.get(key, purge), at=now, erased=0, cleared=[], ids_file="")
             along = [guard, PURGES.absent(key)], [PURGES.put(key, record), BLOBS.put(ids_name(key), file)]
@@ -213,7 +259,7 @@ class _Restore:
                 await self._etcd.txn(*along)
             elif not await PURGES.get(self._etcd, key):
                 if (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)) is None:
-                    raise Unavailable("another attempt at this restore has taken over")
+                    raise Unavailable(_TAKEN_OVER)
                 await self._data.intake.write(stored, Write(), lambda _: ids.select([ID]), 0, "", along=along)
 
         for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):

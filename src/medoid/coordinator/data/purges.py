@@ -12,6 +12,7 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.gaps import ASK_AGAIN
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, ids_name
 from medoid.catalog.tables import Table
@@ -64,7 +65,10 @@ class Purges:
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
             file = encode_table(wanted.replace_schema_metadata({RECORD_KEY: records.encode(record)}))
             async with self._blobs.staged({ids_name(key): file}) as (in_time, named):
-                yield [still_claimed, *in_time], [PURGES.put(key, record), *named]
+                yield (
+                    [still_claimed, *in_time],
+                    [PURGES.put(key, record), ASK_AGAIN.delete(record.uid), *named],
+                )
 
     @contextlib.asynccontextmanager
     async def _place(self, collection: Collection, key: str) -> AsyncIterator[Compare]:

@@ -10,11 +10,14 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.catalog import etcd, records
+from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, File
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.gaps import ASK_AGAIN, Gap, Moment, read_gaps
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import ERASED_BY, ids_name
+from medoid.catalog.purges import ERASED_BY, erased_by, ids_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.replicas import ROLL_KIND
@@ -31,32 +34,51 @@ class Roll(msgspec.Struct, frozen=True):
     least_format: ClassVar[int] = 3
 
     catalog: str
-    at: tuple[float, int]
-    """The cluster's clock, which a restore puts forward, and the catalog's revision."""
+    at: Moment
     blobs: dict[str, File]
     erased_by: dict[str, int] = {}
     """A released backup from before its collection's mark has not been mended."""
     nodes: list[NodeInfo] = []
+    stand_ins: list[str] = []
+    """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
+    gaps: list[Gap] = []
+    ask_again: list[str] = []
+
+    def under(self, prefix: str) -> dict[str, File]:
+        return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
+
+    def has_erased(self, uid: str, since: Moment) -> bool:
+        return erased_by(self.erased_by, uid) >= int(since[0])
+
+
+def is_roll(name: str) -> bool:
+    return f"-{ROLL_KIND}-" in name
 
 
 async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
     """Afterwards the nodes have a roll that is no older than this call."""
     store = context.etcd
     while True:
-        found = await store.txn((), [TIME.read(""), BLOBS.read_under(_ROLL), etcd.read(CHANGED)])
+        asked = [TIME.read(""), BLOBS.read_under(_ROLL), etcd.read(CHANGED), RESTORE.read("")]
+        found = await store.txn((), asked)
+        if (restore := RESTORE.one(found.reads[3])) and restore.record.finished_by is None:
+            return  # it would be the empty catalog's
         time, old, revision = TIME.one(found.reads[0]), BLOBS.one(found.reads[1]), found.revision
         changed = max((entry.revision for entry in found.reads[2]), default=0)
         marks = {each.key: each.record for each in await ERASED_BY.scan(store, revision=revision)}
         entries = await BLOBS.scan(store, HOLDS, revision) + await BLOBS.scan(store, ids_name(""), revision)
         named = {each.key: replace(each.record, holders=()) for each in entries}
+        stand_ins = [each.key for each in await ABANDONED.scan(store, revision=revision)]
+        again = [each.key for each in await ASK_AGAIN.scan(store, revision=revision)]
+        past = stand_ins, await read_gaps(store, revision), again
         # An earlier release would make backups that are not on the roll, and a restore would not spare them.
         if time is None or (old is None and (not named or await not_upgraded(context, RELEASE_0_3))):
             return
-        key = _ROLL + digest_of(time.record.catalog, named, marks, changed)
+        key = _ROLL + digest_of(time.record.catalog, named, marks, changed, past)
         if old and old.key == key:
             return
         nodes = [stored.record for stored in await NODES.scan(store, revision=revision)]
-        roll = Roll(time.record.catalog, (time.record.now, revision), named, marks, nodes)
+        roll = Roll(time.record.catalog, (time.record.now, revision), named, marks, nodes, *past)
         await clock.refresh()
         async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
             ops.append(ENROLLED.put("", changed))

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from medoid.catalog.data import File
+from medoid.catalog.foreign import writer
 from medoid.catalog.layout import Layout
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import Error, Unavailable
 from medoid.protocol.files import IDENTIFY, INVENTORY
 from medoid.protocol.nodes import NodeInfo
@@ -22,6 +24,18 @@ class Whereabouts(dict[str, tuple[str, ...]]):
         self.latest_stamp = 0
         self.answered: list[NodeInfo] = []
         self.damaged: set[str] = set()
+
+    def absent(self, nodes: Iterable[NodeInfo], writers: Container[str]) -> list[NodeInfo]:
+        """Those of a catalog's nodes whose disks are out of reach. `writers` begin its files' names."""
+        known, disks = {node.name: node for node in nodes}, {node.name: node.disk for node in self.answered}
+        renamed = {disk for name, disk in disks.items() if disk and name not in known}
+        # Without an ID on record, only a file shows that a disk is the one.
+        used = {node for name, holders in self.items() if writer(name) in writers for node in holders}
+        return [
+            node
+            for name, node in known.items()
+            if not (node.disk in renamed or disks.get(name) == node.disk if node.disk else name in used)
+        ]
 
     def moved(self, file: File) -> File:
         return replace(file, holders=self.get(file.name, file.holders))
@@ -49,6 +63,17 @@ async def whereabouts(context: Context) -> Whereabouts:
     await context.members.refresh()
     await asyncio.gather(*map(ask, context.members.nodes.values()))
     return places
+
+
+def disk_of(node: NodeInfo) -> str:
+    return f"{node.name} {node.disk}"
+
+
+async def read_named(
+    context: Context, replicas: Replicas, name: str, holders: Sequence[str]
+) -> tuple[File, bytes]:
+    file = await identify(context, name, holders)
+    return file, bytes(await replicas.read(file))
 
 
 async def identify(context: Context, name: str, holders: Sequence[str]) -> File:

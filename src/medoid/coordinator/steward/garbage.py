@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
+from collections.abc import Container
 
 from medoid.catalog.clock import Clock
 from medoid.coordinator.context import Context
@@ -35,7 +36,7 @@ class Garbage:
         """Start every grace period again, since a file may be listed while nobody looks."""
         self._unlisted_since = {}
 
-    async def collect(self, listing: Listing) -> None:
+    async def collect(self, listing: Listing, spared_nodes: Container[str]) -> None:
         survey, now, wait = self._survey, time.monotonic(), grace(len(listing.files))
         listed, weak, expected = set(), set(), defaultdict(set)
         async for item in breathing(listing.files):
@@ -58,7 +59,8 @@ class Garbage:
                 for name in stray
                 if name.startswith((ours, *abandoned)) and not name.startswith(unknown)
             }
-            if held.answers and (names := [name for name, first in since.items() if now - first >= wait]):
+            names = [name for name, first in since.items() if now - first >= wait]
+            if names and held.answers and node not in spared_nodes:
                 due[node] = names
             await asyncio.sleep(0)
         if due:  # another catalog's clock says nothing about ours, so its stamps do not count

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import chain
 
 import msgspec
@@ -55,8 +55,13 @@ async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now:
     await store.txn((), [op])
 
 
-async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
-    """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do."""
+async def check_health(
+    store: Etcd, survey: Survey, now: int, explain: Callable[[list[str]], Awaitable[list[str]]]
+) -> Health:
+    """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do.
+
+    `explain` gives the problems that come of lost catalogs, from the names that their files bear.
+    """
     published = await _BLOB_COUNT.get(store, "")
     counts = [published.record] if published and now - published.record.at < _COUNT_LASTS else []
     health = Health(
@@ -80,14 +85,17 @@ async def check_health(store: Etcd, survey: Survey, now: int) -> Health:
     lag = max(0, now - min((batch.stamp for batch in listing.unsealed), default=now))
     full = [name for name, held in survey.holdings.items() if held.answers and (held.full or held.stuck)]
 
-    others = await _other_catalogs(survey, listing)
-    health.problems += map(foreign.warning, others)
+    others = await survey.other_catalogs(listing)
+    health.problems += await explain(others)
     if lost:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
         health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.")
     if broken := [backup for each in counts for backup in each.broken_backups]:
-        health.notes.append(f"Make a new backup: files of {_some(broken)} have no copy within reach")
+        health.problems.append(
+            f"These backups need files that have no copy within reach: {_some(broken)}. If the files are "
+            "lost for good, make new backups until those are released, or run `medoid catalog release`."
+        )
     if listing.unreadable:
         health.problems.append(f"The list of files cannot be read for {_some(listing.unreadable)}.")
     if lag > _LAGGING:
@@ -122,10 +130,11 @@ async def _count(
     by_copies = Counter(short.values())
     async for listed in breathing(chain(files, listing.exposed)):
         size += listed.file.size
-        # No row is lost with such a file, and nothing can mend it: it must not keep the cluster unhealthy.
         if isinstance(listed.record, Held) and short.get(listed.file.name) == 0:
-            broken.add(listed.record.backup)
-            by_copies[0] -= 1
+            if listed.record.is_guess:  # it may be any garbage, and nothing can mend it
+                by_copies[0] -= 1
+            else:
+                broken.add(listed.record.backup)
         keeping = on_draining.keys() & listed.file.holders if on_draining else set()
         if listed.file.name in short:  # then a copy that is not on record may be the one that saves it
             keeping.update(name for name in on_draining if listed.file.name in survey.holdings[name].names)
@@ -148,14 +157,6 @@ async def _short_of_copies(survey: Survey, files: Sequence[Listed]) -> dict[str,
         async for listed in breathing(files)
         if (count := survey.copies(listed.file)) < COPIES
     }
-
-
-async def _other_catalogs(survey: Survey, listing: Listing) -> list[str]:
-    found: set[str] = set()
-    for held in list(survey.holdings.values()):
-        found |= foreign.catalogs_with_rows(held.names)
-        await asyncio.sleep(0)
-    return sorted(found - {listing.catalog} - listing.abandoned)
 
 
 def _some(names: list[str]) -> str:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from medoid.catalog import records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.holds import HOLDS, Hold, Label, begun_at, decode_hold
+from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Label, begun_at, decode_hold
 from medoid.catalog.mends import MENDS, Mend, mend_name
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tables import Stored
@@ -23,6 +23,11 @@ class Held(NamedTuple):
     mend: Mend
     mend_blob: Stored[File] | None
     label: Label
+
+    @property
+    def is_guess(self) -> bool:
+        """A restore keeps these files in case some backup needs them."""
+        return self.uid == UNKNOWN and self.label.is_given
 
 
 class HeldFiles:

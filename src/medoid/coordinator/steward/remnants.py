@@ -14,7 +14,7 @@ from medoid.api.purges import MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, Purge, ids_name, mark_of
+from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, Purge, ids_name, mark_of, marked
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.held import Held
@@ -61,12 +61,11 @@ class Remnants:
         when, ops = [], []
         # The list stays for as long as a backup that is kept may have the rows: its restore would need it.
         if ids and left <= {ids_file} and not (keeping or (away and unsearched)):
-            mark = await ERASED_BY.get(self._etcd, name := mark_of(purge.uid))
-            purge, when = (
-                replace(purge, ids_file=ids_file),
-                [ERASED_BY.unchanged(mark) if mark else ERASED_BY.absent(name)],
-            )
-            ops = [BLOBS.delete(ids.key), ERASED_BY.put(name, max(purge.at, mark.record if mark else 0))]
+            marks = await ERASED_BY.scan(self._etcd, short := mark_of(purge.uid))
+            new = marked({each.key: each.record for each in marks}, purge.uid, purge.at)
+            purge = replace(purge, ids_file=ids_file)
+            when = [ERASED_BY.none_under(short, max((each.revision for each in marks), default=0))]
+            ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
         info = replace(

@@ -8,10 +8,11 @@ import asyncio
 import time
 
 from medoid.api.operations import Health
-from medoid.catalog import etcd
-from medoid.catalog.backups import is_being_restored
+from medoid.catalog import etcd, foreign
+from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import Mirror, Table
+from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.credentials import erase_credentials
@@ -19,6 +20,7 @@ from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.steward.latecomers import Latecomers
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
@@ -38,6 +40,7 @@ _LONGEST_REST = 20.0
 class Steward:
     def __init__(self, data: Data) -> None:
         self._context = context = data.context
+        self._data = data
         self._clock = clock = data.clock
         self._layouts = layouts = data.layouts
         replicas, snapshots = data.replicas, data.snapshots
@@ -48,6 +51,8 @@ class Steward:
         self._health_lock = asyncio.Lock()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
+        self._latecomers = Latecomers(data, held, self._survey)
+        self._health_latecomers = Latecomers(data, held, self._health_survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
@@ -71,9 +76,16 @@ class Steward:
 
     async def health(self) -> Health:
         async with self._health_lock:
-            health = await check_health(self._context.etcd, self._health_survey, await self._clock.now())
+            now = await self._clock.now()
+            health = await check_health(self._context.etcd, self._health_survey, now, self._lost_catalogs)
+            health.problems += await self._health_latecomers.problems()
         health.notes += await self.purger.notes()
         return health
+
+    async def _lost_catalogs(self, names: list[str]) -> list[str]:
+        if await is_being_restored(self._context.etcd):
+            return [f"A restore is unfinished. {RUN_AGAIN}"]
+        return names and list(map(foreign.warning, sorted(await lost_catalogs(self._data) or names)))
 
     async def _tick(self) -> None:
         context = self._context
@@ -104,7 +116,7 @@ class Steward:
                 return await self._resign()
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
             busy = await self._repair.run(listing)
-            await self._garbage.collect(listing)
+            await self._garbage.collect(listing, spared_nodes=await self._latecomers.look(listing))
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
         except Unavailable:
             await asyncio.sleep(1)

@@ -131,6 +131,14 @@ class Survey:
             return None
         return sum({(box, space.device): space.free for box, space in spaces}.values())
 
+    async def other_catalogs(self, listing: Listing) -> list[str]:
+        """Those that have rows on the nodes, and have not been abandoned."""
+        found: set[str] = set()
+        for held in list(self.holdings.values()):
+            found |= foreign.catalogs_with_rows(held.names)
+            await asyncio.sleep(0)
+        return sorted(found - {listing.catalog} - listing.abandoned)
+
     def has(self, node: str, file: File) -> bool:
         held = self.holdings.get(node)
         return held is not None and held.answers and file.name in held.names

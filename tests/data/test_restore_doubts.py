@@ -1,0 +1,278 @@
+"""What a restore could not see is kept, is looked at when it turns up, and is known to the next restore."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog import backups, etcd, records
+from medoid.catalog.data import BLOBS
+from medoid.catalog.gaps import Gap, after_following, unknown_since
+from medoid.catalog.purges import erased_by, marked
+from medoid.cli.launcher.planning import Wishes, plan
+from medoid.coordinator.data.roll import Roll
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.errors import Conflict
+from medoid.storage.container import pack
+from tests.data.helpers import coordinator, copies
+from tests.data.test_purge_orders import Crowd
+from tests.data.test_purge_restores import file_under, restoring, stop_without
+from tests.data.test_restore_guards import cut_short
+from tests.data.test_restore_nodes import lose_catalog_without, nodes
+from tests.operations.test_backups import back_up, restore_as_release_3_did
+from tests.support.cluster import eventually
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, coordinators=1)
+
+
+def problems(cluster):
+    return " ".join(cluster.client().status().problems)
+
+
+def collect_garbage(steward):
+    async def run():
+        async with steward.steward() as (data, acting):
+            for _ in range(4):
+                await data.clock.advance(20, 3600)
+                await acting._mend()
+
+    asyncio.run(run())
+
+
+def restore(cluster, crowd, file, *options):
+    said = cluster.run("catalog", "restore", file, *options).stdout
+    crowd.points = cluster.client().collection(crowd.name)
+    return said
+
+
+def come_back(cluster):
+    cluster.up()
+    eventually(lambda: all(nodes(cluster).values()), what="the late nodes")
+
+
+def whole_backups(cluster):
+    return [each["whole"] for each in cluster.json("catalog", "list")["backups"]]
+
+
+@pytest.mark.parametrize("kind", ["segment", "blob"])
+def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(
+    cluster, steward, tmp_path, kind
+):
+    crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
+    back_up(cluster, older)
+    later = Crowd(cluster)
+    back_up(cluster, newer)
+    cluster.down()
+    plan(cluster.home, Wishes(nodes=4))
+    (late := cluster.data_dir("node-3") / "files").mkdir(parents=True)
+    for path in copies(cluster, kind):  # the blobs are the holds
+        path.replace(late / path.name)
+    (cluster.data_dir("node-1") / "disk-id").unlink()  # so two machines' disks count as away
+    lose_catalog_without(cluster, "node-2", "node-3")
+    cluster.run("catalog", "restore", older, "--skip-lost")
+    come_back(cluster)
+    collect_garbage(steward)
+
+    later.restore(newer)
+    crowd.points = cluster.client().collection(crowd.name)
+    assert (crowd.ids(), later.ids()) == (set(crowd.names), set(later.names))
+
+
+def test_a_collection_that_was_left_out_for_its_purged_rows_is_left_out_again(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    Crowd(cluster)
+    back_up(cluster, file)
+    eventually(lambda: not problems(cluster), what="three copies")
+    cluster.run("catalog", "release")
+    cluster.kill("node-0")
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    steward.do("purge")
+    restoring(cluster, file, skip_lost=True)
+    with pytest.raises(Conflict, match=f"may have rows of {crowd.name} that"):
+        restoring(cluster, file)
+
+
+def miss_a_purge(cluster, steward, file):
+    """Afterwards the catalog is new, and only node-1, which is down, knows of the purge of three rows."""
+    crowd, image = Crowd(cluster), file.with_name("image")
+    crowd.points.snapshot("v1")
+    back_up(cluster, file)
+    eventually(lambda: not problems(cluster), what="three copies")
+    cluster.kill("node-2")
+    shutil.copytree(cluster.data_dir("node-0"), image)
+    crowd.purge(crowd.names[:3])
+    steward.until("waiting")
+    steward.do("purge")
+    cluster.down()
+    cluster.wipe("node-0")
+    shutil.copytree(image, cluster.data_dir("node-0"))
+    lose_catalog_without(cluster, "node-1")
+    return crowd
+
+
+def test_a_purge_that_only_a_late_machine_knows_of_is_made_again(cluster, steward, tmp_path):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    restore(cluster, crowd, file)
+    crowd.write(["new"])
+    come_back(cluster)
+    assert f"missed a purge of {crowd.name}" in problems(cluster)
+    steward.do("mend")
+    assert crowd.ids() == {"new", *crowd.names[3:]}
+    steward.until()
+    assert not crowd.left_of(crowd.names[:3])
+    assert "purge" not in problems(cluster)
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[3:])
+
+
+def test_a_missed_purge_whose_ids_were_written_since_is_named_until_it_is_asked_for(
+    cluster, steward, tmp_path
+):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    restore(cluster, crowd, file)
+    crowd.write(crowd.names[:1])
+    come_back(cluster)
+    collect_garbage(steward)
+    assert crowd.ids() == set(crowd.names)
+    assert f"back into {crowd.name}: ask" in problems(cluster)
+
+    with pytest.raises(Conflict, match="an earlier restore missed it"):
+        restoring(cluster, file)
+    assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
+    assert f"back into {crowd.name}: ask" in problems(cluster)
+    crowd.purge(crowd.names[:3])
+    assert "back into" not in problems(cluster)
+
+
+@pytest.mark.parametrize("backed_up", [False, True])
+def test_the_next_restore_sees_the_roll_that_one_has_missed(cluster, steward, tmp_path, backed_up):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    restore(cluster, crowd, file)
+    if backed_up:
+        back_up(cluster, file := tmp_path / "with-the-rows.json")
+    lose_catalog_without(cluster)
+    if backed_up:
+        assert "an earlier restore missed it" in cluster.run("catalog", "restore", file, code=2).stderr
+    else:
+        restore(cluster, crowd, file)
+        assert (crowd.ids(), "purge" in problems(cluster)) == (set(crowd.names[3:]), False)
+
+
+def test_a_restore_that_is_run_again_with_more_machines_keeps_nothing_of_the_first(
+    cluster, steward, tmp_path
+):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    cut_short(cluster, file)
+    assert "A restore is unfinished" in problems(cluster) and "abandon" not in problems(cluster)
+    come_back(cluster)
+    restore(cluster, crowd, file)
+    assert (crowd.points.snapshots(), crowd.ids()) == ([], set(crowd.names[3:]))
+
+
+def test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record(cluster, steward, tmp_path):
+    async def forget_disks():
+        async with cluster.etcd() as store:
+            unknown = [NODES.put(each.key, replace(each.record, disk="")) for each in await NODES.scan(store)]
+            await store.txn((), [*unknown, etcd.put(CHANGED, b"")])
+
+    Crowd(cluster)
+    asyncio.run(forget_disks())
+    back_up(cluster, file := tmp_path / "backup.json")
+    cluster.down()
+    cluster.wipe("node-0", "node-1")
+    with pytest.raises(Conflict, match="the disks of node-0, node-1 are out of reach"):
+        restoring(cluster, file)
+
+
+@pytest.mark.parametrize("release", [3, 4])
+def test_a_stand_in_is_not_offered_or_abandoned_apart_from_its_catalog(cluster, steward, tmp_path, release):
+    crowd, first, second = Crowd(cluster), tmp_path / "first.json", tmp_path / "second.json"
+    back_up(cluster, first)
+    lose_catalog_without(cluster)
+
+    def write():
+        crowd.points = cluster.client().collection(crowd.name)
+        crowd.write(crowd.names[:1])
+        crowd.points.snapshot()
+
+    stand_in = restore_as_release_3_did(cluster, first, write)
+    if release == 3:  # only a hold then tells whose files they are
+        back_up(cluster, second)
+        name = file_under(cluster, "roll/")
+        roll = records.decode(read_blob(cluster, "roll/"), Roll)
+        cluster.down()
+        for path in copies(cluster, "roll"):
+            if path.name.startswith(name):
+                path.write_bytes(pack([records.encode(replace(roll, stand_ins=[]))]).data)
+            else:
+                path.unlink()
+    lose_catalog_without(cluster)
+    own = backups.decode(first.read_bytes()).time.catalog
+    assert own in problems(cluster) and stand_in not in problems(cluster)
+    assert f"belong to catalog {own}" in cluster.run("catalog", "abandon", stand_in, code=2).stderr
+
+    restore(cluster, crowd, first)
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    assert (crowd.left_of(crowd.names[:1]), "catalog" in problems(cluster)) == (set(), False)
+
+
+def read_blob(cluster, prefix):
+    async def read():
+        async with coordinator(cluster) as data:
+            (blob,) = await BLOBS.scan(data.context.etcd, prefix)
+            return bytes(await data.replicas.read(blob.record))
+
+    return asyncio.run(read())
+
+
+@pytest.mark.parametrize("kind", ["layout", "batch"])
+def test_a_lost_file_of_one_collection_does_not_stop_the_backup_of_the_others(cluster, tmp_path, kind):
+    sound, file = Crowd(cluster), tmp_path / "backup.json"
+    sound.points.snapshot()
+    before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)
+    broken.points.snapshot()
+    own = f"-{kind}-"
+    if kind == "batch":
+        broken.write(["unsealed"])
+    stop_without(cluster, lambda path: own in path.name and path.name not in before)
+    back_up(cluster.up(), file, code=3)
+    assert whole_backups(cluster) == [False]
+    with pytest.raises(Conflict, match=broken.name):
+        restoring(cluster, file)
+    restore(cluster, sound, file, "--skip-lost")
+    assert sound.ids() == set(sound.names)
+
+
+def test_a_mark_is_not_taken_for_that_of_a_collection_whose_uid_begins_alike():
+    marks = marked({}, "abc1", 50)
+    assert (erased_by(marks, "abc1"), erased_by(marks, "abc2"), marks["abc"]) == (50, -1, 50)
+    marks["abc"] = 60  # by release 0.3.0, for any of them
+    marks |= marked(marks, "abc3", 70)
+    assert [erased_by(marks, uid) for uid in ("abc1", "abc2", "abc3", "abd")] == [60, 60, 70, -1]
+
+
+def test_a_roll_is_news_only_if_no_restore_on_the_way_here_has_followed_it():
+    gaps = [Gap((10, 1), 1000), Gap((1010, 1), 2000)]
+    other_restore = [Gap((5, 1), 900)]
+    rolls = {
+        "followed": ((10, 1), []),
+        "missed by the first": ((10, 2), []),
+        "followed by the second": ((1005, 1), gaps[:1]),
+        "missed by the second": ((1020, 1), gaps[:1]),
+        "own": ((2000, 1), gaps),
+        "of another restore": ((3000, 1), other_restore),
+    }
+    news = {name: since for name, roll in rolls.items() if (since := unknown_since(gaps, *roll))}
+    assert news == {
+        "missed by the first": (10, 1),
+        "missed by the second": (1010, 1),
+        "of another restore": (5, 1),
+    }
+    for roll in rolls.values():
+        assert unknown_since(after_following(gaps, *roll), *roll) is None
