@@ -4,9 +4,13 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import medoid
+from medoid.catalog.data import HEADS, SEALERS
+from tests.data.helpers import Tracked
 from tests.faults.model import shapes
+from tests.operations.test_etcd_members import member_ids, until
 
 SHAPE = shapes("damage", scale=0)[0]
 
@@ -47,3 +51,60 @@ def test_a_flipped_bit_on_one_member_changes_no_snapshot(start_cluster, running)
             assert rows.snapshots() == snapshots
         cluster.wipe(member)
         cluster.up()
+
+
+def damage_batches(folder, field):
+    """In each waiting write's record, one bit of its key, or of the revision that created it."""
+    (path,) = folder.rglob("snap/db")
+    with path.open("r+b") as file:
+        found = list(
+            re.finditer(
+                rb"/medoid/(b)atches/[0-9a-f]+/[0-9a-z-]+\x10[\x80-\xff]*([\0-\x7f])\x18", file.read()
+            )
+        )
+        for match in found:
+            group = 1 if field == "key" else 2
+            file.seek(match.start(group))
+            file.write(bytes([match[group][0] ^ (0x10 if field == "key" else 0x40)]))
+    return len(found)
+
+
+@pytest.mark.parametrize("field", ["key", "revision"])
+async def test_a_flipped_bit_in_a_waiting_write_loses_nothing_across_a_full_restart(start_cluster, field):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    points = Tracked(cluster)
+    uid = points.info["uid"]
+    async with cluster.etcd() as store:
+        await store.txn((), [SEALERS.put(uid, "test")])  # so that the write waits
+    points.insert(range(10))
+    async with cluster.etcd() as store:
+        before = await member_ids(store)
+        for url in store.urls:  # this makes etcd commit its pages, so that it will not replay the write
+            await store.get_from(url, "any")
+            await store.call_member(url, "maintenance/hash", {}, 60)
+    cluster.kill("coordinator", "etcd")
+    assert damage_batches(cluster.data_dir("etcd-0"), field)
+    cluster.start("etcd")
+    async with cluster.etcd() as store:
+        await until(lambda: store.txn((), [SEALERS.delete(uid)]))
+        cluster.up()
+        points.check()
+        points.insert(range(10, 20))
+        points.check()
+
+        async def replaced():
+            return (await member_ids(store))[0] != before[0]
+
+        await until(replaced)
+    points.check()
+
+
+async def test_a_head_that_an_earlier_release_took_from_a_damaged_member_drops_no_more_writes(start_cluster):
+    points = Tracked(cluster := start_cluster(nodes=3, coordinators=1))
+    points.insert(range(10))
+    points.check()
+    async with cluster.etcd() as store:
+        head = await HEADS.get(store, points.info["uid"])
+        await store.txn((), [HEADS.put(head.key, replace(head.record, sealed_through=1 << 30))])
+    points.insert(range(10, 20))
+    points.check()

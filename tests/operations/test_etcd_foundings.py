@@ -1,13 +1,17 @@
 """No disk or process passes from one catalog into another."""
 
 import asyncio
+import os
 import shutil
+from unittest import mock
 
 import pytest
 
 from medoid.catalog import coordinators, etcd
+from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import ROSTER
 from tests.operations.test_etcd_members import assert_all_hold, copy_disk, member_ids, until, write
+from tests.support.cluster import eventually
 from tests.support.foreground import Machines
 
 
@@ -74,3 +78,22 @@ async def test_a_coordinator_that_outlives_its_catalog_ends_and_writes_nothing(m
     assert "replaced by another" in machines.log("coordinator", 0)
     async with machines.etcd() as store:
         assert all(entry.key.startswith(("etcd-", "witness/")) for entry in await store.scan(""))
+
+
+async def test_a_founding_that_two_founders_forget_starts_again(machines, tmp_path):
+    """Those two are held up before their etcd runs, and are then killed."""
+    hang = "while kill -0 $PPID; do sleep 0.1; done"
+    (stuck := tmp_path / "etcd").write_text(
+        f'#!/bin/sh\n[ $# = 1 ] && exec {find_etcd().path} "$@"\n{hang}\n'
+    )
+    stuck.chmod(0o755)
+    machines.start("etcd", 0)
+    with mock.patch.dict(os.environ, MEDOID_ETCD=str(stuck)):
+        for i in (1, 2):
+            machines.start("etcd", i)
+    eventually(lambda: "starting a new catalog" in machines.log("etcd", 0))
+    kill(machines, [1, 2])
+    for i in (1, 2):
+        machines.start("etcd", i)
+    async with machines.etcd() as store:
+        await member_ids(store)

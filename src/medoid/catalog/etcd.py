@@ -263,14 +263,6 @@ def _fewer(records: int) -> int:
     return -(-records // 8)
 
 
-@contextlib.contextmanager
-def _starting_again() -> Iterator[None]:
-    try:
-        yield
-    except Refused as error:  # the revision was compacted during a pause, or a stale member lacks it
-        raise Unavailable(f"a read of the catalog must start again: {error}") from None
-
-
 class Etcd:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, wary: bool = True) -> None:
         """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
@@ -284,6 +276,8 @@ class Etcd:
         """Why this is no longer the catalog that it was. Every transaction then fails."""
         self.disputed = "", -math.inf
         """The last time that two members gave different answers: which two, and when."""
+        self.last_read: dict[int, float] = {}
+        """When each past revision was last read at."""
         self._failing_since = math.inf
         self._wary = wary
         self._founding: bytes | None = None
@@ -407,7 +401,7 @@ class Etcd:
         entries, done, count = list[Entry](), 0, MAX_OPS
         while done < len(keys):
             try:
-                with _starting_again():
+                with self._reading_at(revision):
                     some = await self.txn(
                         (), [read(key, revision=revision) for key in keys[done : done + count]]
                     )
@@ -497,8 +491,17 @@ class Etcd:
             raise Unavailable(f"{url}: {str(error) or 'timed out'}") from None
 
     async def _range(self, query: dict[str, Any], revision: int) -> dict[str, Any]:
-        with _starting_again():
+        with self._reading_at(revision):
             return await self.call("kv/range", {**query, "revision": revision})
+
+    @contextlib.contextmanager
+    def _reading_at(self, revision: int) -> Iterator[None]:
+        try:
+            yield
+        except Refused as error:  # the revision was compacted during a pause, or a stale member lacks it
+            raise Unavailable(f"a read of the catalog must start again: {error}") from None
+        if revision:
+            self.last_read[revision] = time.monotonic()
 
     async def call(
         self, path: str, body: dict[str, Any], patience: float = _PATIENCE, confirm: bool = True

@@ -2,6 +2,7 @@
 
 import socket
 
+from medoid.catalog import history
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.lease import Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
@@ -42,6 +43,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         async with running(
             etcd.end_when_lost(),
             context.lease.keep(config.security),
+            every(history.TELL_EVERY, lambda: history.tell_what_is_read(etcd, context.lease)),
             every(0.5, members.refresh),
             every(1, members.keep_warm),
             every(0.3, jobs.oversee),

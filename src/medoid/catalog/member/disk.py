@@ -22,7 +22,7 @@ from medoid.storage.private import make_private_folder, write_private
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
-_UNTRUSTED, _ROSTER = "untrusted", "roster.json"
+_UNTRUSTED, _FOUNDING, _ROSTER = "untrusted", "founding", "roster.json"
 _ONES = 0xFFFFFFFF
 _CRC_TABLE = [
     functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
@@ -62,7 +62,9 @@ class Disk:
                     return contents if contents.position.term >= _FIRST_ELECTED_TERM else None
         except (OSError, LookupError, ValueError):
             return UNUSABLE
-        return UNUSABLE if (self._folder / "member/snap/db").exists() else None
+        # etcd makes its database before its log, and a founder may have been killed in between.
+        has_lost_log = (self._folder / "member/snap/db").exists() and not (self._folder / _FOUNDING).exists()
+        return UNUSABLE if has_lost_log else None
 
     def read_roster(self) -> Roster | None:
         with contextlib.suppress(OSError, ValueError, Error):
@@ -78,6 +80,8 @@ class Disk:
         """Empty the disk, but for the roster. While marked `untrusted`, it is never started from again."""
         make_private_folder(self._folder)
         self.mark(untrusted)
+        if not untrusted:
+            (self._folder / _FOUNDING).touch()
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
 
@@ -88,6 +92,10 @@ class Disk:
             return None
         self.mark(untrusted=True)
         return (self._folder / "member").rename(self._folder / f"foreign-member-{secrets.token_hex(4)}")
+
+    def note_founded(self) -> None:
+        with contextlib.suppress(OSError):
+            (self._folder / _FOUNDING).unlink()
 
     def mark(self, untrusted: bool) -> None:
         if untrusted:

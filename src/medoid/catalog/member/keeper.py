@@ -60,6 +60,11 @@ Way = Literal["found", "start", "rejoin", "learn", "stand by"]
 
 _LONGEST_REST = 30.0
 _DISTRUST_FOR = 5.0
+_DESERTED_AFTER = 5  # looks
+
+
+class _Deserted(Error):
+    """Another founder has started again before the first election, and knows nothing of this founding."""
 
 
 async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] = lambda _: None) -> None:
@@ -121,6 +126,11 @@ class _Keeper:
             except Unseated as error:
                 log.warning("%s", error)
                 way = "stand by"
+                continue
+            except _Deserted as error:
+                log.warning("%s", error)
+                self._wait_with(self._read_disk())
+                way = await self._admission()
                 continue
             lasted = time.monotonic() - began
             if code < 0:
@@ -251,7 +261,7 @@ class _Keeper:
         try:
             async with etcd_process(command) as process:
                 self._on_pid(process.pid)
-                return await first_of(process.wait(), self._tend(learner))
+                return await first_of(process.wait(), self._tend(learner), self._see_founded(way))
         finally:
             self._on_pid(None)
 
@@ -283,6 +293,21 @@ class _Keeper:
         log.error("%s", fault)
         self._disk.mark(untrusted=True)
         return 1
+
+    async def _see_founded(self, way: Way) -> int:
+        """Ends only by raising `_Deserted`. etcd answers no one until it has taken part in a quorum."""
+        blank_for = 0
+        while way == "found":
+            with contextlib.suppress(Error):
+                await self._others.call_member(client_url(self._config.address), "maintenance/status", {}, 1)
+                break
+            stances = await asyncio.gather(*map(self._stance_of, self._seat.others))
+            blank_for = blank_for + 1 if any(each and each.phase == "blank" for each in stances) else 0
+            if blank_for == _DESERTED_AFTER:
+                raise _Deserted("another founder has started again, so the founding starts again")
+            await asyncio.sleep(1)
+        self._disk.note_founded()
+        return await asyncio.Future()
 
     async def _earn_vote(self, learner: str) -> None:
         def knows(stance: Stance | None) -> bool:

@@ -53,14 +53,22 @@ class Sealer:
             (batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")),
             default=0,
         )
-        head, failures = await self._layouts.head(collection), 0
+        head, failures = await self._head(collection), 0
         while head.record.sealed_through < last:
             try:
                 await asyncio.shield(self._start(collection))
             except Unavailable:
                 if (failures := failures + 1) == _ATTEMPTS:
                     raise
-            head = await self._layouts.head(collection)
+            head = await self._head(collection)
+        return head
+
+    async def _head(self, collection: Collection) -> Stored[Head]:
+        """Under release 0.3.0, a damaged member could leave one that takes future batches for sealed."""
+        while (head := await self._layouts.head(collection)).record.sealed_through > head.revision:
+            log.error("%s may have lost writes to a damaged etcd member", collection.name)
+            mended = HEADS.put(head.key, replace(head.record, sealed_through=0))
+            await self._etcd.txn([HEADS.unchanged(head)], [mended])
         return head
 
     async def seal_what_is_due(self) -> None:
@@ -114,7 +122,7 @@ class Sealer:
 
     async def _seal_epoch(self, collection: Collection) -> None:
         uid = collection.uid
-        head = await self._layouts.head(collection)
+        head = await self._head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
         if waiting := next_epoch(collection, batches[len(sealed) :]):

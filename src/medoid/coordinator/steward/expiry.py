@@ -1,12 +1,11 @@
 """Dropping what has had its time: jobs, snapshots, the blobs that neither needs, and etcd's history."""
 
-import contextlib
 import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator
 
 from medoid.api.collections import AUTOMATIC
-from medoid.catalog import etcd
+from medoid.catalog import etcd, history
 from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
@@ -24,7 +23,7 @@ _DROPPED_FOR = 30 * 86_400  # seconds for which a dropped collection's request I
 _UNCLAIMED_FOR = 3_600  # seconds; release 0.1.0 stores a job's lists before its record
 _FRAME_IDLE_FOR = 60.0  # seconds
 _FRAME_BYTES_A_NUMBER = 0.02  # for a collection's idle frames: 1% of its vectors as float16
-_HISTORY = 30.0  # seconds; a scan must finish within it, so a large catalog keeps more
+_HISTORY = 30.0  # seconds; a mirror that is further behind reads its table anew, so a large one keeps more
 _SCANNED_A_SECOND = 2_000  # records, on a busy machine
 
 
@@ -145,5 +144,4 @@ class Expiry:
         while self._revisions[0][0] < time.monotonic() - self._history:
             old = self._revisions.popleft()[1]
         if old:
-            with contextlib.suppress(etcd.Refused):  # an earlier steward got further
-                await self._etcd.call("kv/compaction", {"revision": old})
+            await history.compact(self._etcd, old)
