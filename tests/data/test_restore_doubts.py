@@ -13,6 +13,7 @@ from medoid.catalog.purges import erased_by, marked
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.members import CHANGED, NODES
+from medoid.coordinator.steward.held import HeldFiles
 from medoid.errors import Conflict
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
@@ -247,6 +248,29 @@ def test_a_lost_file_of_one_collection_does_not_stop_the_backup_of_the_others(cl
         restoring(cluster, file)
     restore(cluster, sound, file, "--skip-lost")
     assert sound.ids() == set(sound.names)
+
+
+def test_a_mended_backup_is_repaired_while_a_purge_collects(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    back_up(cluster, tmp_path / "backup.json")
+    crowd.purge(crowd.names[:1])
+    before = {path.name for path in copies(cluster, "segment")}
+    steward.until("collecting")
+    crowd.points.drop()  # so only the backup needs them
+    mended = {name for name in held_files(steward) if "-segment-" in name}
+    cluster.wipe("node-0")
+    cluster.up()
+    steward.do("mend", "mend")
+    assert mended - {name.partition(".")[0] for name in before}
+    assert mended <= {path.name.partition(".")[0] for path in copies(cluster, "segment", ["node-0"])}
+
+
+def held_files(steward):
+    async def read():
+        async with steward.steward() as (data, _):
+            return set().union(*(h.files for h in await HeldFiles(data.context.etcd, data.replicas).read()))
+
+    return asyncio.run(read())
 
 
 def test_a_mark_is_not_taken_for_that_of_a_collection_whose_uid_begins_alike():

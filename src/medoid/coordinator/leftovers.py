@@ -3,6 +3,7 @@
 A restore has no records of them. It finds the roll and the mends by the kinds of their files.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Container, Iterable
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from medoid.catalog import records
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import File
+from medoid.catalog.foreign import writer
 from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
 from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold
 from medoid.catalog.layout import Layout
@@ -22,10 +24,14 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts, read_named
-from medoid.errors import Unavailable
+from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.net.loops import all_of
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import decode_table
+from medoid.rows.schema import HASH, ID
+
+_READ_AT_ONCE = 8
 
 
 class FoundHold(NamedTuple):
@@ -65,6 +71,8 @@ class Leftovers:
         """The backups whose holds are out of reach."""
         self.lost_purges: list[str] = []
         """The collections, by uid, of the unfinished purges that cannot be carried on."""
+        self.has_stray_list = False
+        """There is no roll, but the IDs of a purge by release 0.2.0, which do not say whose they are."""
         self.stand_ins: set[str] = set()
         self.gaps: list[Gap] = []
         """Those of earlier restores."""
@@ -80,6 +88,7 @@ class Leftovers:
         self.stand_ins = set(backup.stand_ins).union(*(each.stand_ins for each in own))
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
         if not own or own[-1].at < self.known_until:
+            self.has_stray_list = not backup.nodes and await self._has_list_of_release_2(backup)
             return
         roll = own.pop()
         for earlier in reversed(own):
@@ -96,6 +105,20 @@ class Leftovers:
                 self.lost_holds.append(name)
         if backup.id in self.lost_holds:  # only that says whether a purge has passed a collection over
             self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, _begun(backup))]
+
+    async def _has_list_of_release_2(self, backup: Backup) -> bool:
+        named = {file.name for saved in backup.collections for file in saved.blobs.values()}
+        turns = asyncio.Semaphore(_READ_AT_ONCE)
+
+        async def is_list(name: str) -> bool:
+            async with turns:
+                with contextlib.suppress(Error, ValueError, pa.ArrowException):  # most blobs are other things
+                    schema = decode_table((await self._read(name))[1]).schema
+                    return schema.names == [ID, HASH] and RECORD_KEY not in (schema.metadata or {})
+            return False
+
+        blobs = [name for name in self._by_kind.get("blob", ()) if writer(name) == backup.time.catalog]
+        return any(await all_of(is_list(name) for name in blobs if name not in named))
 
     async def _find_purge(self, key: str, file: File) -> None:
         with contextlib.suppress(Unavailable):

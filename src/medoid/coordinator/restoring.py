@@ -173,6 +173,11 @@ class _Restore:
                 "it, no running node has its list, or an earlier restore missed it: start every node and try "
                 "again, or restore with --skip-lost and then ask for that purge again"
             )
+        if self._left.has_stray_list:
+            yield (
+                "a purge by release 0.2.0 was unfinished, and its list does not name its collection: restore "
+                "with --skip-lost and then ask for that purge again"
+            )
         if holds := self._left.lost_holds:
             yield (
                 f"no running node says which files are those of the backups {some_of(holds)}: start every "

@@ -15,6 +15,7 @@ from medoid.catalog.clock import Clock, floor_allows
 from medoid.catalog.data import BATCHES, BLOBS, HEADS, Batch, Collection, File, Head
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
+from medoid.catalog.mends import MENDS, mend_name
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -23,6 +24,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.whereabouts import identify
 from medoid.coordinator.steward.held import Held
+from medoid.coordinator.steward.reach import uncleared
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves, pace
 from medoid.errors import Error
@@ -90,11 +92,11 @@ class Repair:
                     moved[listed.record.uid][listed.file] = file
 
         async with self._clock.stamp() as stamp:
-            purging = await self._being_purged() if listing.exposed else set()
+            is_hunted = await self._hunted() if listing.exposed else None
             work = [
                 (self._survey.nodes[nodes[0]].box, listed.file.size, partial(mend, listed, nodes))
                 for _, listed, nodes in plans
-                if not (isinstance(listed.record, Held) and listed.record.uid in purging)
+                if not (is_hunted and isinstance(listed.record, Held) and is_hunted(listed.record))
             ]
             await in_waves(work, _RATE, _LANES)
             for collection, _ in listing.layouts:
@@ -201,13 +203,23 @@ class Repair:
             return None
         return replace(file, holders=tuple(dict.fromkeys([*file.holders, *done])))
 
-    async def _being_purged(self) -> set[str]:
-        """The collections whose unlisted files a purge is hunting down. Ask under a stamp: one that starts
-        its hunt later waits for the floor, and so sees the new copies.
+    async def _hunted(self) -> Callable[[Held], bool]:
+        """Tells the backups' files that a purge may be hunting down. Ask under a stamp: one that starts its
+        hunt later waits for the floor, and so sees the new copies.
         """
-        purges = [stored.record for stored in await PURGES.scan(self._context.etcd)]
-        uids = {purge.uid for purge in purges if purge.info.state == "collecting"}
-        return uids and uids | {UNKNOWN}
+        store = self._context.etcd
+        purges = [each.record for each in await PURGES.scan(store) if each.record.info.state == "collecting"]
+        mends = {each.key: each.record.name for each in await BLOBS.scan(store, MENDS)} if purges else {}
+
+        def is_hunted(held: Held) -> bool:
+            surveyed = held.mend_blob.record.name if held.mend_blob else None
+            is_stale = mends.get(mend_name(held.backup, held.uid)) != surveyed
+            return any(
+                held.uid == UNKNOWN or (held.uid == purge.uid and (is_stale or uncleared(purge, [held])))
+                for purge in purges
+            )
+
+        return is_hunted
 
     async def _copy_held(self, file: File, nodes: Sequence[str], stamp: int) -> bool:
         """A restore finds a file by its name on any node, so there is nothing to record."""
