@@ -139,7 +139,7 @@ def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
             ):
                 await tick(data, 60)
                 before = set(copies(cluster, "segment", ["node-0"]))
-                await acting._garbage.collect(await acting._survey.take())
+                await acting._garbage.collect(await acting._survey.take(), ())
                 assert before and set(copies(cluster, "segment", ["node-0"])) >= before
             assert "passes for alias, node-0" in (await data.health()).problems[0]
 

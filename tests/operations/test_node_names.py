@@ -125,3 +125,11 @@ def test_two_processes_never_serve_one_folder(site):
     second = site.machines.start("node", 3, "--name", "m0", "--data-dir", site.machines.data_dir("node", 0))
     assert second.wait(60) == 2
     assert "another `medoid node` serves" in site.machines.log("node", 3)
+
+
+def test_a_node_waits_for_a_folder_that_was_moved_away(site):
+    folder = site.machines.data_dir("node", 0)
+    moved = folder.rename(folder.with_name("moved"))
+    eventually(lambda: "put it back" in site.machines.log("node", 0), what="the node to stop")
+    assert not folder.exists()
+    moved.rename(folder)

@@ -21,7 +21,7 @@ from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import box
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
-from medoid.cli.launcher.names import take_names
+from medoid.cli.launcher.names import take_folders
 from medoid.cli.options import F, together
 from medoid.cli.settings import Size, box_options, retention_options, take_retention
 from medoid.errors import BadRequest
@@ -244,10 +244,10 @@ def node(
         return make_config(name=name, origin=origin, data_dir=data_dir / name)
 
     def run(number: int) -> None:
-        config = configure(prefix, number)
+        config = configure(folders.prefix, number)
         start_logging(config.name)
-        for folder in (config.box_dir, config.data_dir):
-            make_private_folder(folder)
+        folders.await_return(number)
+        make_private_folder(config.box_dir)
         uvloop.run(run_node(config, place.bind.plus(number).listen()))
 
     # Find out now, once, what would otherwise make every child fail for ever.
@@ -257,7 +257,7 @@ def node(
     start_logging(given or machine)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # it may wait long for a coordinator
     unique = "-".join(dict.fromkeys([machine, place.address.host, str(place.address.port)]))
-    prefix = take_names(
+    folders = take_folders(
         data_dir, count, given, machine, unique, lambda prefix: asyncio.run(reserve(configure(prefix, 0)))
     )
     box.preload()

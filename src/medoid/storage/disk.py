@@ -145,6 +145,7 @@ class Disk:
             with self._lock:
                 self._copies[name].damaged = False
                 self._restamp(name, self._copies[name], stamp)
+                self._copies[name].stuck = False  # it is wanted after all
             sync_path(self._folder)
         except (Unavailable, KeyError, OSError):
             return False

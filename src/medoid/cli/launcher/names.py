@@ -1,9 +1,12 @@
 """What `medoid node` calls its nodes. A name goes with its folder, whatever the machine's label becomes."""
 
 import fcntl
+import itertools
+import logging
 import os
 import re
 import shutil
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
@@ -11,26 +14,44 @@ from pathlib import Path
 from medoid.errors import Conflict
 from medoid.storage.private import locked, make_private_folder
 
+log = logging.getLogger(__name__)
+
 _FOLDER = re.compile(r"(.+)-[0-9]+")
 
 
-def take_names(
-    data_dir: Path, count: int, given: str | None, label: str, unique: str, reserve: Callable[[str], bool]
-) -> str:
-    """How the nodes' names start. Their folders are made, and are this process's until it ends.
+class Folders:
+    """The nodes' folders, which are this process's and its children's until they end."""
 
-    New nodes are named after the `label`. They take the `unique` name if the cluster will not `reserve` that.
-    """
+    def __init__(self, data_dir: Path, prefix: str, count: int) -> None:
+        self.prefix = prefix
+        self.paths = [data_dir / f"{prefix}-{number}" for number in range(count)]
+        self._held = list(map(_take, self.paths))
+
+    def await_return(self, number: int) -> None:
+        """A deleted folder is an emptied disk. One that is moved or unmounted still has the node's files."""
+        path, held = self.paths[number], self._held[number]
+        for turn in itertools.count():
+            if not os.fstat(held).st_nlink:
+                return make_private_folder(path)
+            if path.exists() and os.path.samestat(path.stat(), os.fstat(held)):
+                return
+            if not turn:
+                log.error("%s has been moved or unmounted: put it back, or restart `medoid node`", path)
+            time.sleep(1)
+
+
+def take_folders(
+    data_dir: Path, count: int, given: str | None, label: str, unique: str, reserve: Callable[[str], bool]
+) -> Folders:
+    """New nodes are named after the `label`, or take the `unique` name if they cannot `reserve` that."""
     with locked(data_dir):
-        prefix = _choose(data_dir, given, label)
-        folders = _take(data_dir, prefix, count)
-    if given or prefix != label or any(map(_has_files, folders)) or reserve(prefix):
-        return prefix
+        folders = Folders(data_dir, _choose(data_dir, given, label), count)
+    if given or folders.prefix != label or any(map(_has_files, folders.paths)) or reserve(label):
+        return folders
     with locked(data_dir):
-        for folder in folders:
+        for folder in folders.paths:
             shutil.rmtree(folder)
-        _take(data_dir, unique, count)
-    return unique
+        return Folders(data_dir, unique, count)
 
 
 def _choose(data_dir: Path, given: str | None, label: str) -> str:
@@ -57,14 +78,12 @@ def _has_files(folder: Path) -> bool:
     return any((folder / "files").iterdir())
 
 
-def _take(data_dir: Path, prefix: str, count: int) -> list[Path]:
-    folders = [data_dir / f"{prefix}-{number}" for number in range(count)]
-    for folder in folders:
-        make_private_folder(folder)
-        if _lock(folder) is None:
-            raise Conflict(f"another `medoid node` serves {folder}: give this one its own --data-dir")
-        make_private_folder(folder / "files")
-    return folders
+def _take(folder: Path) -> int:
+    make_private_folder(folder)
+    if (descriptor := _lock(folder)) is None:
+        raise Conflict(f"another `medoid node` serves {folder}: give this one its own --data-dir")
+    make_private_folder(folder / "files")
+    return descriptor
 
 
 def _is_taken(folder: Path) -> bool:

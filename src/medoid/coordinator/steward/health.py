@@ -102,6 +102,8 @@ async def check_health(
         health.problems.append(
             f"Sealing lags: {len(listing.unsealed):,} batches wait, the oldest for {lag} s."
         )
+    if failing := [name for name, held in survey.holdings.items() if held.fails]:
+        health.problems.append(f"The disk hangs or cannot be read on {_some(failing)}.")
     if full:
         health.problems.append(f"The disk is full or refuses writes on {_some(full)}.")
     health.gauges += [

@@ -81,7 +81,7 @@ class Remnants:
     def _suspects(
         self, stored: Stored[Purge], listing: Listing, innocent: set[str]
     ) -> tuple[set[str], list[str]]:
-        """Those of the nodes that answer, and the other nodes that may have some."""
+        """Those of the nodes that answer, and the nodes that may have some which they cannot delete now."""
         watch = self._watches.get(stored.key)
         if watch is None or watch.at != stored.record.at:
             watch = self._watches[stored.key] = _Watch(stored.record.at)
@@ -94,7 +94,9 @@ class Remnants:
                 if node not in watch.suspects:
                     watch.suspects[node] = {name for name in there if name.startswith(kinds)}
                 watch.suspects[node] = ((watch.suspects[node] | watch.lasting) & there) - innocent
-                suspects |= watch.suspects[node]
+                suspects |= watch.suspects[node].difference(held.stuck)
+                if not watch.suspects[node].isdisjoint(held.stuck):
+                    away.append(node)
             elif watch.suspects.get(node, True):
                 away.append(node)
         watch.lasting |= suspects

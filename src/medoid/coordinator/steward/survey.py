@@ -19,11 +19,13 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
+from medoid.net.peers import Unreachable
 from medoid.protocol.copies import COPIES
 from medoid.protocol.files import INVENTORY, Space
 from medoid.protocol.nodes import NodeInfo
 
 _ASKED_AT_ONCE = 64
+_PATIENCE, _BRIEF = 10.0, 2.5  # seconds for an inventory
 
 
 class Listed(msgspec.Struct, frozen=True, gc=False):
@@ -63,6 +65,8 @@ class Holdings:
     damaged: list[str] = field(default_factory=list)
     stuck: list[str] = field(default_factory=list)
     full: bool = False
+    fails: bool = False
+    """It runs, but its disk hangs or cannot be listed."""
     space: Space | None = None
     silent_since: float = math.inf
 
@@ -82,6 +86,7 @@ class Survey:
         self._blobs = blobs
         self.nodes: dict[str, NodeInfo] = {}
         self.holdings: dict[str, Holdings] = {}
+        self._overdue: set[str] = set()
         self._shown: dict[str, tuple[str, set[str]]] = {}
         """The machine and the files of each node that answers."""
 
@@ -195,13 +200,21 @@ class Survey:
 
     async def _ask(self, node: NodeInfo, held: Holdings) -> None:
         peers = self._context.peers
+        began, timeout = time.monotonic(), _BRIEF if node.name in self._overdue else _PATIENCE
         try:
             if not peers.is_up(node.url):
-                raise Unavailable
-            inventory = await peers.call(node.url, INVENTORY, held.version, timeout=10)
-        except Error:
+                raise Unreachable
+            inventory = await peers.call(node.url, INVENTORY, held.version, timeout=timeout)
+        except asyncio.CancelledError:
+            if time.monotonic() - began > _PATIENCE / 2:  # or it would use up the next caller's time too
+                self._overdue.add(node.name)
+            raise
+        except Error as error:
             held.silent_since = min(held.silent_since, time.monotonic())
+            held.fails = node.name in self._overdue or not isinstance(error, Unreachable)
             return
+        self._overdue.discard(node.name)
+        held.fails = False
         if inventory.whole:
             held.names.clear()
         held.names.difference_update(inventory.removed)

@@ -1,0 +1,42 @@
+"""What the steward makes of nodes that answer, but whose disks hang or refuse to delete."""
+
+import os
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
+
+from medoid.api.purges import PurgeInfo
+from medoid.catalog.data import BLOBS
+from medoid.catalog.purges import Purge
+from medoid.catalog.tables import Stored
+from medoid.coordinator.steward.remnants import Remnants
+from medoid.coordinator.steward.survey import Holdings, Listing
+from tests.data.helpers import Tracked, copies
+from tests.support.cluster import eventually
+
+
+async def test_a_purge_names_a_node_that_cannot_delete():
+    file = "catalog-segment-1"
+    holdings = {"sound": Holdings(), "read-only": Holdings(names={file}, stuck=[file])}
+    remnants = Remnants(SimpleNamespace(etcd=None), SimpleNamespace(holdings=holdings))
+    remnants._record = AsyncMock()
+    info = PurgeInfo(purge="p", collection="c", state="collecting")
+    stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
+    with patch.object(BLOBS, "get", AsyncMock(return_value=None)):
+        await remnants.step(stored, Listing(floor=1, catalog="catalog", abandoned=set()), [])
+    info = remnants._record.call_args.args[1].info
+    assert (info.state, info.waits_for_nodes) == ("waiting", ["read-only"])
+
+
+def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(10))
+    points.snapshot("v1")
+    (path,) = eventually(lambda: copies(cluster, "segment", ["node-0"]))
+    os.mkfifo(pipe := path.with_name("pipe"))
+    pipe.rename(path)  # it has changed, so the node opens it
+    eventually(
+        lambda: "The disk hangs or cannot be read on node-0." in cluster.client().status().problems,
+        timeout=120,
+    )
+    points.check("v1")
