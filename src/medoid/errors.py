@@ -16,6 +16,7 @@ Error
 import re
 
 HIDDEN = "***"
+_LONGEST = 8192  # characters of a message, which may quote anything that a user has sent
 # A password may hold any character, so after "user:" all is hidden up to the last "@". A port is no password.
 _USER = re.compile(
     r"://(?:[^/\s:\[]*:(?!:|[0-9]+(?:[^\w@]|$))(?:(?:(?!://).)*(?=@)|[^\s'\"]*)|[^/\s?#]*(?=@))"
@@ -36,7 +37,8 @@ class Error(Exception):
     exit_code = 1
 
     def __init__(self, message: object = "") -> None:
-        super().__init__(without_credentials(str(message)))
+        text = str(message)
+        super().__init__(without_credentials(text[:_LONGEST]) + "..." * (len(text) > _LONGEST))
 
 
 class BadRequest(Error):

@@ -32,7 +32,9 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
                 return await data.context.etcd.txn((), data.snapshots.unpin(snapshot.uid, last, "job"))
             snapshot = await data.snapshots.take(points.name, None)  # again, in case it has expired
             assert snapshot.name == last
-            return (await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job"))).succeeded
+            return (
+                await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job", data.context.etcd.revision))
+            ).succeeded
 
     last = points.snapshot()
     eventually(lambda: asyncio.run(pinned("pin")))

@@ -17,7 +17,7 @@ from medoid.coordinator.data import purges
 from medoid.coordinator.data.imports import MAX_UNFINISHED
 from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.coordinator.http.nodes import NodeRoutes
-from medoid.errors import Busy, Conflict, TooLarge
+from medoid.errors import Busy, Conflict
 from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
 
@@ -96,13 +96,14 @@ def test_unfinished_imports_and_jobs(start_cluster):
     assert len(cluster.transport().call("GET", "/v1/jobs?limit=1000")) == MAX_JOBS_OF_TEAM + 3
 
 
-async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(cluster):
+async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(cluster, monkeypatch):
     """Nor is a write forgotten by a count that it has yet to commit for."""
+    monkeypatch.setattr("medoid.coordinator.data.quota._LONGEST_DOUBT", 0)
     room, step, taken = 4 << 20, 256, 0
 
     async def take_all(data):
         nonlocal taken
-        with pytest.raises(TooLarge):
+        with pytest.raises(Busy, match="may be at its quota"):  # nothing is stored, so no count has it
             while True:
                 await data.quota.reserve("greedy", catalog=step)
                 taken += step

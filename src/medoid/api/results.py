@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -17,10 +18,13 @@ from medoid.errors import BadRequest, Error
 from medoid.jobs.request import PARAMETERS, allotted_by, has_target, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
-from medoid.rows.attributes import as_list
+from medoid.rows.attributes import Column, as_list
 from medoid.rows.schema import to_matrix
 
 R = TypeVar("R", bound=Result)
+Sliced = TypeVar("Sliced", pa.Table, pa.Array, pa.ChunkedArray)
+
+_SLICE_BYTES = 128 << 10
 
 
 def result_table(
@@ -104,10 +108,7 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
     result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
     own = len(RESULT_COLUMNS)
     result.ids, result.gains, result.represents = (as_list(column) for column in table.columns[:own])
-    result.columns = {
-        name: (to_matrix if pa.types.is_nested(table[name].type) else as_list)(table[name])
-        for name in table.column_names[own:]
-    }
+    result.columns = {name: _values(table[name]) for name in table.column_names[own:]}
     result.warnings = list(_warnings(result))
     return result
 
@@ -163,9 +164,49 @@ def with_public_names(table: pa.Table) -> pa.Table:
 
 def list_digest(ids: pa.Array | pa.ChunkedArray) -> str:
     """The size and digest of a set of IDs: enough to check, later, that a file holds the same set."""
-    distinct = pc.unique(ids).sort()
-    digest = hashlib.sha256(msgspec.json.encode(as_list(distinct))).hexdigest()
-    return f"{len(distinct)} IDs, sha256 {digest[:32]}"
+    distinct = pa.chunked_array(ids if isinstance(ids, pa.ChunkedArray) else [ids]).sort().combine_chunks()
+    if len(distinct):  # a hash table would take several times the room
+        is_new = pc.not_equal(distinct[1:], distinct[:-1]).to_numpy(zero_copy_only=False)
+        distinct = distinct if is_new.all() else distinct.filter(np.append(True, is_new))
+    return f"{len(distinct)} IDs, sha256 {json_digest(distinct)[:32]}"
+
+
+def json_digest(ids: Column) -> str:
+    digest = hashlib.sha256()
+    for piece in _json_list(ids):
+        digest.update(piece)
+    return digest.hexdigest()
+
+
+def as_json(ids: list[int | str] | Column) -> bytes:
+    return msgspec.json.encode(ids) if isinstance(ids, list) else b"".join(_json_list(ids))
+
+
+def slices(rows: Sliced) -> Iterator[Sliced]:
+    """Small enough that turning one into Python's objects, which holds the GIL, takes milliseconds."""
+    step = max(len(rows) * _SLICE_BYTES // max(rows.nbytes, 1), 1)
+    return (rows[start : start + step] for start in range(0, len(rows), step))
+
+
+def _json_list(column: Column) -> Iterator[bytes]:
+    yield b"["
+    for number, piece in enumerate(slices(column)):
+        yield b"," * bool(number) + to_json(_values(piece))[1:-1]
+    yield b"]"
+
+
+def json_pieces(table: pa.Table) -> Iterator[bytes]:
+    """A result table's Result as JSON, a little at a time."""
+    own = table.column_names[: len(RESULT_COLUMNS)]
+    yield to_json(read_result(table.select(own), Result)).removesuffix(b"}}")  # `columns` is last, and empty
+    for number, name in enumerate(table.column_names[len(own) :]):
+        yield b"," * bool(number) + msgspec.json.encode(name) + b":"
+        yield from _json_list(table[name])
+    yield b"}}"
+
+
+def _values(column: Column) -> Any:
+    return (to_matrix if pa.types.is_nested(column.type) else as_list)(column)
 
 
 def list_size(digest: str) -> int:

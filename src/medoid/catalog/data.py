@@ -1,6 +1,7 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict
@@ -125,6 +126,8 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
 COLLECTIONS = Table("collections/", Collection)  # name
 # name/request that created it, which must not do so again. Release 0.1.0 stored only the uid.
 DROPPED: Table[Dropped | str] = Table("dropped-collections/", Dropped | str)  # type: ignore[arg-type]
+# `name_bucket`; the name of a collection that was ever dropped, or "" for several. There are at most 65,536.
+USED_NAMES = Table("used-names/", str)
 HEADS = Table("heads/", Head)  # uid
 SEALERS = Table("sealers/", str)  # uid; leased to the coordinator that is sealing
 BATCHES = Table("batches/", Batch)  # uid/file
@@ -157,6 +160,10 @@ BY_UID = (
     IMPORT_ENDS,
     ID_CLAIMS,
 )
+
+
+def name_bucket(name: str) -> str:
+    return xxh3_64_hexdigest(name.encode())[:4]
 
 
 def in_the_way(pin: Stored[str], what: str) -> Conflict:

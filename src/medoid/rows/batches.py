@@ -3,7 +3,6 @@
 A batch keeps the user's types and is not checked yet; `checks` does that.
 """
 
-import struct
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -23,7 +22,8 @@ from medoid.rows.columns import (
 )
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import as_id_column, id_array
-from medoid.rows.ipc_limits import check_unfolded_size, refuse_compression
+from medoid.rows.ipc import decode_table
+from medoid.rows.ipc_limits import unfolded_size
 from medoid.rows.origins import labelled, origins_in
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.rows.values import CONVERSION_ERRORS, check_ordered, column_of, table_of
@@ -135,14 +135,9 @@ def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
 
 def from_ipc(data: bytes | memoryview | pa.Buffer) -> pa.Table:
     """The table in Arrow IPC stream bytes that come from outside, validated in full."""
-    buffer = pa.py_buffer(data)
-    try:
-        refuse_compression(buffer)
-        table = pa.ipc.open_stream(buffer).read_all()
-        check_unfolded_size(table, buffer.size)
-        check_distinct(table.column_names)
-    except (pa.ArrowException, OSError, ValueError, struct.error) as error:
-        raise BadRequest(f"the body is not a valid Arrow IPC stream: {error}") from None
+    unfolded_size(data)
+    table = decode_table(data)
+    check_distinct(table.column_names)
     return table
 
 

@@ -12,14 +12,16 @@ from medoid.catalog.data import (
     DROPPED,
     HEADS,
     PINS,
+    USED_NAMES,
     Collection,
     Dropped,
     Head,
     in_the_way,
+    name_bucket,
 )
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.quota import COLLECTION_BYTES, Quota
+from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
 from medoid.rows.origins import unwritten
@@ -80,7 +82,7 @@ class Collections:
             request_id=request.request_id or secrets.token_hex(8),
         )
         if not await COLLECTIONS.get(self._etcd, new.name):
-            await self._quota.reserve(owner, catalog=COLLECTION_BYTES)
+            await self._quota.reserve(owner, catalog=collection_bytes(schema))
         head, unrestored = Head(schema=schema), await no_restore(self._etcd)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored],
@@ -103,9 +105,12 @@ class Collections:
         name, under = collection.name, collection.uid + "/"
         dropped = Dropped(owner=collection.owner, at=await self._clock.now())
         while (stored := await COLLECTIONS.get(self._etcd, name)) and stored.record.uid == collection.uid:
+            mark = await USED_NAMES.get(self._etcd, bucket := name_bucket(name))
+            as_read = USED_NAMES.unchanged(mark) if mark else USED_NAMES.absent(bucket)
             outcome = await self._etcd.txn(
-                [COLLECTIONS.unchanged(stored), PINS.none_under(under)],
+                [COLLECTIONS.unchanged(stored), PINS.none_under(under), as_read],
                 [
+                    USED_NAMES.put(bucket, "" if mark and mark.record != name else name),
                     COLLECTIONS.delete(name),
                     DROPPED.put(f"{name}/{collection.request_id}", dropped),
                     HEADS.delete(collection.uid),

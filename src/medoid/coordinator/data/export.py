@@ -12,19 +12,17 @@ from medoid.net.peers import Peers
 from medoid.protocol.fetching import fetch, fetch_rows
 from medoid.protocol.files import PartitionRef
 from medoid.rows.origins import labelled
-from medoid.rows.schema import ARROW_TYPES, HASH
+from medoid.rows.schema import HASH
 from medoid.storage.segment import read_segment, share_of, within
 
 _TABLE_BYTES = 16 << 20
-_CELL_BYTES = 64  # a guess, for an ID or an attribute
 _LEAST_MEMORY = 16 << 20
 
 
-def export_memory(snapshot: Snapshot) -> int:
-    """About what an export holds at a time: one partition's segments, and its rows."""
-    schema = snapshot.schema
-    row = schema.dim * ARROW_TYPES[schema.vector_type].byte_width + _CELL_BYTES * (1 + len(schema.attributes))
-    return max(2 * row * max(snapshot.rows), _LEAST_MEMORY)
+def export_memory(partitions: Iterable[PartitionRef]) -> int:
+    """About what an export holds at a time: one partition's segments, and its rows with every attribute."""
+    sizes = (2 * each.size + 8 * each.rows * len(each.schema.attributes) for each in partitions)
+    return max(_LEAST_MEMORY, *sizes)
 
 
 async def _share(peers: Peers, partition: PartitionRef) -> pa.Table:

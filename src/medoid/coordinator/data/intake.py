@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 import msgspec
 
@@ -29,7 +29,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import NAMED, import_number, no_such_import, other_rows
-from medoid.coordinator.data.quota import Quota
+from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.rows.attributes import merge_attributes
@@ -41,6 +41,7 @@ from medoid.storage.writes import origin_of
 
 _CHECKED_INLINE = 16 << 10
 _HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
+_MOST_GROWTH = 4  # of such a body as it unfolds
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
 
@@ -85,11 +86,12 @@ class Intake:
         body: str,
         by_name: bool = False,
         along: tuple[Sequence[Compare], Sequence[Op]] = ((), ()),
+        unfolded: int = 0,
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
         `by_name` is for a request that has not said which collection of this name it means.
-        `along` is more for the transaction that commits the write.
+        `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
         """
         uid = stored.record.uid
         name = NAMED + write.request_id if write.import_id and write.request_id else body
@@ -104,19 +106,20 @@ class Intake:
             shape = Shape(collection.schema, collection.partitions, splits, collection.placement_key)
             async with self._clock.stamp() as stamp:
                 taken = None
-                if isinstance(check, ArrowRows) and size in _HANDED_OVER:
+                if is_handed_over(check, unfolded):
                     once = once if attempt else await self._admit(collection, write, once, size)
                     taken = await self._replicas.hand_over(uid, check, shape, stamp)
                 if taken:
                     prepared = taken.prepared
                     file: File | None = File(taken.name, taken.size, taken.digest, taken.holders)
                 else:
-                    prepared, packed = await _prepare_here(check, shape, size)
+                    prepared, packed = await _prepare_here(check, shape, max(size, unfolded // _MOST_GROWTH))
                     added = len(packed.data) if packed and prepared.adds_rows else 0
                     once = once if attempt else await self._admit(collection, write, once, added)
                     file = packed and await self._replicas.write_batch(uid, packed, stamp)
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
                 while True:
+                    await self._admit_attributes(stored.record, prepared)
                     earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
                     if earlier and earlier.body not in (body, name):
                         if write.import_id is not None:
@@ -166,6 +169,14 @@ class Intake:
             return once
         lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
         return once._replace(lease=int(lease["ID"]))
+
+    async def _admit_attributes(self, collection: Collection, prepared: Prepared) -> None:
+        if prepared.attributes.keys() <= collection.schema.attributes.keys():
+            return
+        attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
+        wider = after_write(collection.schema, attributes, prepared.origins)
+        if more := collection_bytes(wider) - collection_bytes(collection.schema):
+            await self._quota.reserve(collection.owner, catalog=more)
 
     async def _commit(
         self,
@@ -249,6 +260,12 @@ class Intake:
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "
                 "longer known whether an earlier attempt took effect; this one did not"
             )
+
+
+def is_handed_over(check: Check, unfolded: int) -> TypeGuard[ArrowRows]:
+    """Whether a node checks the rows, and not this coordinator."""
+    size = len(check.body) if isinstance(check, ArrowRows) else 0
+    return size in _HANDED_OVER and unfolded <= _MOST_GROWTH * size
 
 
 async def _prepare_here(check: Check, shape: Shape, size: int) -> tuple[Prepared, Packed | None]:

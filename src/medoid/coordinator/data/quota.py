@@ -9,26 +9,34 @@ The steward counts what is stored, and the coordinators tell each other what the
 import asyncio
 import math
 import secrets
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
+import msgspec
+
 from medoid.api.operations import Gauge, some_of
 from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
+from medoid.catalog.etcd import MAX_OPS
 from medoid.catalog.usage import ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
-from medoid.errors import TooLarge
+from medoid.errors import Busy, TooLarge
 from medoid.protocol.copies import COPIES
+from medoid.rows.schema import Schema
 
 RECORD_BYTES = 1024
 """About what a job or a snapshot adds to the catalog."""
 COLLECTION_BYTES = 256 << 10
-"""What a collection counts as: it may have a wide schema, and every round of upkeep visits it."""
+"""The least that a collection counts as: every round of upkeep visits it."""
 
 _TALLIES_A_WINDOW = 12
+_TALLIES_AT_ONCE = MAX_OPS // 2
 _UNTOLD = 1 / 64  # of a quota: kept back for what the coordinators let in before the others know
 _NEARLY = 0.9
+_LONGEST_DOUBT = 30.0  # seconds for which a request waits for the steward's count
+_LOOK_EVERY = 0.25
 
 
 class _Bound(NamedTuple):
@@ -58,6 +66,15 @@ _BOUNDS: dict[Kind, _Bound] = {
 _Sizes = Counter[tuple[Kind, str]]
 
 
+def collection_bytes(schema: Schema) -> int:
+    """What a collection counts as. Its record and its head both hold its schema."""
+    return max(COLLECTION_BYTES, 2 * (len(msgspec.json.encode(schema)) + RECORD_BYTES))
+
+
+class _InDoubt(Busy):
+    """Only claims that the steward has yet to count, or has counted already, are in the way."""
+
+
 class Quota:
     def __init__(self, context: Context, clock: Clock) -> None:
         self._clock = clock
@@ -81,6 +98,16 @@ class Quota:
         Of two coordinators that want one room, the later sees the earlier. The caller commits before its task
         ends, so only a count that begins after that takes the place of this.
         """
+        give_up = time.monotonic() + _LONGEST_DOUBT
+        while True:
+            try:
+                return await self._reserve(team, sizes)
+            except _InDoubt:
+                if time.monotonic() > give_up:
+                    raise
+            await asyncio.sleep(_LOOK_EVERY)
+
+    async def _reserve(self, team: str, sizes: dict[str, int]) -> None:
         asked = self._checked(team, sizes)
         if any(self._untold[key] + size > self._part * self._bound(*key) for key, size in asked.items()):
             async with self._telling:
@@ -128,8 +155,12 @@ class Quota:
         asked = _Sizes()
         for kind in filter(sizes.__contains__, _BOUNDS):
             size = asked[kind, team] = sizes[kind] * (1 if kind == "catalog" else COPIES)
-            held, bound = self._held[kind, team], self._bound(kind, team)
-            if held + size > bound:
+            if self._held[kind, team] + size > self._bound(kind, team):
+                held, bound = self._counted[kind, team], self._bound(kind, team, counted=True)
+                if held + size <= bound:
+                    raise _InDoubt(
+                        f"team {team!r} may be at its quota, and is being counted: try again shortly"
+                    )
                 raise TooLarge(
                     f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
                     f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
@@ -138,9 +169,12 @@ class Quota:
 
     async def _exchange(self, wanted: _Sizes) -> None:
         """In one step, tell what this coordinator has let in or wants to, and hear what the others have."""
-        changed = sorted(self._changed_tallies)
+        for last in [last for last in self._tallies if last < self._clock.time.horizon]:
+            del self._tallies[last]
+            self._changed_tallies.discard(last)
+        changed = sorted(self._changed_tallies)[:_TALLIES_AT_ONCE]
         puts = [TALLIES.put(f"{sortable(last)}/{self._process}", self._tallies[last]) for last in changed]
-        self._changed_tallies = set()
+        self._changed_tallies.difference_update(changed)
         fresh, own, lease = self._fresh.copy(), defaultdict[Kind, dict[str, int]](dict), self._lease.id
         for (kind, team), size in sum(self._uncounted.values(), fresh + self._under_way + wanted).items():
             own[kind][team] = size
@@ -159,16 +193,14 @@ class Quota:
         self._uncounted = {
             at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
         }
-        for last in [last for last in self._tallies if last < self._clock.time.horizon]:
-            del self._tallies[last]
-            self._changed_tallies.discard(last)
         others = map(ADMITTED.decode, outcome.reads[1])
         self._add_up(ledger, [each.record for each in others if each.key != self._process])
 
-    def _bound(self, kind: Kind, team: str) -> float:
-        """What the team holds when that is just `times_free` times what is left."""
+    def _bound(self, kind: Kind, team: str, counted: bool = False) -> float:
+        """What the team holds when that is just `times_free` times what is left, with or without claims."""
         bound = _BOUNDS[kind]
-        room = self._free[bound.space] + min(self._held[kind, team], self._most(kind))
+        free, held = (self._free_as_counted, self._counted) if counted else (self._free, self._held)
+        room = free[bound.space] + min(held[kind, team], self._most(kind))
         return max(bound.least, (1 - _UNTOLD) * room * bound.times_free / (1 + bound.times_free))
 
     def _most(self, kind: Kind) -> float:
@@ -188,11 +220,15 @@ class Quota:
                 if _BOUNDS[kind].space == space
             )
 
-        disks = math.inf if ledger.free_disk is None else ledger.free_disk - total(uncounted, "disks")
-        self._free = {
-            "etcd": self._config.catalog_room - total(self._held, "etcd"),
-            "disks": min(disks, self._config.disk_room - total(self._held, "disks")),
-        }
+        def free(claims: _Sizes) -> dict[str, float]:
+            held = claims + self._counted
+            disks = math.inf if ledger.free_disk is None else ledger.free_disk - total(claims, "disks")
+            return {
+                "etcd": self._config.catalog_room - total(held, "etcd"),
+                "disks": min(disks, self._config.disk_room - total(held, "disks")),
+            }
+
+        self._free, self._free_as_counted = free(uncounted), free(_Sizes())
 
 
 def _sizes(held: Held) -> _Sizes:

@@ -248,10 +248,14 @@ class Snapshots:
         return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
 
     @staticmethod
-    def pin(snapshot: Snapshot, job: str) -> tuple[list[Compare], list[Op]]:
-        """For the transaction that records a job: the snapshot cannot go until it is unpinned."""
+    def pin(snapshot: Snapshot, job: str, as_of: int) -> tuple[list[Compare], list[Op]]:
+        """For the transaction that records a job: the snapshot cannot go until it is unpinned.
+
+        That fails if it has been deleted since the revision `as_of`, from before it was looked up.
+        """
         key = f"{snapshot.uid}/{snapshot.name}"
-        return [SNAPSHOTS.exists(key)], [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
+        when = [SNAPSHOTS.exists(key), RETIRED.not_written_after(key, as_of)]
+        return when, [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
 
     @staticmethod
     def unpin(uid: str, snapshot: str, job: str) -> list[Op]:

@@ -1,12 +1,16 @@
 """A share of a coordinator's memory, of which no team can take all."""
 
+import asyncio
 import contextlib
+import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 from medoid.errors import Busy
 
 _SMALL = 64 << 10  # always let in, so that a team's bulk work cannot lock that team out
+_LONGEST_WAIT = 20.0  # seconds
+_LOOK_EVERY = 0.02
 
 
 class Allowance:
@@ -33,3 +37,17 @@ class Allowance:
             yield
         finally:
             self._held[team] -= size
+
+    @contextlib.asynccontextmanager
+    async def turn(self, team: str, size: int) -> AsyncIterator[None]:
+        """As `hold`, for work that soon ends, so that it is worth waiting for."""
+        give_up = time.monotonic() + _LONGEST_WAIT
+        while not self.has_room(team, size) and time.monotonic() < give_up:
+            await asyncio.sleep(_LOOK_EVERY)
+        with self.hold(team, size):
+            yield
+
+
+DOWNLOADS = Allowance("exports and results", for_team=4 << 30, in_all=8 << 30)
+UNFOLDING = Allowance("requests that unfold to a large size", for_team=2 << 30, in_all=3 << 30)
+"""For what bodies take once they are decoded."""

@@ -1,9 +1,11 @@
 """The routes about collections, their rows, snapshots and imports."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from typing import Any
 
 import msgspec
 import pyarrow as pa
@@ -14,28 +16,34 @@ from medoid.api import collections as api
 from medoid.api.export import Stamp
 from medoid.api.jobs import ARROW
 from medoid.api.purges import PurgeInfo
+from medoid.api.results import as_json
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
+from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import purge_id
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.http.allowance import Allowance
-from medoid.coordinator.http.messages import read_json
+from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
+from medoid.coordinator.http.meaning import collection_to_change
+from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_parquet, stream_tables
-from medoid.errors import BadRequest, Forbidden, NotFound, TooLarge, Unavailable
+from medoid.errors import BadRequest, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
+from medoid.rows.attributes import MAX_ATTRIBUTES
 from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
+from medoid.rows.ipc_limits import MAX_UNFOLDED_BYTES, unfolded_size
 from medoid.rows.schema import ID, Schema
 from medoid.storage.preparing import ArrowRows, Check
 
 log = logging.getLogger(__name__)
 
-MAX_JSON_ROWS = 16 << 20  # bytes; decoding more would hold up the event loop
+_MEASURED_INLINE = 16 << 10
+_COPIES = 4  # of the rows while they become a batch: decoded, sorted, serialized and packed
 _SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
 
@@ -97,7 +105,6 @@ class _Handlers:
         self._data = data
         self._prepare = prepare
         self._dry_run = dry_run
-        self._exports = Allowance("exports", for_team=4 << 30, in_all=8 << 30)
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
@@ -116,7 +123,7 @@ class _Handlers:
         """Drop a collection with all its snapshots. This is refused while a job runs on it."""
         uid = call.query.uid or call.uid
         try:
-            stored = await self._data.collections.get(call.path["collection"], uid)
+            stored = await collection_to_change(self._data, call, call.path["collection"], uid)
         except NotFound:
             if uid is None:
                 raise
@@ -129,10 +136,8 @@ class _Handlers:
         is_arrow = call.request.content_type == ARROW
         if not is_arrow:
             _refuse_column_names(write)
-        if not is_arrow and len(body) > MAX_JSON_ROWS:
-            raise TooLarge(
-                f"JSON rows may take {MAX_JSON_ROWS:,} bytes: send fewer at a time, or send {ARROW}"
-            )
+        if not is_arrow and len(body) > MAX_JSON:
+            raise TooLarge(f"JSON rows may take {MAX_JSON:,} bytes: send fewer at a time, or send {ARROW}")
 
         def check_json(schema: Schema) -> pa.Table:
             try:
@@ -141,19 +146,27 @@ class _Handlers:
                 raise BadRequest(
                     f"the body is not valid JSON rows (nor marked as {ARROW}): {error}"
                 ) from None
+            if 8 * len(rows) * len({name for row in rows for name in row}) > MAX_UNFOLDED_BYTES:
+                raise TooLarge("these rows have too many attributes between them: send fewer at a time")
             return check_rows(from_json_rows(rows), schema)
 
         check: Check = ArrowRows(body, write.id_column, write.vector_column) if is_arrow else check_json
 
         async def insert(stored: Stored[Collection]) -> api.Written:
-            rows = await self._data.intake.write(
-                _owned(stored, call), write, check, len(body), xxh3_64_hexdigest(body), by_name=not call.uid
-            )
+            stored, measure = _owned(stored, call), unfolded_size if is_arrow else _unfolded_json
+            is_small = len(body) <= _MEASURED_INLINE
+            unfolded = measure(body) if is_small else await asyncio.to_thread(measure, body)
+            memory = 0 if is_handed_over(check, unfolded) else _COPIES * unfolded
+            async with UNFOLDING.turn(call.caller.team, memory):
+                digest = xxh3_64_hexdigest(body)
+                rows = await self._data.intake.write(
+                    stored, write, check, len(body), digest, by_name=not call.uid, unfolded=unfolded
+                )
             return api.Written(rows=rows, ticket=await self._data.clock.now())
 
         # A small insert saves a trip to etcd. The collection that it remembers may have been replaced.
         recent = self._data.collections.recent.get(call.path["collection"])
-        if recent and call.uid in (None, recent.record.uid) and len(body) <= _SMALL_INSERT:
+        if recent and call.uid == recent.record.uid and len(body) <= _SMALL_INSERT:
             with contextlib.suppress(BadRequest):
                 return await insert(recent)
         return await insert(await self._stored(call))
@@ -164,7 +177,7 @@ class _Handlers:
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
-        ids, body = cast_ids(call.body.ids, stored.record.schema.id_type), msgspec.json.encode(call.body.ids)
+        ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, stored.record.schema)
         digest, collection, purges = xxh3_64_hexdigest(body), stored.record, self._data.purges
         write = partial(self._data.intake.write, stored, call.query, lambda _: pa.table({ID: ids}), len(body))
         if call.body.dry_run:
@@ -201,7 +214,7 @@ class _Handlers:
         if request.name and record.rows:
             try:
                 await self._prepare(await self._data.snapshots.open(collection, record))
-            except Unavailable as error:
+            except Error as error:  # the snapshot stands, so this is no refusal
                 log.warning(
                     "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error
                 )
@@ -248,7 +261,8 @@ class _Handlers:
         if only is not None and only not in partitions:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
         wanted = partitions if only is None else [only]
-        with self._exports.hold(call.caller.team, export_memory(snapshot)):
+        located = await self._data.snapshots.partitions(snapshot)
+        with DOWNLOADS.hold(call.caller.team, export_memory(located[index] for index in wanted)):
             yield snapshot, export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
@@ -270,7 +284,9 @@ class _Handlers:
         await self._data.imports.abandon((await self._find_own(call)).record, call.path["import_id"])
 
     async def _stored(self, call: Call) -> Stored[Collection]:
-        return await self._data.collections.get(call.path["collection"], call.uid)
+        if call.request.method == "GET":
+            return await self._data.collections.get(call.path["collection"], call.uid)
+        return await collection_to_change(self._data, call, call.path["collection"], call.uid)
 
     async def _find(self, call: Call) -> Collection:
         return (await self._stored(call)).record
@@ -319,6 +335,18 @@ class _Handlers:
         holding = {record.name: count for record, count in zip(snapshots, counts, strict=True) if count}
         named = {name: holding[name] for name in _newest(list(holding))}
         return msgspec.structs.replace(deleted, snapshots=named, more_automatic=len(holding) - len(named))
+
+
+def _unfolded_json(body: memoryview) -> int:
+    """At most: its objects, and a cell in each row for every key."""
+    text = bytes(body)
+    cells = text.count(b"{") * min(text.count(b":"), MAX_ATTRIBUTES + 2)
+    return 8 * len(text) + min(8 * cells, MAX_UNFOLDED_BYTES)
+
+
+def _ids_to_delete(ids: Any, schema: Schema) -> tuple[pa.Array, bytes]:
+    """In the collection's type, and as the text that tells one request from another."""
+    return cast_ids(ids, schema.id_type), as_json(ids)
 
 
 def _refuse_column_names(write: api.Write) -> None:

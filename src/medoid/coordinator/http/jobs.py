@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Annotated
 
 import msgspec
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.api.jobs import ARROW, JobInfo, Result, Submit
-from medoid.api.results import outline_of, read_result, rescored, to_json, with_public_names
+from medoid.api.jobs import JobInfo, Result, Submit
+from medoid.api.results import outline_of, read_result, rescored, with_public_names
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.allowance import DOWNLOADS
+from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import stream_tables
+from medoid.coordinator.http.tables import send_result, stream_tables
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
@@ -79,7 +81,10 @@ class JobRoutes:
 
     async def _submit(self, call: Call) -> JobInfo:
         """Start a job. Once this returns, the job survives any restart."""
-        return await self._jobs.submit(call.body, call.caller.team, call.uid)
+        uid = call.uid
+        if call.fence and not uid:
+            uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
+        return await self._jobs.submit(call.body, call.caller.team, uid)
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
@@ -110,26 +115,27 @@ class JobRoutes:
         if not await DELETED_JOBS.get(self._data.context.etcd, call.path["job"]):
             await self._jobs.delete(await self._own(call))
 
-    async def _result(self, call: Call) -> web.Response:
+    async def _result(self, call: Call) -> web.StreamResponse:
         """A finished job's result, as JSON or Arrow."""
         record = await self._own(call)
-        stored = await self._stored(record)
-        if call.query.columns is not None:
+        async with self._stored(record, call) as stored:
+            if call.query.columns is None:
+                return await send_result(call.request, stored)
             columns = list(filter(None, call.query.columns.split(",")))
-            stored = encode_table(await self._with_columns(record, decode_table(stored), columns))
-        if ARROW in call.request.headers.get("Accept", ""):
-            return web.Response(body=memoryview(stored), content_type=ARROW)
-        body = await asyncio.to_thread(lambda: to_json(read_result(decode_table(stored), Result)))
-        return web.Response(body=body, content_type="application/json")
+            table = await self._with_columns(record, decode_table(stored), columns)
+            with DOWNLOADS.hold(call.caller.team, 2 * table.nbytes):
+                return await send_result(call.request, await asyncio.to_thread(encode_table, table))
 
     async def _report(self, call: Call) -> web.Response:
         """A finished job as one HTML page. For a column that the job did not return, it is scored again."""
-        record, options = await self._own(call), msgspec.structs.asdict(call.query)
-        table, named = (
-            decode_table(await self._stored(record)),
-            [name for name in options.values() if name is not None],
-        )
-        result = read_result(table, Result)
+        record = await self._own(call)
+        async with self._stored(record, call) as stored:
+            return await self._render(call, record, decode_table(stored))
+
+    async def _render(self, call: Call, record: JobRecord, table: pa.Table) -> web.Response:
+        options = msgspec.structs.asdict(call.query)
+        named = [name for name in options.values() if name is not None]
+        result = await asyncio.to_thread(read_result, table, Result)
         # Results of algorithm 1 have no examples and no groups.
         if named and (result.algorithm == 1 or not {*named} <= {*result.request.columns}):
             schema = (await self._data.snapshots.of_job(record)).schema
@@ -143,7 +149,9 @@ class JobRoutes:
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call)
-        outputs = await self._on_picks("assign", record, decode_table(await self._stored(record)), ())
+        async with self._stored(record, call) as stored:
+            outputs = await self._on_picks("assign", record, decode_table(stored), ())
+        del stored  # the stream may last long
         async with contextlib.aclosing(outputs):
             return await stream_tables(
                 call.request, (with_public_names(output.table) async for output in outputs)
@@ -166,13 +174,17 @@ class JobRoutes:
             raise Forbidden(f"the job {record.info.job!r} belongs to another team")
         return record
 
-    async def _stored(self, record: JobRecord) -> pa.Buffer:
+    @contextlib.asynccontextmanager
+    async def _stored(self, record: JobRecord, call: Call) -> AsyncIterator[pa.Buffer]:
+        """The result table's bytes, which count against the caller's team meanwhile."""
         info = record.info
         if failure := await self._jobs.requests.reason(info):
             raise from_status(failure.status, failure.error)
         if info.state == "running":
             raise Conflict(f"the job {info.job!r} is still running")
-        return await self._data.blobs.read(job_blob(info, "result"))
+        file = await self._data.blobs.find(name := job_blob(info, "result"))
+        with DOWNLOADS.hold(call.caller.team, 2 * file.size if file else 0):
+            yield await self._data.blobs.read(name)
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]

@@ -7,12 +7,19 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from medoid.errors import BadRequest
+from medoid.api.collections import MAX_DELETE, Delete
+from medoid.api.jobs import Submit
+from medoid.coordinator.http.json_text import check_shape, read_ids
+from medoid.errors import BadRequest, TooLarge
+from medoid.jobs.request import ID_LISTS
 
 T = TypeVar("T")
 
 _EMPTY_BODIES = (b"", b"{}", b"null")
 _LONGEST_EMPTY = 64
+MAX_JSON = 16 << 20  # bytes, less long lists of IDs; decoding more would hold up every other request
+_LONG_LIST = 256 << 10
+_ID_LISTS: dict[type, tuple[str, ...]] = {Submit: ("ids", *ID_LISTS), Delete: ("ids",)}
 
 
 class _Key:
@@ -43,10 +50,35 @@ async def refuse_body(request: web.Request) -> None:
 
 
 def read_json(body: bytes | memoryview, kind: type[T]) -> T:
-    message = msgspec.json.decode(body, type=kind)
-    if kind is not msgspec.Raw:  # a backup, which no person wrote
-        _check_keys(bytes(body).lstrip())
-    return message
+    """A long list of IDs comes as an Arrow column."""
+    if kind is msgspec.Raw:  # a backup, which no person wrote
+        return msgspec.json.decode(body, type=kind)
+    check_shape(body)
+    lists: dict[str, memoryview] = {}
+    if len(body) > _LONG_LIST and kind in _ID_LISTS:
+        body, lists = _without_long_lists(body, _ID_LISTS[kind])
+    if len(body) > MAX_JSON:
+        raise TooLarge(f"a JSON body may take {MAX_JSON:,} bytes beside its lists of IDs")
+    message: Any = msgspec.json.decode(body, type=kind)
+    _check_keys(bytes(body).lstrip())
+    if not lists:
+        return message
+    ids = {name: read_ids(text) for name, text in lists.items()}
+    if kind is Delete and len(ids["ids"]) > MAX_DELETE:
+        raise BadRequest(f"one request may delete {MAX_DELETE} IDs, and this one has {len(ids['ids'])}")
+    return msgspec.structs.replace(message, **ids)
+
+
+def _without_long_lists(
+    body: bytes | memoryview, names: Iterable[str]
+) -> tuple[bytes, dict[str, memoryview]]:
+    members = _OBJECT.decode(body)
+    _check_distinct([key.name for key in members], "JSON key")
+    rest, lists = {key.name: raw for key, raw in members.items()}, {}
+    for name in names:
+        if len(text := memoryview(rest.get(name, b""))) > _LONG_LIST and text[0] == ord("["):
+            rest[name], lists[name] = msgspec.Raw(b"[]"), text
+    return msgspec.json.encode(rest), lists
 
 
 def _check_keys(value: bytes) -> None:

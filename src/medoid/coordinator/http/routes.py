@@ -1,5 +1,6 @@
 """One table of routes serves the API and describes it."""
 
+import asyncio
 import contextlib
 import functools
 import time
@@ -13,6 +14,7 @@ from aiohttp import web
 from medoid.api import headers
 from medoid.api.operations import Role
 from medoid.catalog.etcd import Entry, Fence, permitted_by
+from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
@@ -22,6 +24,8 @@ from medoid.net.wire import UNREADABLE
 
 _HUNG_UP = 499
 _LONGEST_CAUSE = 500
+_DECODED_INLINE = 64 << 10
+_JSON_GROWTH = 12  # a list of IDs, as it is decoded, sorted and stored
 
 
 @dataclass(frozen=True)
@@ -122,11 +126,16 @@ class Router:
         if not route.body:
             await refuse_body(request)
         receiving = route.body and self._bodies.receive(request, caller.team, route.most_bytes)
-        async with receiving or contextlib.nullcontext() as raw:
+        async with receiving or contextlib.nullcontext() as raw, contextlib.AsyncExitStack() as stack:
             await self._authorize(request, route.role)  # the body may have taken long
+            body: Any = raw
             try:
                 query = read_query(request, route.query)
-                body = raw if raw is None or route.bulk else read_json(raw, route.body)
+                if raw is not None and not route.bulk and len(raw) <= _DECODED_INLINE:
+                    body = read_json(raw, route.body)
+                elif raw is not None and not route.bulk:
+                    await stack.enter_async_context(UNFOLDING.turn(caller.team, _JSON_GROWTH * len(raw)))
+                    body = await asyncio.to_thread(read_json, raw, route.body)
             except UNREADABLE as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 

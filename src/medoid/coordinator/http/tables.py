@@ -3,20 +3,25 @@
 import asyncio
 import functools
 import io
-from collections.abc import AsyncIterator, Callable
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 from aiohttp import HttpVersion11, web
 
 from medoid.api.export import PARQUET, ExportWriter, Stamp
 from medoid.api.jobs import ARROW
-from medoid.api.results import json_lines
+from medoid.api.results import json_lines, json_pieces, slices
 from medoid.errors import BadRequest
 from medoid.net.wire import SLICE
+from medoid.rows.ipc import decode_table
 from medoid.rows.schema import Schema
 
 _ROWS_AT_ONCE = 8_192
 _STALLED = 120.0  # seconds for a reader to take one slice
+# Making JSON holds the GIL. With one thread and small pieces, the event loop never waits long for it.
+_ENCODER = ThreadPoolExecutor(1, "json")
 
 
 async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -> web.StreamResponse:
@@ -32,10 +37,34 @@ async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -
     if as_arrow:
         await _send(request, response, table.schema.serialize())
     while table is not None:
-        for batch in table.to_batches(_ROWS_AT_ONCE):
-            await _send(request, response, batch.serialize() if as_arrow else json_lines(batch))
+        if as_arrow:
+            for batch in table.to_batches(_ROWS_AT_ONCE):
+                await _send(request, response, batch.serialize())
+        else:
+            await _send_json(request, response, map(json_lines, slices(table)))
         table = await anext(tables, None)
     return response
+
+
+async def send_result(request: web.Request, stored: pa.Buffer) -> web.StreamResponse:
+    """A result table's bytes, as they are if the client accepts Arrow, else as one JSON object."""
+    if ARROW in request.headers.get("Accept", ""):
+        response = web.StreamResponse(headers={"Content-Type": ARROW, "Content-Length": str(len(stored))})
+        await response.prepare(request)
+        await _send(request, response, stored)
+        return response
+    pieces = json_pieces(decode_table(stored))
+    first = await asyncio.get_running_loop().run_in_executor(_ENCODER, next, pieces)
+    response = web.StreamResponse(headers={"Content-Type": "application/json"})
+    await response.prepare(request)
+    await _send_json(request, response, itertools.chain([first], pieces))
+    return response
+
+
+async def _send_json(request: web.Request, response: web.StreamResponse, pieces: Iterator[bytes]) -> None:
+    loop = asyncio.get_running_loop()
+    while piece := await loop.run_in_executor(_ENCODER, next, pieces, b""):
+        await _send(request, response, piece)
 
 
 async def stream_parquet(

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
-from medoid.api.results import list_digest
+from medoid.api.results import as_json, json_digest, list_digest
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, driving, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
@@ -70,7 +70,7 @@ class Jobs:
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
-        submission = digest_of(replace(asked, job=None), team)
+        submission = await asyncio.to_thread(_submission, asked, team)
         try:
             async with asyncio.timeout(asked.timeout):
                 while not (record := await self.catalog.get(job)):
@@ -215,6 +215,7 @@ class Jobs:
         self, asked: Submit, uid: str | None, job: str, team: str, submitted: float, submission: str
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
+        as_of = self._context.etcd.revision
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
         kind: Kind = "select" if asked.ids is None else "score"
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
@@ -242,7 +243,7 @@ class Jobs:
         if long_request:
             files[job_blob(info, REQUEST)] = long_request
         await self._data.quota.reserve(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
-        contents = {name: getattr(asked, name) for name in lists}
+        contents = await asyncio.to_thread(_contents, lists)
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         record = JobRecord(
@@ -271,7 +272,7 @@ class Jobs:
                 attachments=record.attachments,
             ),
         )
-        exists, pin = self._data.snapshots.pin(snapshot, job)
+        exists, pin = self._data.snapshots.pin(snapshot, job, as_of)
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
@@ -295,11 +296,27 @@ class Jobs:
             run.task.add_done_callback(lambda _: self._runs.pop(job))
 
 
+def _submission(asked: Submit, team: str) -> str:
+    """The same for a list that came as a column, since it was long."""
+    lists = {name: getattr(asked, name) for name in ("ids", *ID_LISTS)}
+    texts = {
+        name: msgspec.Raw(as_json(ids)) for name, ids in lists.items() if isinstance(ids, pa.ChunkedArray)
+    }
+    return digest_of(replace(asked, job=None, **texts), team)
+
+
+def _contents(lists: dict[str, tuple[pa.Array, str]]) -> dict[str, str]:
+    """Stands for the lists, in their order."""
+    return {name: json_digest(ids) for name, (ids, _) in lists.items()}
+
+
 def _lists(asked: Submit, snapshot: Snapshot) -> dict[str, tuple[pa.Array, str]]:
     """The request's lists of IDs, each with its digest."""
     lists = {}
     for name in "ids", *ID_LISTS:
-        if (values := getattr(asked, name)) or (name not in ("given", "exclude") and values == []):
+        if (values := getattr(asked, name)) is None or values is msgspec.UNSET:
+            continue
+        if len(values) or name not in ("given", "exclude"):
             ids = cast_ids(values, snapshot.schema.id_type)
             lists[name] = ids, list_digest(ids)
     return lists

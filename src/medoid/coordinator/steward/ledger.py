@@ -23,7 +23,7 @@ from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.quota import COLLECTION_BYTES
+from medoid.coordinator.data.quota import collection_bytes
 from medoid.coordinator.steward.stock import Stock
 from medoid.errors import Unavailable
 from medoid.net.loops import breathing
@@ -129,7 +129,7 @@ class Accountant:
             if uid in heads and epoch < heads[uid].epoch:
                 earlier[uid].append(keeper)
         for collection in collections:
-            count.held["catalog"][collection.owner] += COLLECTION_BYTES
+            count.held["catalog"][collection.owner] += collection_bytes(collection.schema)
             if (head := heads.get(collection.uid)) is None or head.layout is None:
                 continue
             try:

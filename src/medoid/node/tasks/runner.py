@@ -27,6 +27,7 @@ from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
+from medoid.node.tasks.columns import attribute_bytes, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.gathered import Gathered
@@ -89,6 +90,7 @@ class Runner:
         if order.algorithm != ALGORITHM_VERSION:
             raise Unavailable(f"{name} runs algorithm {ALGORITHM_VERSION}, not {order.algorithm}")
         self._check_fits(order, start.task.memory)
+        start = with_needed_columns(order, start)
         key = output_key(order.digest, order.stage, start.task.index)
         if key in self._computing:
             await asyncio.wait([self._computing[key]])
@@ -151,7 +153,8 @@ class Runner:
             threads = min(2 * threads, self._config.cores)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            need = Need(task.memory, 0 if crews else threads, order.team, order.quick, order.due)
+            memory = task.memory + attribute_bytes(start.partition)
+            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
                 pulling -= time.monotonic()

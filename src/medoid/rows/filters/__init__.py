@@ -1,6 +1,6 @@
 """Filters. A condition means what it means in DuckDB, with the time zone set to UTC, or is refused."""
 
-from medoid.rows.filters.conditions import check_filter, filter_mask
+from medoid.rows.filters.conditions import check_filter, columns_in, filter_mask
 from medoid.rows.filters.syntax import all_of
 
-__all__ = ["all_of", "check_filter", "filter_mask"]
+__all__ = ["all_of", "check_filter", "columns_in", "filter_mask"]

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from medoid.errors import BadRequest
 from medoid.rows.filters import comparing
 from medoid.rows.filters.doubts import check_one_meaning
-from medoid.rows.filters.operands import Operand, literal_text, read_operand
+from medoid.rows.filters.operands import Operand, column_name, literal_text, read_operand
 from medoid.rows.filters.syntax import parse, unquote
 from medoid.rows.schema import Schema
 
@@ -21,6 +21,10 @@ MAX_PATTERN_LENGTH = 256
 def check_filter(where: str, schema: Schema) -> None:
     """Refuse a filter that cannot run on rows of this schema."""
     filter_mask(where, schema.arrow().empty_table(), schema)
+
+
+def columns_in(where: str) -> set[str]:
+    return {column_name(node.children) for node in parse(where).find_data("column")}
 
 
 def filter_mask(where: str, share: pa.Table, schema: Schema) -> np.ndarray:

@@ -59,12 +59,15 @@ class Operand(NamedTuple):
         return f"{self.label} ({'number' if self.type in NUMBERS else self.type})"
 
 
+def column_name(parts: list[Any]) -> str:
+    """A nested field is stored as "metadata.lang"."""
+    return ".".join(unquote(part) if part[0] == '"' else part for part in parts)
+
+
 def read_operand(node: Any, rows: pa.Table, schema: Schema) -> Operand:
     match node.data, node.children:
-        case "column", parts:  # a nested field is stored as "metadata.lang"
-            return _column(
-                ".".join(unquote(part) if part[0] == '"' else part for part in parts), rows, schema
-            )
+        case "column", parts:
+            return _column(column_name(parts), rows, schema)
         case "cast", [column, target]:
             return _cast(read_operand(column, rows, schema), target.lower())
         case "number", [digits]:

@@ -1,0 +1,9 @@
+# A team was refused for good far below its quota
+
+- **Found by** models testing faults (`quota-burst-refused`) and recorded histories (`failed-writes-use-up-quota`).
+- **Showed** as 413 at 28 of 40 collections, and as 413 for an empty collection whose one insert was retried during an outage.
+- **Cause.** Claims that the steward had counted already, or that never took effect, were added to its count, and the sum gave a final refusal.
+- **Fix.** 413 rests on the steward's count alone. If only claims are in the way, the request waits up to 30 s for the next count, and then gets 429.
+- **Test.** `tests/data/test_meant.py`.
+- **Cost.** A request at the edge of a quota waits a few seconds for its answer.
+- **Tried.** Nothing that failed.

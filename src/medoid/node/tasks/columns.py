@@ -1,0 +1,33 @@
+"""The attributes that a task loads with its share. Its plan counts only IDs and vectors."""
+
+import msgspec
+from msgspec.structs import replace
+
+from medoid.jobs.request import allotted_by, filters
+from medoid.jobs.tasks import Job
+from medoid.protocol.files import PartitionRef
+from medoid.protocol.tasks import Order, Start
+from medoid.rows.filters import columns_in
+from medoid.rows.schema import ARROW_TYPES
+
+
+def with_needed_columns(order: Order, start: Start) -> Start:
+    if not (start.partition and (schema := start.partition.schema).attributes):
+        return start
+    job = msgspec.msgpack.decode(order.plan, type=Job)
+    if job.kind == "describe":
+        return start
+    request = job.request
+    named = {*request.columns, request.weight, allotted_by(request)}.union(*map(columns_in, filters(request)))
+    attributes = {name: kind for name, kind in schema.attributes.items() if name in named}
+    return replace(start, partition=replace(start.partition, schema=replace(schema, attributes=attributes)))
+
+
+def attribute_bytes(partition: PartitionRef | None) -> int:
+    """At most what its attributes take. Texts may be all that its files hold beside the vectors."""
+    if partition is None:
+        return 0
+    schema = partition.schema
+    vectors = partition.rows * schema.dim * ARROW_TYPES[schema.vector_type].byte_width
+    texts = max(partition.size - vectors, 0) if "string" in schema.attributes.values() else 0
+    return texts + 8 * partition.rows * len(schema.attributes)
