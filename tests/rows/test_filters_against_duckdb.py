@@ -225,6 +225,21 @@ def test_floats_of_unknown_origin_are_read_as_their_file_was_or_refused(database
     assert not refused & {"f32 >= 0.5", "f32 > 0.7", "f64 >= 0.1"}
 
 
+@pytest.mark.parametrize("test", ["> 1700000100", "= 1700000100", "between 1 and 1700000120", "<= whole"])
+def test_whole_numbers_of_unknown_origin_may_have_been_float32(test):
+    times = 1_700_000_000 + np.arange(1000)
+
+    def without_origins(kind):
+        rows, schema = stored(seen=times.astype(kind), whole=times)
+        return rows, msgspec.structs.replace(schema, origins={})
+
+    narrow = passed(f"seen {test}", *stored(seen=times.astype("f4"), whole=times))
+    with pytest.raises(BadRequest, match="::float"):
+        passed(f"seen {test}", *without_origins("f4"))
+    assert passed(f"seen::float {test}", *without_origins("f4")) == narrow
+    assert len(passed("seen > 1700000100", *without_origins("f8"))) == 899
+
+
 def test_a_column_written_in_two_types_has_no_one_origin():
     narrow, schema = stored(score=np.array([0.7, 0.9], "f4"))
     assert passed("score >= 0.7", narrow, schema) == [0, 1]

@@ -96,6 +96,7 @@ def _before_rounding(column: Operand, name: str, literals: dict[int, Operand]) -
 
 def _as_narrower(column: Operand, name: str, numbers: list[float]) -> Iterator[_Reading]:
     """With no record of the type that was written, 0.699999988079071 may be float32's 0.7."""
+    choices = f"Write {name}::float to compare as float32, or {name}::double to compare what is stored"
     meant = {twin: number for number in numbers for twin in _twins(number)}
     place = pc.index_in(column.values, pa.array(list(meant), pa.float64()))
     if place.null_count < len(place):
@@ -103,9 +104,12 @@ def _as_narrower(column: Operand, name: str, numbers: list[float]) -> Iterator[_
         yield _Reading(
             column._replace(values=values),
             {},
-            "that may be the filter's number, written as a float32 or a decimal. "
-            f"Write {name}::float to compare as float32, or {name}::double to compare what is stored",
+            f"that may be the filter's number, written as a float32 or a decimal. {choices}",
         )
+    # A float32 column rounds what it is compared with, even a whole number.
+    narrow = column.values.cast(pa.float32(), safe=False)
+    if column.origin == "unknown" and pc.all(pc.equal(narrow, column.values)).as_py():
+        yield _Reading(column._replace(type="float"), {}, f"it may have been written as a float32. {choices}")
 
 
 def _twins(number: float) -> Iterator[float]:
