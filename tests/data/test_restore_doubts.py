@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.catalog import backups, etcd, records
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BLOBS, File
 from medoid.catalog.gaps import Gap, after_following, unknown_since
 from medoid.catalog.purges import erased_by, marked
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Error
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
@@ -175,6 +175,18 @@ def test_a_restore_that_is_run_again_with_more_machines_keeps_nothing_of_the_fir
     assert (crowd.points.snapshots(), crowd.ids()) == ([], set(crowd.names[3:]))
 
 
+def test_a_mend_that_is_on_the_roll_and_on_no_disk_is_missed(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    cluster.kill("node-0")  # it keeps the rows
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    steward.do("purge")
+    stop_without(cluster, lambda path: "-mend" in path.name)
+    with pytest.raises(Conflict, match=f"a purge of {crowd.name}"):
+        restoring(cluster, file)
+
+
 def test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record(cluster, steward, tmp_path):
     async def forget_disks():
         async with cluster.etcd() as store:
@@ -250,6 +262,39 @@ def test_a_lost_file_of_one_collection_does_not_stop_the_backup_of_the_others(cl
     assert sound.ids() == set(sound.names)
 
 
+def test_a_purge_names_what_keeps_it_from_knowing_that_the_rows_are_gone(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)
+    broken.points.snapshot()
+    back_up(cluster, file)
+    cluster.down()
+    segment = next(path for path in copies(cluster, "segment") if path.name in before)
+    shutil.copy(segment, segment.with_name("abcdef" + segment.name[6:]))  # as a restore by 0.3.0 could
+    lose_catalog_without(cluster)
+    restore(cluster, crowd, file)
+    cluster.run("catalog", "release")
+    stop_without(cluster, lambda path: path.name.startswith(layout_of(file, broken.name)))
+    cluster.up()
+    state = crowd.purge(crowd.names)
+    steward.until("collecting")
+    steward.do("purge")
+    assert state()["waits_for_collections"] == [broken.name]
+    cluster.client().collection(broken.name).drop()
+    steward.until("waiting")
+    assert (state()["waits_for_backups"], state()["waits_for_collections"]) == (["catalog abcdef"], [])
+    cluster.run("catalog", "abandon", "abcdef")
+    steward.until()
+    assert not crowd.left_of(crowd.names)
+
+
+def layout_of(file, name):
+    (saved,) = (
+        each for each in backups.decode(file.read_bytes()).collections if each.collection.name == name
+    )
+    return saved.head.layout.name
+
+
 def test_a_mended_backup_is_repaired_while_a_purge_collects(cluster, steward, tmp_path):
     crowd = Crowd(cluster)
     back_up(cluster, tmp_path / "backup.json")
@@ -271,6 +316,28 @@ def held_files(steward):
             return set().union(*(h.files for h in await HeldFiles(data.context.etcd, data.replicas).read()))
 
     return asyncio.run(read())
+
+
+@pytest.mark.parametrize("key", ["roll/digest", "mends/backup/uid"])
+def test_the_records_of_rolls_and_mends_stop_release_2(key, monkeypatch):
+    file = File("name", 1, "digest", ("node",))
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd, "put", lambda _, value, lease: value)
+        stored, other = BLOBS.put(key, file), BLOBS.put("holds/backup", file)
+    assert records.decode(stored, File) == file
+    monkeypatch.setattr(records, "FORMAT", 2)
+    assert records.decode(other, File) == file
+    with pytest.raises(Error, match="format 3"):
+        records.decode(stored, File)
+
+
+def test_a_delete_names_a_deleted_snapshot_that_a_kept_job_holds_on_to(cluster):
+    crowd = Crowd(cluster)
+    job = crowd.points.submit(3, snapshot=crowd.points.snapshot("v1").name)
+    job.wait()
+    crowd.points.delete_snapshot("v1")
+    job.keep()
+    assert crowd.points.delete(crowd.names[:2]).snapshots == {"v1": 2}
 
 
 def test_a_mark_is_not_taken_for_that_of_a_collection_whose_uid_begins_alike():

@@ -8,6 +8,7 @@ from medoid.api.operations import some_of
 
 MOST_NAMED = 50
 """In each list of a PurgeInfo."""
+LOST_CATALOG = "catalog "
 
 
 class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,14 +35,21 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     waits_for_nodes: list[str] = []
     """They do not answer or cannot delete, and will erase their copies when they can."""
     waits_for_backups: list[str] = []
-    """They keep files that may hold the rows, and that cannot be searched."""
+    """They keep files that may hold the rows, and cannot be searched. A lost catalog is "catalog NAME"."""
+    waits_for_collections: list[str] = []
+    """Their lists of files are out of reach, so no segment is known to be unneeded."""
 
     def explained(self) -> str:
         if self.state == "done" and self.matched == 0:
             return "no row had any of these IDs, so check how they are spelled"
+        catalogs = [each for each in self.waits_for_backups if each.startswith(LOST_CATALOG)]
         waits = {
             "these nodes will erase their copies once they answer and can delete": self.waits_for_nodes,
-            "these backups may hold the rows until `medoid catalog release`": self.waits_for_backups,
+            "these backups may hold the rows until `medoid catalog release`": [
+                each for each in self.waits_for_backups if each not in catalogs
+            ],
+            "these may hold the rows until `medoid catalog abandon NAME`": catalogs,
+            "no segment is deleted until these can be read or are dropped": self.waits_for_collections,
         }
         told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]
         return "; ".join(told + [f"{what}: {some_of(names)}" for what, names in waits.items() if names])

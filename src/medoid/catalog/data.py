@@ -1,8 +1,11 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
+from typing import ClassVar
+
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
+from medoid.catalog.etcd import Op
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict
 from medoid.rows.schema import Schema
@@ -123,6 +126,18 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     """Its key in ID_CLAIMS."""
 
 
+class _FileOfFormat3(File, frozen=True):
+    least_format: ClassVar[int] = 3
+
+
+class _Blobs(Table[File]):
+    def put(self, key: str, record: File, lease: int = 0) -> Op:
+        # Release 0.2.0 opens neither kind, and would delete the files that mends name. This stops it.
+        if key.startswith(("roll/", "mends/")):
+            record = _FileOfFormat3(*msgspec.structs.astuple(record))
+        return super().put(key, record, lease)
+
+
 COLLECTIONS = Table("collections/", Collection)  # name
 # name/request that created it, which must not do so again. Release 0.1.0 stored only the uid.
 DROPPED: Table[Dropped | str] = Table("dropped-collections/", Dropped | str)  # type: ignore[arg-type]
@@ -145,7 +160,7 @@ FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for 
 IMPORT_ENDS = Table("import-ends/", str)  # uid/; the last to end, whose revision stops a late "begin"
 # uid/prefix/import number; the content of each file that IDs were made from. Prefixes and names are digests.
 ID_CLAIMS = Table("id-claims/", dict[str, str])
-BLOBS = Table("blobs/", File)  # logical name
+BLOBS = _Blobs("blobs/", File)  # logical name
 
 BY_UID = (
     BATCHES,

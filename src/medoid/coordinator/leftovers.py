@@ -64,7 +64,7 @@ class Leftovers:
         self.erased_by: dict[str, int] = {}
         self._nodes: list[NodeInfo] = []
         self.unread: set[str] = set()
-        """Rolls and mends of which the nodes have only damaged copies."""
+        """Rolls and mends of which no sound copy is within reach."""
         self.has_roll = False
         """One that is no older than the backup. Without it, nothing is known of other backups or purges."""
         self.lost_holds: list[str] = []
@@ -103,6 +103,11 @@ class Leftovers:
                 self.holds[name] = await self._hold(name, self._places.moved(file))
             except Unavailable:
                 self.lost_holds.append(name)
+        for key, name in (roll.mends or {}).items():  # without it, the rows that it took out would be back
+            _, of, uid = key.split("/")
+            if HOLDS + of in roll.blobs and name not in self._places:
+                self.unread.add(name)
+                self.lost_purges.append(uid)
         if backup.id in self.lost_holds:  # only that says whether a purge has passed a collection over
             self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, _begun(backup))]
 
@@ -212,6 +217,7 @@ def _joined(later: Roll, missed: Roll, since: Moment, backup: Backup) -> Roll:
     return replace(
         later,
         blobs=missed.blobs | later.blobs if is_untouched else later.blobs,
+        mends=missed.mends if is_untouched else later.mends,
         erased_by=marks,
         nodes=[*later.nodes, *(node for node in missed.nodes if node.name not in names)],
         gaps=after_following(later.gaps, missed.at, missed.gaps),

@@ -139,7 +139,7 @@ class _Restore:
         if len({node.machine for node in missing}) >= QUORUM:
             cause = f"the disks of {some_of([node.name for node in missing])} are out of reach, and"
         elif self._left.unread:
-            cause = f"the files {some_of(sorted(self._left.unread))} are damaged, and"
+            cause = f"the files {some_of(sorted(self._left.unread))} are damaged or out of reach, and"
         elif self._backup.nodes and not self._left.has_roll:  # release 0.2.0 wrote neither
             cause = "no running node has a roll that is as late as this backup, and others"
         else:

@@ -17,6 +17,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN, Gap, Moment, read_gaps
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.layout import digest_of
+from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import ERASED_BY, erased_by, ids_name
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
@@ -43,6 +44,8 @@ class Roll(msgspec.Struct, frozen=True):
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
     gaps: list[Gap] = []
     ask_again: list[str] = []
+    mends: dict[str, str] | None = None
+    """The name of the file of each, by its blob's. Release 0.3.0 did not say."""
 
     def under(self, prefix: str) -> dict[str, File]:
         return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
@@ -70,7 +73,8 @@ async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
         named = {each.key: replace(each.record, holders=()) for each in entries}
         stand_ins = [each.key for each in await ABANDONED.scan(store, revision=revision)]
         again = [each.key for each in await ASK_AGAIN.scan(store, revision=revision)]
-        past = stand_ins, await read_gaps(store, revision), again
+        mends = {each.key: each.record.name for each in await BLOBS.scan(store, MENDS, revision)}
+        past = stand_ins, await read_gaps(store, revision), again, mends
         # An earlier release would make backups that are not on the roll, and a restore would not spare them.
         if time is None or (old is None and (not named or await not_upgraded(context, RELEASE_0_3))):
             return

@@ -132,6 +132,13 @@ class Snapshots:
         found = await self.stored(collection.uid)
         return [each.record for each in sorted(found, key=_age) if not each.record.deleted]
 
+    async def lasting(self, collection: Collection) -> list[SnapshotRecord]:
+        """As `all`, and the deleted ones that a job pins: one may be kept after its snapshot was deleted."""
+        under = collection.uid + "/"
+        pinned = {under + pin.key.split("/")[1] for pin in await PINS.scan(self._etcd, under)}
+        found = sorted(await self.stored(collection.uid), key=_age)
+        return [each.record for each in found if not each.record.deleted or each.key in pinned]
+
     async def schema(self, collection: Collection, record: SnapshotRecord) -> Schema:
         async def read() -> Schema:
             if stored := await SCHEMAS.get(self._etcd, f"{collection.uid}/{record.schema}"):

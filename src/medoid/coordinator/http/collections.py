@@ -326,7 +326,7 @@ class _Handlers:
     async def _with_snapshots(
         self, deleted: api.Deleted, collection: Collection, ids: pa.Array
     ) -> api.Deleted:
-        if not (snapshots := await self._data.snapshots.all(collection)):
+        if not (snapshots := await self._data.snapshots.lasting(collection)):
             return deleted
         try:
             counts = await self._data.search.count_at(collection, ids, [record.epoch for record in snapshots])

@@ -16,7 +16,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Collection
 from medoid.catalog.gaps import ASK_AGAIN
 from medoid.catalog.holds import HOLDS, Holds
 from medoid.catalog.layout import digest_of
-from medoid.catalog.mends import Mend, mend_kind
+from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import (
     ERASED_BY,
     EVERY_EPOCH,
@@ -63,10 +63,12 @@ async def purge_again(
     try:
         lists = [places.moved(roll.blobs[ids_name(key)]) for key in unfinished]
         found = [decode_table(await data.replicas.read(file))[ID].combine_chunks() for file in lists]
-        found += await _taken_out(data, source, places)
-        others = [ids for each in earlier if each != source for ids in await _taken_out(data, each, places)]
+        found += await _taken_out(data, source, roll, places)
+        others = [
+            ids for each in earlier if each != source for ids in await _taken_out(data, each, roll, places)
+        ]
         if not found:
-            return not others
+            return roll.mends is not None and not others  # else its mends may have been deleted
         ids = pc.unique(pa.concat_arrays(found))
         if any(len(_without(each, [ids])) for each in others):
             return False
@@ -84,10 +86,13 @@ async def _has_purged_since(data: Data, uid: str, roll: Roll) -> bool:
     return erased_by(marks, uid) > roll.at[0] or bool(await PURGES.scan(store, uid + "/"))
 
 
-async def _taken_out(data: Data, held: Held, places: Whereabouts) -> list[pa.Array]:
+async def _taken_out(data: Data, held: Held, roll: Roll, places: Whereabouts) -> list[pa.Array]:
     """The IDs that the backup has here, and that its latest mend on any node lacks."""
     kind, mends = f"-{mend_kind(held.backup, held.uid)}-", []
-    for name in (name for name in places.damaged.union(places) if kind in name):
+    names = {name for name in places.damaged.union(places) if kind in name}
+    if committed := (roll.mends or {}).get(mend_name(held.backup, held.uid)):
+        names.add(committed)
+    for name in names:
         _, content = await read_named(data.context, data.replicas, name, places.get(name, ()))
         mends.append(records.decode(content, Mend))
     if not mends:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from medoid.api.operations import some_of
 from medoid.api.purges import PurgeInfo
+from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
@@ -49,6 +50,9 @@ class Purger:
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing, erasing = await self._survey.take() if erased else None, set()
+        # A restore by release 0.3.0 may have left this catalog's rows under another name, and no word of it.
+        is_restored = await RESTORE.get(self._etcd, "") is not None
+        others = await self._survey.other_catalogs(listing) if listing and is_restored else []
         for stored in purges:
             purge = stored.record
             try:
@@ -63,7 +67,7 @@ class Purger:
                 if not purge.ids_file and uncleared(stored.record, holds) and await self._erase(stored):
                     busy = True  # a backup that was being made meanwhile, or was out of reach
                 elif listing:
-                    await self._remnants.step(stored, listing, holds)
+                    await self._remnants.step(stored, listing, holds, others)
             except Error as error:
                 log.warning("a purge of %s must wait: %s", purge.info.collection, error)
         return busy

@@ -6,11 +6,12 @@ Garbage collection deletes them. This only watches, and in the end deletes the p
 import asyncio
 import contextlib
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from medoid.api.purges import MOST_NAMED
+from medoid.api.purges import LOST_CATALOG, MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import UNKNOWN
@@ -44,10 +45,19 @@ class Remnants:
         self._survey = survey
         self._watches: dict[str, _Watch] = {}
 
-    async def step(self, stored: Stored[Purge], listing: Listing, holds: list[Held]) -> None:
-        """`listing` was read after the purge's record, and `holds` after that."""
+    async def step(
+        self, stored: Stored[Purge], listing: Listing, holds: list[Held], others: Sequence[str] = ()
+    ) -> None:
+        """`listing` was read after the purge's record, and `holds` after that.
+
+        `others` are lost catalogs whose files may hold the rows.
+        """
         key, purge = stored.key, stored.record
-        if listing.floor <= purge.at or listing.unreadable:  # a file may yet be committed, or be in use
+        unread = sorted(listing.unreadable)[:MOST_NAMED]
+        purge = replace(purge, info=replace(purge.info, waits_for_collections=unread))
+        if unread:  # any segment may be in use
+            return await self._record(stored, purge, [], [])
+        if listing.floor <= purge.at:  # a file may yet be committed
             return
         ids = await BLOBS.get(self._etcd, ids_name(key))
         ids_file = ids.record.name if ids else purge.ids_file
@@ -68,10 +78,11 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
+        kept_by = [LOST_CATALOG + name for name in others] + sorted({each.backup for each in keeping})
         info = replace(
             purge.info,
-            state="collecting" if left else "waiting" if keeping or away else "done",
-            waits_for_backups=sorted({each.backup for each in keeping})[:MOST_NAMED],
+            state="collecting" if left else "waiting" if kept_by or away else "done",
+            waits_for_backups=kept_by[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],
         )
         await self._record(stored, replace(purge, info=info), when, ops)

@@ -1,0 +1,18 @@
+# A restore took the latest roll in sight for the last
+
+- **Found by** a model reproducing the list of known bugs (`old-disk-undoes-purge`, `new-nodes-hide-purge`).
+- **Showed** as purged rows in a new snapshot, with `status` healthy, after the one machine that knew of the purge had joined late.
+- **Cause.** An image of a disk has that disk's ID, and nodes that joined a degraded cluster are on no earlier roll. Nothing looked again.
+- **Fix.** Each restore records the *gap* from the roll that it followed to its own time, and later rolls carry the gaps. A roll from a gap stops garbage collection, and makes `status` unhealthy. The steward then takes the purged IDs from the mend, as those that the mended segments lack, and purges them again. If one has been written since, or a file is missing, `status` names the collection until its next purge, and so does the next restore. That one also joins the rolls from gaps to the latest. The roll now names the mends, so one that no disk shows is missed.
+- **Test.** `tests/data/test_restore_doubts.py`: the five that use `miss_a_purge`, and those on the mend and on news.
+- **Cost.** The rows can be read from the restore until that machine joins. Nothing is deleted while a missed purge waits for other absent nodes. A backup of 0.3.0 or later with no roll in reach needs `--skip-lost`.
+
+## What can be known
+
+Take two histories. In one, rows are purged after a backup, and every disk that heard of it is then lost or put back to an image from before the purge. In the
+other there is no purge, and the disks stop at the time of the images. The backup's file and every byte on every disk are the same in both. So no restore can tell them
+apart, and one that refused the first would have to refuse every restore. Only a record off the cluster can help: the operator's own list of purges, or a later backup.
+A later backup does show it, since no roll in sight is as late as it is, and that restore is refused.
+
+With one such disk left but late, the same holds until it joins. Refusing while any machine is away was considered and not done: a dead machine would send
+every restore to `--skip-lost`, with no more known. From the moment that it joins, the purge is known, and so are its IDs if a mend of the restored backup is within reach.
