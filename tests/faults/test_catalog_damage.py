@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog.data import HEADS, SEALERS
+from medoid.catalog.etcd import put
+from medoid.catalog.member.notice import BUSY
 from tests.data.helpers import Tracked
 from tests.faults.model import shapes
 from tests.operations.test_etcd_members import member_ids, until
@@ -76,6 +78,9 @@ async def test_a_flipped_bit_in_a_waiting_write_loses_nothing_across_a_full_rest
     uid = points.info["uid"]
     async with cluster.etcd() as store:
         await store.txn((), [SEALERS.put(uid, "test")])  # so that the write waits
+        # The audit of a large catalog waits for its turn, and would otherwise come before the seal.
+        await store.in_batches(put(f"ballast/{number}", bytes(500_000)) for number in range(35))
+        await store.txn((), [BUSY.put("", cluster.slots("etcd-2")[0].address)])
     points.insert(range(10))
     async with cluster.etcd() as store:
         before = await member_ids(store)
@@ -86,11 +91,13 @@ async def test_a_flipped_bit_in_a_waiting_write_loses_nothing_across_a_full_rest
     assert damage_batches(cluster.data_dir("etcd-0"), field)
     cluster.start("etcd")
     async with cluster.etcd() as store:
-        await until(lambda: store.txn((), [SEALERS.delete(uid)]))
-        cluster.up()
+        await member_ids(store)
+        await store.txn((), [SEALERS.delete(uid)])
+        cluster.start("coordinator")
         points.check()
         points.insert(range(10, 20))
         points.check()
+        await store.txn((), [BUSY.delete("")])
 
         async def replaced():
             return (await member_ids(store))[0] != before[0]

@@ -25,6 +25,7 @@ _SLOW = 0.4  # seconds beyond the median ping
 _ETCD_PATIENCE = 1.5
 _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
+_FULL = "the catalog is full, and takes no writes. If that lasts, restart each member with a larger --quota"
 _DISPUTED_FOR = 10.0  # as long as keepers rest between audits
 
 
@@ -137,7 +138,8 @@ class Prober:
             name = name_of(address)
             up = bool(reply.get("leader")) and not reply.get("isLearner")
             members.append(Process(name=name, role="etcd", machine=address.host, url=url, up=up))
-            health.problems += [f"{name} reports: {error.strip()}" for error in reply.get("errors", ())]
+            errors = (_FULL if "NOSPACE" in error else error.strip() for error in reply.get("errors", ()))
+            health.problems += [f"{name} reports: {error}" for error in dict.fromkeys(errors)]
             if reply.get("isLearner"):
                 health.notes.append(f"{name} is catching up, and does not vote yet")
             if "dbSize" in reply:

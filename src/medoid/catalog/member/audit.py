@@ -17,6 +17,7 @@ from medoid.net.addresses import Address
 
 _EVERY, _RETRY_AFTER = 10.0, 1.0
 _COUNT_EVERY = 3.0
+_AGREE_WITHIN = 1.0  # seconds that a start waits; after that it is left to the audit
 _REST_FACTOR = 50  # hashing reads the whole database, so a large one is audited less often
 _STALLS_FROM = 16 << 20  # bytes. A member applies no write while it lists the keys to hash: 3 ms for each MB
 _HUNG_AFTER = 20  # looks of up to 3 s, so that time in which the keeper was paused too does not count
@@ -78,7 +79,8 @@ async def until_miscounting(config: MemberConfig, seat: Seat, store: etcd.Etcd) 
 async def others_agree(seat: Seat, store: etcd.Etcd, session: aiohttp.ClientSession) -> bool:
     """If they do not, then a difference from one of them is no evidence against this member."""
     with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Error):
-        (one, other), _ = await _hashes(seat.others[:2], store, session)
+        async with asyncio.timeout(_AGREE_WITHIN):
+            (one, other), _ = await _hashes(seat.others[:2], store, session)
         return (one.hash, one.compact_revision) == (other.hash, other.compact_revision)
     return False
 

@@ -44,6 +44,7 @@ from medoid.catalog.member.config import (
 from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import common_flags, etcd_process
 from medoid.catalog.member.program import find_etcd
+from medoid.catalog.member.roster import Roster
 from medoid.catalog.member.seats import Seat, Unseated
 from medoid.catalog.member.spare import Spare
 from medoid.catalog.member.upkeep import Upkeep
@@ -203,10 +204,19 @@ class _Keeper:
                 roster = await self._seat.refresh()
                 if self._config.address not in roster.members:
                     return "stand by"
-                contents = self._contents if self._roster_of_contents.is_kin(roster) else UNUSABLE
+                contents = self._contents if await self._has_kin(roster) else UNUSABLE
                 return "rejoin" if await self._seat.is_current(contents) else "learn"
             except (Unavailable, Refused):
                 await asyncio.sleep(0.1)
+
+    async def _has_kin(self, roster: Roster) -> bool:
+        """Whether this disk is of the running catalog. The roster is only one member's word."""
+        if (mine := self._roster_of_contents).is_kin(roster):
+            return True
+        stances = await asyncio.gather(*map(self._stance_of, self._seat.others))
+        return any(
+            each and each.roster and each.roster.epoch and mine.is_kin(each.roster) for each in stances
+        )
 
     async def _ask_keepers(self) -> Way:
         while True:

@@ -20,6 +20,7 @@ from medoid.api.operations import Gauge, some_of
 from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.etcd import MAX_OPS
+from medoid.catalog.turns import Turns
 from medoid.catalog.usage import ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
 from medoid.errors import Busy, TooLarge
@@ -81,7 +82,7 @@ class Quota:
         self._etcd = context.etcd
         self._config = context.config
         self._lease = context.lease
-        self._telling = asyncio.Lock()
+        self._telling = Turns()
         self._process = secrets.token_hex(6)
         self._uncounted: dict[int, _Sizes] = {}
         """By the catalog's revision when their tasks ended, to the nearest refresh."""

@@ -12,6 +12,7 @@ from medoid.catalog import etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import Mirror, Table
+from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.compaction import Compaction
@@ -48,7 +49,7 @@ class Steward:
         held = HeldFiles(context.etcd, replicas)
         self._survey = Survey(context, clock, layouts, blobs, held)
         self._health_survey = Survey(context, clock, layouts, blobs, held)
-        self._health_lock = asyncio.Lock()
+        self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
         self._latecomers = Latecomers(data, held, self._survey)
