@@ -79,7 +79,8 @@ async def test_a_flipped_bit_in_a_waiting_write_loses_nothing_across_a_full_rest
     async with cluster.etcd() as store:
         await store.txn((), [SEALERS.put(uid, "test")])  # so that the write waits
         # The audit of a large catalog waits for its turn, and would otherwise come before the seal.
-        await store.in_batches(put(f"ballast/{number}", bytes(500_000)) for number in range(35))
+        for number in range(130):  # which also gives revisions a second byte
+            await store.txn((), [put(f"ballast/{number}", bytes(130_000))])
         await store.txn((), [BUSY.put("", cluster.slots("etcd-2")[0].address)])
     points.insert(range(10))
     async with cluster.etcd() as store:
