@@ -6,7 +6,7 @@ import socket
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from medoid.api.jobs import JobInfo
 from medoid.catalog import coordinators, etcd, records
@@ -15,7 +15,8 @@ from medoid.catalog.jobs import JobCatalog, job_blob
 from medoid.coordinator.upgrade import RELEASE_0_3
 from medoid.errors import Conflict, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.nodes import Join, NodeInfo
+from tests.data.helpers import Tracked, coordinator
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
 
@@ -132,3 +133,18 @@ def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):
     assert "upgrade nodes" in cluster.run("status", code=3).stdout
     cluster.restart("node-0")
     cluster.wait_healthy()
+
+
+async def test_once_files_may_be_in_the_new_format_no_earlier_node_joins(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    rows = Tracked(cluster)
+    rows.insert([1, 2])
+    rows.snapshot()
+    async with coordinator(cluster) as data:
+        members = data.context.members
+        fields = asdict(members.nodes["node-0"]) | {
+            "algorithm": RELEASE_0_3,
+            "as_of": data.context.etcd.revision,
+        }
+        with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
+            await members.join(Join(**fields), memoryview(b""))

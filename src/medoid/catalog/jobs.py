@@ -141,6 +141,10 @@ def storing(record: JobRecord) -> list[Op]:
     return ops + [PINS.put(_kept_pin(record), f"{info.job} of team {info.team!r}")] * info.kept
 
 
+def driven_by(job: str, url: str) -> Compare:
+    return etcd.holds(f"drivers/{job}", records.encode(url))
+
+
 def driving(job: str, url: str, lease: int) -> Op:
     return etcd.put(f"drivers/{job}", records.encode(url), lease)
 
@@ -282,8 +286,7 @@ class JobCatalog:
         return outcome.succeeded or any(entry.lease == lease for entry in outcome.reads[0])
 
     async def resign(self, job: str, url: str) -> None:
-        key = f"drivers/{job}"
-        await self._etcd.txn([etcd.holds(key, records.encode(url))], [etcd.delete(key)])
+        await self._etcd.txn([driven_by(job, url)], [etcd.delete(f"drivers/{job}")])
 
     async def driver(self, job: str) -> str | None:
         entry = await self._etcd.get(f"drivers/{job}")

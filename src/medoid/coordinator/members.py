@@ -29,6 +29,9 @@ RECORDS = "nodes"
 """How all three kinds of key start."""
 ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at this revision
 REFUSED = Table("refused-nodes/", str)  # why, for as long as the process goes on asking
+LEAST_RELEASE = Table(
+    "least-release", int
+)  # as in `upgrade`; files may be in a format that earlier ones refuse
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
 
@@ -85,6 +88,11 @@ class Members:
         known = stored.record if stored else None
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
+        least = await LEAST_RELEASE.get(self._etcd, "")
+        if least and join.algorithm < least.record:
+            raise await self._refusal(
+                join, "it runs an earlier release than the cluster's files need. Upgrade it."
+            )
         if known:
             await self._refuse_twin(join, known)
             node = replace(node, draining=known.draining, draining_since=known.draining_since)
@@ -93,6 +101,7 @@ class Members:
         writes.append(REFUSED.delete(_twin_key(join)))
         same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
         when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
+        when.append(LEAST_RELEASE.unchanged(least) if least else LEAST_RELEASE.absent(""))
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
@@ -105,14 +114,23 @@ class Members:
             remedy = "Stop one of them, or give"
         else:
             return
-        refusal = (
-            f"{join.name} at {join.origin} is not let in, since the node at {known.origin} has that name. "
-            f"{remedy} this one its own --name."
+        raise await self._refusal(
+            join, f"the node at {known.origin} has that name. {remedy} this one its own --name."
         )
+
+    async def _refusal(self, join: Join, reason: str) -> Conflict:
+        refusal = f"{join.name} at {join.origin} is not let in, since {reason}"
         if not join.has_other_name:
             lease = await self._etcd.call("lease/grant", {"TTL": _REFUSAL_LASTS})
             await self._etcd.txn((), [REFUSED.put(_twin_key(join), refusal, lease["ID"])])
-        raise Conflict(refusal)
+        return Conflict(refusal)
+
+    async def shut_out_before(self, release: int) -> None:
+        """Let no node of an earlier release join again, unless there is one, or may be by now."""
+        if all(node.algorithm >= release for node in self.nodes.values()):
+            await self._etcd.txn(
+                [etcd.at_revision(CHANGED, self._revision)], [LEAST_RELEASE.put("", release)]
+            )
 
     async def _another_answers(self, known: NodeInfo, process: str) -> bool:
         try:

@@ -3,6 +3,7 @@
 from medoid.api.operations import some_of
 from medoid.catalog import coordinators
 from medoid.coordinator.context import Context
+from medoid.coordinator.members import LEAST_RELEASE
 from medoid.errors import Conflict
 
 # A process tells its release only by its algorithm's version. These are the least that each release reports.
@@ -31,7 +32,7 @@ async def require_upgraded(context: Context, what: str, least: int, nodes: bool 
 
 
 class Finished:
-    """Whether every process has been upgraded to a release. Once that is so, it is not asked again."""
+    """Whether every process has been upgraded to a release. Once this says so, no node can go back."""
 
     def __init__(self, context: Context, least: int) -> None:
         self._context = context
@@ -39,5 +40,12 @@ class Finished:
         self._known = False
 
     async def __call__(self) -> bool:
-        self._known = self._known or not await not_upgraded(self._context, self._least, nodes=True)
-        return self._known
+        context = self._context
+        while not self._known:
+            if (least := await LEAST_RELEASE.get(context.etcd, "")) and least.record >= self._least:
+                self._known = True
+            elif await not_upgraded(context, self._least, nodes=True):
+                return False
+            else:
+                await context.members.shut_out_before(self._least)
+        return True

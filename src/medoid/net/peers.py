@@ -128,6 +128,9 @@ class Peers:
             timeout=aiohttp.ClientWSTimeout(ws_close=_TICK),
         )
         self.heard(url)
+        # After a cut TCP may not send again for minutes, and all later messages would wait behind that one.
+        if (connection := line.get_extra_info("socket")) and hasattr(socket, "TCP_USER_TIMEOUT"):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * _MOST_PATIENCE))
         return line
 
     @contextlib.asynccontextmanager

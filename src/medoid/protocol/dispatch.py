@@ -8,11 +8,13 @@ from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
+from msgspec.structs import replace
 
 from medoid.errors import Error, Unavailable
 from medoid.net.lines import BEAT, Line
 from medoid.net.peers import PING_AFTER, Peers
-from medoid.protocol.tasks import LINE, Cancel, Copied, Failed, News, Order, Release, Run, Start
+from medoid.protocol.files import PartitionRef
+from medoid.protocol.tasks import LINE, Cancel, Copied, Failed, Move, News, Order, Release, Run, Start
 
 log = logging.getLogger(__name__)
 _numbers = itertools.count()
@@ -56,6 +58,11 @@ class Dispatcher:
             link.remove(slip)
             link.expect()
             link.line.send(Cancel(slip.number))
+
+    def move(self, slip: Slip, partition: PartitionRef) -> None:
+        slip.start = replace(slip.start, partition=partition)
+        if slip.link:
+            slip.link.line.send(Move(slip.number, partition))
 
     def release(self, via: str, job: str, nodes: Iterable[str]) -> None:
         self.connect(via).line.send(Release(job, list(nodes)))

@@ -90,6 +90,13 @@ class Cancel(msgspec.Struct, frozen=True, tag=True):
     slip: int = msgspec.field(name="ticket")
 
 
+class Move(msgspec.Struct, frozen=True, tag=True):
+    """A task's partition is in other files now, and the old ones may go before it has its turn."""
+
+    slip: int
+    partition: PartitionRef
+
+
 class Release(msgspec.Struct, frozen=True, tag=True):
     """The job has ended, so these nodes may free its outputs."""
 
@@ -127,7 +134,7 @@ class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):
     output: Place
 
 
-Command = Run | Cancel | Release
+Command = Run | Cancel | Move | Release
 News = Done | Lost | Failed | Copied
 
 

@@ -27,6 +27,7 @@ class Crews:
         self.paces: dict[str, float] = {}
         """The slowest boxes of the last job that showed any difference."""
         self.cancel = self._dispatcher.cancel
+        self.move = self._dispatcher.move
 
     async def run(self) -> None:
         await asyncio.gather(self._dispatcher.run(), every(1, self._connect))
@@ -47,6 +48,11 @@ class Crews:
         """The nodes that have just gone quiet, if all are on one machine. More than that looks like load."""
         nodes = [node for url in self._peers.silent if (node := self._fleet.by_url.get(url))]
         return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
+
+    def is_cut_off(self) -> bool:
+        """Whether more machines are silent than one failure would explain."""
+        members = self._members
+        return len({node.machine for node in members.nodes.values() if not members.is_up(node.name)}) > 1
 
     def answers(self, name: str) -> bool:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):

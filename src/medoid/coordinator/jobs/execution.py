@@ -33,6 +33,8 @@ from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
 
+HAND_OVER_SECONDS = 3.0
+"""For which work stands still at a coordinator that is cut off, before it is left to the others."""
 _BIG_PAIRS = 10**12  # points times picks
 _QUICK_SECONDS = 3.0
 """A job runs in the boxes' quick lanes while it has needed no more than this of each core."""
@@ -61,6 +63,8 @@ class Work:
     """The name of each one's blob."""
     paces: Mapping[str, float] = field(default_factory=dict)
     """For its first stage."""
+    is_query: bool = False
+    """It has no record, so only its caller can take it to another coordinator."""
 
     @property
     def pairs(self) -> int:
@@ -153,6 +157,9 @@ class Execution:
                     self._start(attempts, BEAT if attempts[0].task.partition is None else beat, packed)
                 if self.driver.finished:
                     return
+                is_stalled = self._work.is_query and self.driver.stalled_for(now) > HAND_OVER_SECONDS
+                if is_stalled and self._crews.is_cut_off():
+                    raise Unavailable(self.driver.waiting_for)
                 await self._wake.wait()
 
     async def _tick(self) -> None:
@@ -251,7 +258,13 @@ class Execution:
         await every(2, follow)
 
     async def _locate(self) -> None:
-        self._partitions = await self._data.snapshots.partitions(self._work.snapshot)
+        before, self._partitions = (
+            self._partitions,
+            await self._data.snapshots.partitions(self._work.snapshot),
+        )
+        for slip in self._slips.values() if self._partitions is not before else ():
+            if (old := slip.start.partition) and (new := self._partitions[old.index]).pieces != old.pieces:
+                self._crews.move(slip, new)
         for name, blob in self._work.attachments.items():
             if (file := await self._data.blobs.find(blob)) is None:
                 # A frame is made again at the next try. A list goes only with its job.

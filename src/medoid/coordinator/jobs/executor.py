@@ -64,7 +64,15 @@ class Executor:
             attachments={part: length for part, (_, length) in lists.items()},
         )
         blobs = {part: blob for part, (blob, _) in lists.items()}
-        work = Work(id=name, team=team, digest=digest_of(name), job=job, snapshot=snapshot, attachments=blobs)
+        work = Work(
+            id=name,
+            team=team,
+            digest=digest_of(name),
+            job=job,
+            snapshot=snapshot,
+            attachments=blobs,
+            is_query=True,
+        )
         async with self.execute(work) as execution:
             async for output in execution.outputs():
                 yield output

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
-from medoid.catalog.jobs import JobCatalog, JobRecord, job_blob
+from medoid.catalog.etcd import Compare
+from medoid.catalog.jobs import JobCatalog, JobRecord, driven_by, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -35,7 +36,13 @@ T = TypeVar("T")
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
-async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: pa.Buffer | Error) -> None:
+async def end_job(
+    catalog: JobCatalog,
+    data: Data,
+    record: JobRecord,
+    outcome: pa.Buffer | Error,
+    when: Sequence[Compare] = (),
+) -> None:
     """Give a job its result or its failure, unless it has ended already, and let go of its snapshot."""
     error = outcome if isinstance(outcome, Error) else None
     failure = Failure(str(error)[:_LONGEST_FAILURE], error.status) if error else None
@@ -51,7 +58,7 @@ async def end_job(catalog: JobCatalog, data: Data, record: JobRecord, outcome: p
     unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
     async with data.blobs.staged(files) as (in_time, named):
-        await catalog.end(replace(record, info=info, paces={}), in_time, unpin + useless + named)
+        await catalog.end(replace(record, info=info, paces={}), [*in_time, *when], unpin + useless + named)
 
 
 class Run:
@@ -73,6 +80,7 @@ class Run:
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._execution: Execution | None = None
         self._obstacle: str | None = None
+        self._blocked_since = 0.0
         self.task = asyncio.create_task(self._run())
 
     @property
@@ -89,7 +97,10 @@ class Run:
 
     @property
     def stalled_for(self) -> float:
-        return self._execution.driver.stalled_for(time.monotonic()) if self._execution else 0
+        now = time.monotonic()
+        if self._obstacle:
+            return now - self._blocked_since
+        return self._execution.driver.stalled_for(now) if self._execution else 0
 
     def leave(self) -> None:
         """Stop, but leave the tasks' outputs to the coordinator that has taken over."""
@@ -100,6 +111,7 @@ class Run:
     async def _run(self) -> None:
         record = self._record
         error: Error | None = None
+        when = []
         limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
         try:
             async with asyncio.timeout(limit):
@@ -112,6 +124,8 @@ class Run:
             error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
         except Error as refusal:
             error = refusal
+            if isinstance(refusal, Unavailable):  # perhaps only from here, while another drives the job
+                when.append(driven_by(record.info.job, self._data.context.config.url))
         except Exception as fault:
             log.exception("the driver failed", extra={"job": record.info.job})
             error = Error(f"internal error: {fault!r}")
@@ -120,17 +134,19 @@ class Run:
         log.info("job ended: %s", told, extra={"job": record.info.job})
         if error:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
-                await end_job(self._catalog, self._data, record, error)
+                await end_job(self._catalog, self._data, record, error, when)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""
-        give_up = None
+        give_up, furthest = 0.0, -1
         while True:
             try:
                 return await step()
             except Unavailable as error:
+                self._blocked_since = self._blocked_since if self._obstacle else time.monotonic()
                 self._obstacle = str(error)
-                give_up = give_up or time.monotonic() + STUCK_SECONDS
+                if self.info.step > furthest:  # it has got further than ever, so this is a new trouble
+                    give_up, furthest = time.monotonic() + STUCK_SECONDS, self.info.step
                 if isinstance(error, Stuck) or time.monotonic() > give_up:
                     raise
                 await asyncio.sleep(0.25)

@@ -24,6 +24,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
@@ -41,8 +42,6 @@ from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
-
-_HAND_OVER_SECONDS = 3.0
 
 
 class Watch(msgspec.Struct, frozen=True):
@@ -165,7 +164,11 @@ class Jobs:
                 asyncio.get_running_loop().call_later(0.1, run.task.cancel)
             elif running[job].driver not in (url, None):
                 run.leave()
-            elif run.stalled_for > _HAND_OVER_SECONDS and job not in self._handed_over and self._cut_off():
+            elif (
+                run.stalled_for > HAND_OVER_SECONDS
+                and job not in self._handed_over
+                and self._executor.crews.is_cut_off()
+            ):
                 log.info("offering the job to a coordinator that can reach the nodes", extra={"job": job})
                 self._handed_over[job] = time.monotonic()
                 await self.catalog.resign(job, url)
@@ -177,7 +180,7 @@ class Jobs:
                 self._taken_over.add(job)  # only once: a firewall could have refused in its name
                 await self.catalog.resign(job, driver)
                 driver = None
-            if time.monotonic() - self._handed_over.get(job, -_HAND_OVER_SECONDS) < _HAND_OVER_SECONDS:
+            if time.monotonic() - self._handed_over.get(job, -HAND_OVER_SECONDS) < HAND_OVER_SECONDS:
                 continue
             orphaned = driver is None or (driver == url and job not in self._runs)
             if orphaned and (record := await self.catalog.get(job)):
@@ -198,11 +201,6 @@ class Jobs:
         """Those whose process has ended, which their leases will only show in some seconds."""
         answers = await asyncio.gather(*map(self._context.peers.is_gone, drivers))
         return set(itertools.compress(drivers, answers))
-
-    def _cut_off(self) -> bool:
-        """Whether more machines are silent than one failure would explain."""
-        members = self._context.members
-        return len({node.machine for node in members.nodes.values() if not members.is_up(node.name)}) > 1
 
     async def _ask_driver(self, url: str, watch: Watch) -> JobInfo | None:
         with contextlib.suppress(Unavailable):

@@ -5,17 +5,20 @@ import logging
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 from medoid.errors import Error
 from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher, Slip
+from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import (
     Cancel,
     Command,
     Copied,
     Done,
     Failed,
+    Move,
     News,
     Order,
     Release,
@@ -29,21 +32,28 @@ log = logging.getLogger(__name__)
 _GATHER, _LEAST_GATHER, _MOST_GATHER = 0.1, 0.05, 0.25
 
 
+class _Open(NamedTuple):
+    """A slip that has not ended."""
+
+    beat: float
+    cancel: Callable[[], object]
+    move: Callable[[PartitionRef], None]
+
+
 class Desk:
     def __init__(self, url: str, runner: Runner, dispatcher: Dispatcher) -> None:
         self._url = url
         self._runner = runner
         self._dispatcher = dispatcher
-        self._open: dict[int, tuple[float, Callable[[], object]]] = {}
-        """Of each slip that has not ended: its beat, and how to cancel it."""
-        self._line = Line(Command, lambda: min((beat for beat, _ in self._open.values()), default=None))
+        self._open: dict[int, _Open] = {}
+        self._line = Line(Command, lambda: min((each.beat for each in self._open.values()), default=None))
 
     async def serve(self, socket: Socket) -> None:
         try:
             await self._line.carry(socket, self._take)
         finally:
-            for _, cancel in self._open.values():
-                cancel()
+            for each in self._open.values():
+                each.cancel()
 
     def _take(self, commands: list[Command]) -> None:
         for command in commands:
@@ -51,9 +61,11 @@ class Desk:
                 case Run(order, starts, beat):
                     for number, start in starts.items():
                         tell = partial(self._tell, command, time.monotonic(), number)
-                        self._open[number] = beat, self._start(order, start, tell)
+                        self._open[number] = self._start(order, start, tell, beat)
                 case Cancel(number) if number in self._open:
-                    self._open.pop(number)[1]()
+                    self._open.pop(number).cancel()
+                case Move(number, partition) if number in self._open:
+                    self._open[number].move(partition)
                 case Release(job, nodes):
                     for url in nodes:
                         if url == self._url:
@@ -61,11 +73,12 @@ class Desk:
                         else:
                             self._dispatcher.release(url, job, [url])
 
-    def _start(self, order: Order, start: Start, tell: Callable[[News], None]) -> Callable[[], object]:
+    def _start(self, order: Order, start: Start, tell: Callable[[News], None], beat: float) -> _Open:
         if start.node == self._url:
-            return asyncio.create_task(self._run(order, start, tell)).cancel
+            task = asyncio.create_task(self._run(order, start, tell))
+            return _Open(beat, task.cancel, partial(self._runner.move, order, start.task.index))
         self._dispatcher.start(start.node, [slip := Slip(order, start, tell)])
-        return partial(self._dispatcher.cancel, slip)
+        return _Open(beat, partial(self._dispatcher.cancel, slip), partial(self._dispatcher.move, slip))
 
     async def _run(self, order: Order, start: Start, tell: Callable[[News], None]) -> None:
         try:

@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -35,6 +35,7 @@ from medoid.node.tasks.inbox import Inbox
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.protocol import outputs
+from medoid.protocol.files import PartitionRef
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import crew_of
 from medoid.protocol.outputs import Shared, Slice
@@ -64,6 +65,8 @@ class Runner:
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
         self._shares = Gathered(files.share)
+        self._partitions: dict[str, PartitionRef | None] = {}
+        """Where the rows of each task that has begun are now."""
         board.before_shrinking = self._shares.forget
         self._board = board
         self._cache = Cache(board, config.data_dir)
@@ -102,6 +105,19 @@ class Runner:
         self._cache.get(key, order.job)  # makes the output last
         return outcome
 
+    def move(self, order: Order, index: int, partition: PartitionRef) -> None:
+        key = output_key(order.digest, order.stage, index)
+        if old := self._partitions.get(key):
+            self._partitions[key] = msgspec.structs.replace(old, pieces=partition.pieces)
+
+    @contextlib.contextmanager
+    def _following(self, key: str, start: Start) -> Iterator[None]:
+        self._partitions[key] = start.partition
+        try:
+            yield
+        finally:
+            self._partitions.pop(key, None)
+
     def _check_fits(self, order: Order, memory: int) -> None:
         if not fits(memory, self._config.memory):
             raise never_fits(order.stage, memory, self._config.memory)
@@ -109,7 +125,7 @@ class Runner:
     async def _with_room(
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
-        with self._meter.account() as account:
+        with self._meter.account() as account, self._following(key, start):
             while True:
                 try:
                     return await self._attempt(key, order, start, tell, account)
@@ -251,7 +267,8 @@ class Runner:
     ) -> int:
         async with turn:
             job = msgspec.msgpack.decode(order.plan, type=Job)
-            loading = self._shares.share(start.partition) if start.partition else contextlib.nullcontext()
+            partition = self._partitions.get(key, start.partition)
+            loading = self._shares.share(partition) if partition else contextlib.nullcontext()
             async with loading as share:
                 # A copy: the table may point into a share's file, which is checked only while the task runs,
                 # or keep alive inputs that are far larger than itself.

@@ -1,0 +1,115 @@
+"""Work that stands still for a local or passing cause goes on, here or elsewhere."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog.data import BLOBS
+from medoid.catalog.jobs import JobCatalog, driving
+from medoid.coordinator.jobs.driver import Stuck
+from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
+from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.requests import Requests
+from medoid.coordinator.jobs.run import Run
+from medoid.errors import Unavailable
+from medoid.net.peers import Peers
+from medoid.node.box.board import Board, Need
+from medoid.protocol.dispatch import Dispatcher
+from tests.data.helpers import Tracked, coordinator, copies
+from tests.support.cluster import eventually
+
+
+@pytest.fixture
+def rows(cluster):
+    rows = Tracked(cluster, partitions=1)
+    rows.insert(range(300))
+    rows.snapshot("v1")
+    return rows
+
+
+async def driven_elsewhere(cluster, data, rows, trouble):
+    """A run in this process, of a job that another coordinator has adopted."""
+    catalog = JobCatalog(data.context.etcd)
+    done = await catalog.get(cluster.client().collection(rows.name).select(3, snapshot="v1").job)
+    record = replace(done, info=replace(done.info, job=f"of-{rows.name}", state="running"))
+    await catalog.create(record, [], [driving(record.info.job, cluster.urls[0], 0)])
+    data.snapshots.of_job = mock.AsyncMock(side_effect=trouble)
+    return catalog, Run(catalog, data, Executor(data.context, data), Requests(data.blobs), record)
+
+
+async def test_a_job_that_cannot_read_its_snapshot_counts_as_stalled(cluster, rows):
+    async with coordinator(cluster) as data, asyncio.timeout(60):
+        _, run = await driven_elsewhere(cluster, data, rows, Unavailable("the layout cannot be read"))
+        while run.stalled_for <= HAND_OVER_SECONDS:
+            await asyncio.sleep(0.1)
+        run.leave()
+
+
+async def test_a_coordinator_cannot_refuse_a_job_that_it_no_longer_drives(cluster, rows):
+    async with coordinator(cluster) as data:
+        catalog, run = await driven_elsewhere(cluster, data, rows, Stuck("gave up"))
+        await run.task
+        assert (await catalog.get(run.info.job)).info.state != "refused"
+
+
+async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the_others(cluster, rows):
+    async with coordinator(cluster) as data, asyncio.timeout(60):
+        snapshot = await data.snapshots.take(rows.name, "v1")
+        await data.snapshots.partitions(snapshot)
+        data.context.peers.is_up = lambda _: False
+        with pytest.raises(Unavailable, match=r"partition 0 .* is out of reach"):
+            await Executor(data.context, data).describe("team", snapshot)
+
+
+async def test_a_line_whose_bytes_are_not_taken_is_given_up(cluster):
+    async with coordinator(cluster) as data, Peers(cluster.security) as peers, asyncio.timeout(60):
+        dispatcher, url = Dispatcher(peers), data.context.members.nodes["node-0"].url
+        link = dispatcher.connect(url)
+        while not link._deadline:
+            await asyncio.sleep(0.01)
+        cluster.pause("node-0")
+        try:
+            dispatcher.release(url, "x" * (64 << 20), [])  # no answer is owed to this
+            await asyncio.shield(link.task)
+        finally:
+            cluster.resume("node-0")
+
+
+async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, memory="2G")
+    rows = Tracked(cluster, partitions=1)
+    rows.insert(range(300))
+    rows.snapshot("v1")
+    (old,) = (await asyncio.to_thread(rows.layout)).partitions[0].segments
+    board = Board(cluster.dir / "box", 1, 1 << 40)
+    beating = asyncio.create_task(board.run())
+
+    def outlast_the_files():
+        job = rows.http.call(
+            "POST", "/v1/jobs", message={"collection": rows.name, "snapshot": "v1", "ids": [1]}
+        )
+        waiting = cluster.client().job(job["job"])
+        eventually(lambda: len(board._live()) > 1, 60, "the task")
+        rows.insert([1000])
+        rows.snapshot()
+        eventually(lambda: not any(old.file.name in path.name for path in copies(cluster)), 180, "collection")
+        return waiting
+
+    async with board.turn(Need(1 << 36)):
+        job = await asyncio.to_thread(outlast_the_files)
+    beating.cancel()
+    job.wait()
+    assert not [line for line in cluster.log("coordinator") if "is not here" in str(line)]
+
+
+async def test_a_frame_with_no_copy_left_is_made_again(cluster, rows):
+    points = cluster.client().collection(rows.name)
+    expected = points.select(3, snapshot="v1").ids
+    async with cluster.etcd() as store:
+        (frame,) = await BLOBS.scan(store, f"shared-frames/{rows.info['uid']}/")
+    for path in copies(cluster, "blob"):
+        if frame.record.name in path.name:
+            path.unlink()
+    assert points.select(3, snapshot="v1", recompute=True, timeout=60).ids == expected
