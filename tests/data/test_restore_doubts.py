@@ -12,13 +12,15 @@ from medoid.catalog.gaps import Gap, after_following, unknown_since
 from medoid.catalog.purges import erased_by, marked
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data.roll import Roll
+from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.errors import Conflict, Error
+from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_restores import file_under, restoring, stop_without
+from tests.data.test_purge_restores import file_under, restoring, scan, stop_without
 from tests.data.test_restore_guards import cut_short
 from tests.data.test_restore_nodes import lose_catalog_without, nodes
 from tests.operations.test_backups import back_up, restore_as_release_3_did
@@ -187,19 +189,40 @@ def test_a_mend_that_is_on_the_roll_and_on_no_disk_is_missed(cluster, steward, t
         restoring(cluster, file)
 
 
-def test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record(cluster, steward, tmp_path):
-    async def forget_disks():
+def forget_disks(cluster, **changes):
+    """As a coordinator of release 0.2.0 records a node."""
+
+    async def write():
         async with cluster.etcd() as store:
-            unknown = [NODES.put(each.key, replace(each.record, disk="")) for each in await NODES.scan(store)]
+            found = await NODES.scan(store)
+            unknown = [NODES.put(each.key, replace(each.record, disk="", **changes)) for each in found]
             await store.txn((), [*unknown, etcd.put(CHANGED, b"")])
 
+    asyncio.run(write())
+
+
+def test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record(cluster, steward, tmp_path):
     Crowd(cluster)
-    asyncio.run(forget_disks())
+    forget_disks(cluster, algorithm=3)  # which cannot be asked
     back_up(cluster, file := tmp_path / "backup.json")
     cluster.down()
     cluster.wipe("node-0", "node-1")
     with pytest.raises(Conflict, match="the disks of node-0, node-1 are out of reach"):
         restoring(cluster, file)
+
+
+def test_a_disk_whose_id_is_not_on_record_is_asked_for_it(cluster):
+    disks = {each.key: each.record.disk for each in scan(cluster, NODES)}
+    forget_disks(cluster)
+    eventually(lambda: {each.key: each.record.disk for each in scan(cluster, NODES)} == disks)
+
+
+def test_a_node_with_no_id_on_record_and_no_file_is_there_if_its_machine_is():
+    names = ["a-0", "a-1", "a-2", "b-0"]
+    known = [NodeInfo(name=name, machine=name[0], box="", cores=1, url="", algorithm=3) for name in names]
+    places = Whereabouts()
+    places.answered, places["lost-segment-1"] = known, ("a-0",)
+    assert [node.name for node in places.absent(known, {"lost"}, {"a-0", "a-2"})] == ["a-2", "b-0"]
 
 
 @pytest.mark.parametrize("release", [3, 4])

@@ -5,7 +5,7 @@ A restore has no records of them. It finds the roll and the mends by the kinds o
 
 import asyncio
 import contextlib
-from collections.abc import Container, Iterable
+from collections.abc import Container
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -134,13 +134,13 @@ class Leftovers:
         if key not in self.purges:
             self.lost_purges.append(key.partition("/")[0])
 
-    def missing(self, holders: Iterable[str], writers: Container[str]) -> list[NodeInfo]:
+    def missing(self, holders: set[str], writers: Container[str]) -> list[NodeInfo]:
         """The lost catalog's nodes whose disks are out of reach. Release 0.2.0 named only files' holders."""
         nodes = self._nodes or [
             NodeInfo(name=name, machine=name, box=name, cores=1, url="", algorithm=ALGORITHM_VERSION)
             for name in sorted(holders)
         ]
-        return self._places.absent(nodes, writers)
+        return self._places.absent(nodes, writers, holders)
 
     def is_unmended(self, backup: Backup, saved: Saved) -> bool:
         """Whether a purge may have passed the collection over, since it had been released."""

@@ -6,7 +6,6 @@ import logging
 import random
 import secrets
 import time
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -57,13 +56,14 @@ def _introduction(config: NodeConfig, process: str) -> Join:
         memory=config.memory,
         url=config.url,
         algorithm=ALGORITHM_VERSION,
-        disk=_disk_id(config.data_dir / "disk-id"),
+        disk=disk_id(config),
         process=process,
         as_of=0,
     )
 
 
-def _disk_id(file: Path) -> str:
+def disk_id(config: NodeConfig) -> str:
+    file = config.data_dir / "disk-id"
     try:
         if not file.exists():
             write_private(file, secrets.token_hex(8).encode())

@@ -10,11 +10,11 @@ from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
-from medoid.node.joining import join
+from medoid.node.joining import disk_id, join
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
-from medoid.protocol.nodes import WHO
+from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.tasks import LINE
 
 _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
@@ -27,9 +27,13 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     async def who(_: None, __: memoryview) -> str:
         return process
 
+    async def disk(_: None, __: memoryview) -> str:
+        return disk_id(config)
+
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
         serve(app, WHO, who)
+        serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board)
         runner = Runner(config, peers, files, board)

@@ -66,3 +66,5 @@ JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
+DISK = Rpc("disk", type(None), str)
+"""Its disk's ID."""

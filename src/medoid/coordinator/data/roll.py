@@ -4,6 +4,8 @@ That the nodes have such a file proves nothing. It may be of a request that was 
 node that was away.
 """
 
+import asyncio
+import contextlib
 from typing import ClassVar
 
 import msgspec
@@ -23,8 +25,9 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.members import CHANGED, ENROLLED, NODES
-from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded
-from medoid.protocol.nodes import NodeInfo
+from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded
+from medoid.errors import Error
+from medoid.protocol.nodes import DISK, NodeInfo
 
 _ROLL = "roll/"  # one blob, followed by the digest of what it names
 
@@ -58,9 +61,27 @@ def is_roll(name: str) -> bool:
     return f"-{ROLL_KIND}-" in name
 
 
+async def _record_disk(context: Context, node: NodeInfo) -> None:
+    """A coordinator of release 0.2.0 dropped it from the node's join, and a restore goes by it."""
+    if node.algorithm < RELEASE_0_4 or not context.members.is_up(node.name):
+        return
+    with contextlib.suppress(Error):  # the next roll asks again
+        stored = await NODES.get(context.etcd, node.name)
+        if (
+            stored
+            and stored.record == node
+            and (disk := await context.peers.call(node.url, DISK, None, (), 2))
+        ):
+            writes = [NODES.put(node.name, replace(node, disk=disk)), etcd.put(CHANGED, b"")]
+            await context.etcd.txn([NODES.unchanged(stored)], writes)
+
+
 async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
     """Afterwards the nodes have a roll that is no older than this call."""
     store = context.etcd
+    await asyncio.gather(
+        *(_record_disk(context, node) for node in context.members.nodes.values() if not node.disk)
+    )
     while True:
         asked = [TIME.read(""), BLOBS.read_under(_ROLL), etcd.read(CHANGED), RESTORE.read("")]
         found = await store.txn((), asked)

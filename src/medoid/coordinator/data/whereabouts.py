@@ -25,17 +25,26 @@ class Whereabouts(dict[str, tuple[str, ...]]):
         self.answered: list[NodeInfo] = []
         self.damaged: set[str] = set()
 
-    def absent(self, nodes: Iterable[NodeInfo], writers: Container[str]) -> list[NodeInfo]:
-        """Those of a catalog's nodes whose disks are out of reach. `writers` begin its files' names."""
+    def absent(
+        self, nodes: Iterable[NodeInfo], writers: Container[str], holders: Container[str] = ()
+    ) -> list[NodeInfo]:
+        """Those of a catalog's nodes whose disks are out of reach.
+
+        `writers` begin the names of its files, and `holders` are nodes that are known to have had some.
+        """
         known, disks = {node.name: node for node in nodes}, {node.name: node.disk for node in self.answered}
         renamed = {disk for name, disk in disks.items() if disk and name not in known}
-        # Without an ID on record, only a file shows that a disk is the one.
-        used = {node for name, holders in self.items() if writer(name) in writers for node in holders}
-        return [
-            node
-            for name, node in known.items()
-            if not (node.disk in renamed or disks.get(name) == node.disk if node.disk else name in used)
-        ]
+        used = {node for name, showing in self.items() if writer(name) in writers for node in showing}
+        machines = {known[name].machine for name in used & known.keys()}
+
+        def is_there(node: NodeInfo) -> bool:
+            if node.disk:
+                return node.disk in renamed or disks.get(node.name) == node.disk
+            # With no ID on record only a file shows that a disk is the one. An idle node has its neighbours'.
+            is_idle = node.name in disks and node.name not in holders
+            return node.name in used or (is_idle and node.machine in machines)
+
+        return [node for node in known.values() if not is_there(node)]
 
     def moved(self, file: File) -> File:
         return replace(file, holders=self.get(file.name, file.holders))
