@@ -40,3 +40,19 @@ def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
         timeout=120,
     )
     points.check("v1")
+
+
+def test_a_segment_of_the_second_format_is_copied_as_it_is(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    points.snapshot("v1")
+    points.delete(range(50))
+    points.snapshot("v2")
+    cluster.wait_healthy()
+    listed = {segment.file.name for segment, _ in points.layout().stored()}
+    segments = [path for path in copies(cluster, "segment") if path.stem in listed]
+    assert any(path.read_bytes()[6] == 2 for path in segments)
+    cluster.wipe("node-0")
+    cluster.up().wait_healthy()
+    points.check()

@@ -24,7 +24,7 @@ from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
 from medoid.protocol.fetching import fetch, lay_out
 from medoid.protocol.files import FileRef, Inventory
-from medoid.storage.container import pack
+from medoid.storage.container import repack
 from medoid.storage.preparing import ArrowRows, prepare
 
 log = logging.getLogger(__name__)
@@ -126,7 +126,7 @@ class Files:
         file = copy.file
         if not await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
             async with self._board.room(2 * file.size):
-                packed = await self._shelf.work(pack, await fetch(self._shelf.peers, file))
+                packed = await self._shelf.work(repack, await fetch(self._shelf.peers, file), file.digest)
                 await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
 
     async def _identify(self, name: str, _: memoryview) -> tuple[int, str]:

@@ -63,6 +63,15 @@ def pack(sections: Sequence[Bytes], version: int = 1) -> Packed:
     return Packed(data, digest.hex())
 
 
+def repack(sections: Sequence[Bytes], digest: str) -> Packed:
+    """The file that the sections were read from. Only its digest tells its format."""
+    for version in range(1, FORMAT + 1):
+        if (file := pack(sections, version)).digest == digest:
+            return file
+        del file  # there is room for only one
+    raise Damaged("its sections do not make up the file")
+
+
 class Container:
     """A file that `read(offset, size)` reads. Without `digest` it is checked only against itself."""
 
