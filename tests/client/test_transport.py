@@ -274,3 +274,12 @@ def test_an_upload_that_keeps_moving_may_outlast_the_limit_on_silence(serve, mon
     monkeypatch.setattr(Handler, "do_POST", read_slowly)
     assert Transport([serve(ok).url], None, patience=0).call("POST", "/v1/x", body=body) == "ok"
     assert received == [True]
+
+
+@pytest.mark.parametrize("start", ["200 OK\r\n", "200 OK\r\nContent-Length: ", "404 Not Found\r\nServer: a"])
+def test_a_reply_that_is_cut_in_its_headers_is_asked_for_again(serve, start):
+    def cut(call):
+        call.wfile.write(f"HTTP/1.1 {start}".encode())
+        call.close_connection = True
+
+    assert Transport([serve(in_turn(cut, ok)).url], None).call("GET", "/v1/x") == "ok"

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import io
 import os
 import sys
 
@@ -94,6 +95,11 @@ def medoid() -> None:
 def main() -> None:
     keep_pandas_out()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle pool would spin on every core
+    if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
+        # With PYTHONUNBUFFERED, a write may take only some of its bytes and say nothing.
+        sys.stdout = io.TextIOWrapper(
+            io.BufferedWriter(raw), sys.stdout.encoding, sys.stdout.errors, line_buffering=True
+        )
     code = run(sys.argv[1:])
     if code == _INTERRUPTED:
         os._exit(code)  # an ordinary exit would wait for threads that are still sending

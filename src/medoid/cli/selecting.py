@@ -7,6 +7,7 @@ import click
 
 from medoid.cli import options
 from medoid.cli.display import RoundProgress, list_skipped, note, print_json
+from medoid.cli.paths import TakesPaths
 from medoid.cli.results import Destinations, listing
 from medoid.errors import Error
 
@@ -36,7 +37,7 @@ _FROM = options.together(
 )
 
 
-@click.command()
+@click.command(cls=TakesPaths)
 @_TARGET
 @click.option("-k", type=int, required=True, help="How many points to pick.")
 @options.request
@@ -53,7 +54,7 @@ def select(**values: Any) -> None:
     _run(values)
 
 
-@click.command()
+@click.command(cls=TakesPaths)
 @_TARGET
 @click.option("--ids", metavar="FILE", required=True, help="The subset. Any --out file will do.")
 @options.request
@@ -85,7 +86,7 @@ def _run(values: dict[str, Any]) -> None:
     request = options.chosen(values)
     _check_applies(request, destinations)
     if paths:
-        _run_here([*paths, *target], reading, request, destinations)
+        _run_here(list(paths), reading, request, destinations)
     elif len(target) != 1:
         raise click.UsageError("name one COLLECTION[@SNAPSHOT], or files with --from")
     elif reading:
@@ -112,7 +113,7 @@ def _run_here(
     paths: list[str], reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
 ) -> None:
     from medoid.client.local import Points
-    from medoid.client.options import union_of_ids
+    from medoid.client.options import list_option
     from medoid.jobs.request import ID_LISTS
 
     if request.pop("detach", False):
@@ -124,7 +125,7 @@ def _run_here(
     destinations.spare(points.files)
     list_skipped(points.skipped)
     for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
-        request[name] = union_of_ids(request[name], points.schema.id_type, points.id_column)
+        request[name] = list_option(name, request, points.schema.id_type, points.id_column)
     listed_as = listing(request.get("columns", ()), "k" in request)
     request["columns"] = destinations.columns(request.get("columns", ()), points.schema.attributes)
     with RoundProgress() as progress:

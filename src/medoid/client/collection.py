@@ -40,9 +40,9 @@ from medoid.client.options import (
 )
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
-from medoid.client.threads import each_on_threads
 from medoid.client.transport import Transport, path_of
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
+from medoid.pool import Pool
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
@@ -52,6 +52,7 @@ from medoid.rows.placement import hash_ids, last_write_order
 from medoid.rows.schema import ID, Schema
 
 _USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
+_INTERRUPTED_SECONDS = 10.0  # for which Ctrl-C waits to cancel a job that is being submitted
 _PURGE_POLL = 1.0  # seconds
 _SLOWEST_UPLOAD = 2e6  # bytes a second
 _CLUSTER_OPTIONS = ("snapshot", "partial", "recompute", "timeout")
@@ -131,7 +132,8 @@ class Collection:
             # One piece goes ahead to settle the types of new attributes, or to be refused alone.
             if merge_attributes(known, attributes_of(rows.schema)) != known:
                 send(pieces.pop(0))
-            each_on_threads(send, pieces, 2 * len(self._transport.urls))
+            with Pool(2 * len(self._transport.urls)) as pool:
+                list(pool.map(send, pieces))
         except Error as error:
             if landed:
                 error.add_note(f"{sum(landed):,} of the {len(rows):,} rows were written before that")
@@ -288,8 +290,25 @@ class Collection:
             **{name: ids.to_numpy(zero_copy_only=False).tolist() for name, ids in lists.items()},
         )
         limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
-        info = self._transport.call("POST", "/v1/jobs", JobInfo, message, limit=limit, headers=self._headers)
-        return Job(self._transport, info)
+
+        def send(limit: float) -> Job:
+            info = self._transport.call(
+                "POST", "/v1/jobs", JobInfo, message, limit=limit, headers=self._headers
+            )
+            return Job(self._transport, info)
+
+        try:
+            return send(limit)
+        except KeyboardInterrupt as interrupt:
+            # Nobody else knows the job. It may be accepted yet, so it is sent again, and then cancelled.
+            state = "may be running"
+            try:
+                state = f"is {send(_INTERRUPTED_SECONDS).cancel().state}"
+            except Error as error:
+                state = "was refused" if isinstance(error, BadRequest) else state
+            finally:
+                interrupt.add_note(f"job {message.job} {state}")
+            raise
 
     def _call(self, method: str, *parts: str, **options: Any) -> Any:
         options["headers"] = self._headers | options.get("headers", {})

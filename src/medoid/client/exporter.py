@@ -10,7 +10,6 @@ import re
 import secrets
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +23,7 @@ from medoid.client.readers.files import PathLike, reading
 from medoid.client.readers.reader import in_batches
 from medoid.client.writers import plain_errors
 from medoid.errors import BadRequest, Cancelled, Conflict
+from medoid.pool import Pool
 from medoid.rows.digest import MODULUS, checksums, rows_digest, total
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import HASH, ID, VECTOR
@@ -144,7 +144,7 @@ class Export:
             return False
 
     def _write_all(self) -> None:
-        pool = ThreadPoolExecutor(_WRITERS)
+        pool = Pool(_WRITERS)
         try:
             list(pool.map(self._write, range(len(self._names))))
         finally:

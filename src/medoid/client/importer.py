@@ -10,7 +10,6 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -25,6 +24,7 @@ from medoid.client.readers.files import File
 from medoid.client.transport import Transport
 from medoid.client.window import Window
 from medoid.errors import HIDDEN, BadRequest, Conflict, Error, Unavailable
+from medoid.pool import Pool
 from medoid.rows.checks import BadRow
 
 Part = tuple[pa.Table, Sequence[BadRow]]
@@ -113,7 +113,7 @@ class Import:
         return earlier and f"?{HIDDEN}" not in other.source and other.rows <= self._state.replaced
 
     def _send_all(self, feeds: Sequence[Feed]) -> None:
-        readers, senders = ThreadPoolExecutor(_READERS), ThreadPoolExecutor(self._senders)
+        readers, senders = Pool(_READERS), Pool(self._senders)
         try:
             for index, feed in enumerate(feeds):
                 readers.submit(self._read, feed, index * _PARTS_PER_FEED, senders)
@@ -122,7 +122,7 @@ class Import:
         except KeyboardInterrupt as interrupt:
             self._failures.insert(0, interrupt)
 
-    def _read(self, feed: Feed, first_part: int, senders: ThreadPoolExecutor) -> None:
+    def _read(self, feed: Feed, first_part: int, senders: Pool) -> None:
         try:
             for part, (rows, skipped) in enumerate(() if self._failures else feed(), first_part):
                 with self._lock:

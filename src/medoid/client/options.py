@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.client.readers import ReadOptions, Source, open_source, read_ids
+from medoid.client.readers.files import shown
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
@@ -127,11 +128,18 @@ def split_options(
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
     fields["where"] = all_of(fields.get("where"))
     lists = {
-        name: (as_ids if name == "ids" else union_of_ids)(options[name], id_type, id_column)
+        name: list_option(name, options, id_type, id_column)
         for name in ("ids", *ID_LISTS)
         if options.get(name) is not None
     }
     return Request(**fields), lists
+
+
+def list_option(name: str, options: Mapping[str, Any], id_type: IdType, id_column: str | None) -> pa.Array:
+    if name == "ids":
+        return as_ids(options[name], id_type, id_column)
+    may_be_empty = name != "exclude" or bool(options.get("allow_unmatched_exclude"))
+    return union_of_ids(options[name], id_type, id_column, may_be_empty)
 
 
 def as_ids(ids: IdList, id_type: IdType, id_column: str | None = None) -> pa.Array:
@@ -140,13 +148,25 @@ def as_ids(ids: IdList, id_type: IdType, id_column: str | None = None) -> pa.Arr
     return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, id_type)
 
 
-def union_of_ids(lists: IdLists, id_type: IdType, id_column: str | None = None) -> pa.Array:
+def union_of_ids(
+    lists: IdLists, id_type: IdType, id_column: str | None = None, may_be_empty: bool = True
+) -> pa.Array:
+    def read(part: IdList) -> pa.Array:
+        ids = as_ids(part, id_type, id_column)
+        if not (len(ids) or may_be_empty) and isinstance(
+            part, str | os.PathLike
+        ):  # as a command that failed leaves it
+            raise BadRequest(
+                f"{shown(part)} holds no ID to exclude. If that is meant, add --allow-unmatched-exclude"
+            )
+        return ids
+
     lists = list(lists) if isinstance(lists, Iterator) else lists
     if not isinstance(lists, list | tuple) or not any(map(_is_list, set(map(type, lists)))):
-        return as_ids(lists, id_type, id_column)
+        return read(lists)
     parts = []
     for are_lists, run in groupby(map(native, lists), lambda part: _is_list(type(part))):
-        parts += [as_ids(part, id_type, id_column) for part in (run if are_lists else [list(run)])]
+        parts += [read(part) for part in (run if are_lists else [list(run)])]
     return parts[0] if len(parts) == 1 else pa.concat_arrays(parts).unique()
 
 

@@ -23,7 +23,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 import urllib3
 from urllib3 import BaseHTTPResponse
-from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError
+from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError, ProtocolError
 
 from medoid.api.headers import LONG_AGO, NOW, REQUEST
 from medoid.errors import BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
@@ -236,6 +236,7 @@ class Transport:
                 redirect=False,
                 preload_content=not request.stream,
             )
+            _check_framed(outcome)
             self._now = outcome.headers.get(NOW, self._now)
             if outcome.status >= 300:
                 outcome = _refusal(url, outcome)
@@ -262,6 +263,15 @@ def _sliced(body: Any) -> Iterator[Any]:
     """A socket's time-out bounds a whole send. With many sends, it bounds only silence."""
     whole = memoryview(body).cast("B")
     return (whole[start : start + _SLICE] for start in range(0, len(whole), _SLICE))
+
+
+def _check_framed(response: BaseHTTPResponse) -> None:
+    """Python ends the headers wherever the connection does, and then nothing says that a body is missing."""
+    if response.status == 204 or response.chunked or response.headers.get("Content-Length", "").isdigit():
+        return
+    if response.status < 300 or not response.data:  # a proxy's own refusal may end with its connection
+        response.close()
+        raise ProtocolError("the reply does not say where it ends, so it may have been cut")
 
 
 def _checked(url: str) -> str:

@@ -1,8 +1,9 @@
 """Spreads a task's work over its threads."""
 
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
+
+from medoid.pool import Pool
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -12,5 +13,5 @@ def map_in_threads(work: Callable[[Item], Result], items: Iterable[Item], thread
     """With one thread it stays in the caller's: a pool would pass the GIL back and forth for each item."""
     if threads == 1:
         return list(map(work, items))
-    with ThreadPoolExecutor(threads) as pool:
+    with Pool(threads) as pool:
         return list(pool.map(work, items))

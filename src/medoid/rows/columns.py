@@ -12,6 +12,7 @@ from medoid.rows.schema import ID
 from medoid.rows.vector_shapes import is_spark_vector
 
 ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
+_OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represents"})
 MOST_NESTED = 64  # an object with more keys than this does not become attributes
 
 
@@ -19,6 +20,8 @@ def find_id_column(names: Sequence[str], named: str | None) -> str | None:
     """The named column, else the only one with a usual name for IDs. None if there is no such column."""
     if named is not None:
         return existing(named, names)
+    if is_result(names) and ID not in names:  # it may have an attribute "ID"
+        return "id"
     for usual in ({ID}, {"id"}, ID_NAMES):
         choices = [name for name in names if name.lower() in usual]
         if len(choices) > 1:
@@ -26,6 +29,11 @@ def find_id_column(names: Sequence[str], named: str | None) -> str | None:
         if choices:
             return choices[0]
     return None
+
+
+def is_result(names: Sequence[str]) -> bool:
+    """Whether these are the columns of picks or assignments that medoid wrote."""
+    return any(own <= set(names) for own in _OWN_COLUMNS)
 
 
 def is_frame_index(name: str) -> bool:

@@ -10,9 +10,10 @@ import pyarrow.compute as pc
 from medoid.client.readers import cells, csv_header
 from medoid.client.readers.csv_blocks import Ragged, open_quote, parsed
 from medoid.client.readers.files import File
-from medoid.client.readers.reader import Reader, is_result, widest
+from medoid.client.readers.reader import Reader, widest
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
+from medoid.rows.columns import is_result
 from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
 from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns

@@ -11,14 +11,15 @@ from medoid.client.readers.files import File, Found, PathLike, find_files, is_pi
 from medoid.client.readers.folders import has_format, refuse_logged_table, refuse_set_apart
 from medoid.client.readers.formats import foreign_format, format_of, open_reader
 from medoid.client.readers.lists import lines_of, read_list
-from medoid.client.readers.reader import is_result
+from medoid.client.readers.reader import Reader
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
-from medoid.rows.columns import find_id_column, is_frame_index, listed
+from medoid.rows.columns import find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import IdType
 
+_ID_WORD = re.compile(r"(?i)(?<![a-z])(id|key)s?$")
 _log = logging.getLogger(__name__)
 
 
@@ -67,6 +68,22 @@ def _may_hold_ids(file: File) -> bool:
     return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
 
 
+def _is_lone_id(reader: Reader, name: str) -> bool:
+    """A frame whose index held the IDs is saved with its one column of labels, and with or without them."""
+    if name.startswith("$"):  # a bare list
+        return True
+    values, indexes = reader.texts(name), [each for each in reader.names if each != name]
+    is_named, are_distinct = bool(_ID_WORD.search(name)), len(values.unique()) == len(values)
+    if indexes:
+        is_the_text = reader.kinds.get(name) == "string" and "string" not in map(reader.kinds.get, indexes)
+        is_id = are_distinct and (is_named or is_the_text)
+    else:
+        is_id = are_distinct or is_named
+    if is_id:
+        _log.info(f"{reader.file.name}: the IDs are taken from its one column, {name!r}")
+    return is_id
+
+
 def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
     kind = format_of(file)
     with reading(file.name):
@@ -80,8 +97,7 @@ def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
         if name is None and not names and not reader.rows:
             return cast_ids([], id_type)
         # The lone column of a CSV file may have no header, and then its name would be a lost ID.
-        # Beside pandas' index, the IDs could be either.
-        if name is None and (len(reader.names) != 1 or not names or kind == "CSV"):
+        if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         reader.id_type(name)  # refuses IDs that were rounded

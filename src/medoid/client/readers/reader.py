@@ -12,8 +12,6 @@ from medoid.client.readers.files import File
 from medoid.errors import BadRequest
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
-_OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represents"})
-
 
 class Reader(ABC):
     """One file. Making a reader infers its schema; it holds nothing open."""
@@ -84,11 +82,6 @@ class Reader(ABC):
 
         Text is converted to the given types. Other formats keep their own.
         """
-
-
-def is_result(names: Iterable[str]) -> bool:
-    """Whether these are the columns of picks or assignments that medoid wrote."""
-    return any(own <= set(names) for own in _OWN_COLUMNS)
 
 
 def in_batches(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:

@@ -7,9 +7,9 @@ import pyarrow as pa
 
 from medoid.client.readers.files import reading
 from medoid.client.readers.lists import PartitionReader
-from medoid.client.readers.reader import Reader, in_batches, is_result
+from medoid.client.readers.reader import Reader, in_batches
 from medoid.errors import BadRequest
-from medoid.rows.columns import listed
+from medoid.rows.columns import is_result, listed
 from medoid.rows.schema import AttributeType
 
 

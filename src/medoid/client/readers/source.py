@@ -4,7 +4,6 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
@@ -21,6 +20,7 @@ from medoid.client.readers.files import File, PathLike, reading, shown
 from medoid.client.readers.layout import Layout
 from medoid.client.readers.shard import Shard
 from medoid.errors import BadRequest
+from medoid.pool import Pool
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
 from medoid.rows.columns import is_frame_index, listed
 from medoid.rows.origins import joined, labelled
@@ -55,7 +55,7 @@ def open_source(
 ) -> "Source":
     """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
     options = options or ReadOptions()
-    with ThreadPoolExecutor(_THREADS) as pool:
+    with Pool(_THREADS) as pool:
         layout = Layout(_many(paths), _many(options.metadata or []), options.vector_column, pool)
     source = Source(layout.shards, options, into)
     _log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
@@ -125,7 +125,7 @@ class Source:
     def fingerprint(self) -> str:
         """Changes when the files, the options or the batches do."""
         files = self.files_read
-        with ThreadPoolExecutor(_THREADS) as pool:
+        with Pool(_THREADS) as pool:
             facts = list(
                 pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
             )
@@ -145,7 +145,7 @@ class Source:
         readers = [each.vectors for each in self.files if each.rows and self.options.id_from_path is not None]
         if (size := sum(each.file.size for each in readers)) > 1 << 30:
             _log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
-        with ThreadPoolExecutor(_THREADS) as pool:
+        with Pool(_THREADS) as pool:
             return dict(
                 pool.map(lambda each: (each.file.stem, _digest([each.file.content, each.vector])), readers)
             )
@@ -171,7 +171,7 @@ class Source:
 
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
-        with ThreadPoolExecutor(_THREADS) as pool:
+        with Pool(_THREADS) as pool:
             by_file = pool.map(lambda index: list(self.batches(index)), range(len(self.files)))
             batches = [batch for batches in by_file for batch in batches]
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})

@@ -1,0 +1,146 @@
+"""Only "not found" means absent, and a file is the same however it is reached."""
+
+import http.server
+import os
+import re
+import socket
+import tarfile
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from medoid.client.readers import ReadOptions, open_source
+from medoid.client.readers.files import find_files
+from medoid.errors import BadRequest
+from medoid.rows.schema import ID, VECTOR
+from tests.client.readers.saving import IDS, NAMES, ROWS, X, npy, parquet, raw, read, shards
+
+pytestmark = pytest.mark.usefixtures("in_own_folder")
+
+
+class Files(http.server.SimpleHTTPRequestHandler):
+    def send_head(self):
+        fault = self.server.fault(self.path.rstrip("/"))
+        if fault == "hang up":
+            return self.connection.shutdown(socket.SHUT_RDWR)
+        if fault:
+            return self.send_error(fault)
+        if not (wanted := re.fullmatch(r"bytes=([0-9]+)-([0-9]+)", self.headers.get("Range", ""))):
+            return super().send_head()
+        body = Path(self.translate_path(self.path)).read_bytes()[int(wanted[1]) : int(wanted[2]) + 1]
+        self.send_response(206)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def web():
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Files) as server:
+        server.fault, server.url = lambda path: None, f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("pattern", ["d/*/*.parquet", "d/**/*.parquet", "d/?/p.parquet", "d/**", "d/*"])
+def test_a_pattern_follows_links_and_reads_each_file_once(pattern):
+    shards("d/a/p.parquet", "other/p.parquet", "d/c/p.parquet")
+    os.symlink("../other", "d/b")
+    assert read(pattern)[ID] == IDS
+    os.symlink("c", "d/z")
+    os.symlink(".", "d/c/again")
+    assert read(pattern)[ID] == IDS
+    os.rename("other", "unmounted")
+    with pytest.raises(BadRequest, match="d/b"):
+        read(pattern)
+
+
+@pytest.mark.parametrize("fault", ["hang up", 503, 403, 404])
+@pytest.mark.parametrize("pattern", ["d/*/*.parquet", "d/**/*.parquet"])
+def test_a_folder_that_cannot_be_listed_is_no_empty_one(web, fault, pattern):
+    shards("d/a/p.parquet", "d/b/p.parquet", "d/c/p.parquet")
+    assert read(f"{web.url}/{pattern}")[ID] == IDS
+    web.fault = {"/d/b": fault}.get
+    with pytest.raises(BadRequest, match="cannot be read"):
+        read(f"{web.url}/{pattern}")
+
+
+@pytest.mark.parametrize("fault", ["hang up", 503, 403])
+@pytest.mark.parametrize(
+    ("array", "table"), [("a.npy", "a.parquet"), ("img_emb/img_emb_0.npy", "metadata/metadata_0.parquet")]
+)
+def test_metadata_that_cannot_be_reached_is_not_missing(web, fault, array, table):
+    npy(array, X)
+    parquet(table, id=NAMES)
+    assert read(f"{web.url}/{array}")[ID] == NAMES
+    web.fault = {f"/{table.split('/')[0]}": fault}.get
+    with pytest.raises(BadRequest, match="cannot be read"):
+        read(f"{web.url}/{array}")
+
+
+@pytest.mark.parametrize("status", [403, 404])
+def test_an_array_needs_no_metadata_on_a_store_that_denies_what_it_lacks(web, status):
+    npy("a.npy", X)
+    web.fault = lambda path: status * (path != "/a.npy")
+    assert read(f"{web.url}/a.npy")[VECTOR] == ROWS
+
+
+def test_the_members_of_an_archive_are_read_in_turn(monkeypatch):
+    """The first reader is held between its seek and its read, for as long as the second gets on."""
+    for name in "ab":
+        raw(f"d/{name}", name.encode() * 100)
+    with tarfile.open("d.tar", "w") as archive:
+        archive.add("d")
+    one, other = find_files("tar://d::d.tar")[0].files
+    shared, second = one.filesystem.tar.fileobj, threading.Thread(target=other.first, args=(100,))
+
+    class Slow:
+        seek = shared.seek
+
+        def read(self, size):
+            if second.ident is None:
+                second.start()
+                second.join(0.3)
+            return shared.read(size)
+
+    monkeypatch.setattr(one.filesystem.tar, "fileobj", Slow())
+    assert one.first(100) == b"a" * 100
+    second.join()
+
+
+@pytest.mark.parametrize("first", ["d", "d/*.parquet", "link", "d/../d"])
+def test_a_file_that_is_given_twice_takes_its_last_place(first):
+    parquet("d/fixes.parquet", id=IDS[:1], emb=ROWS[-1:])
+    shards("d/part-0.parquet", "d/part-1.parquet")
+    os.symlink("d", "link")
+    assert read([first, "d/fixes.parquet"])[VECTOR] == ROWS + ROWS[-1:]
+
+
+@pytest.mark.parametrize("name", ["web.h5", "web.orc", "web.avro", "_unlabeled/web.parquet"])
+def test_what_may_hold_rows_is_not_passed_over(name):
+    shards("d/books.parquet", f"d/{name}")
+    with pytest.raises(BadRequest, match=name):
+        read()
+
+
+def test_a_crowd_of_pictures_hides_no_other_file(caplog):
+    shards("d/books.parquet")
+    for name in [*(f"{n}.jpg" for n in range(30)), "model.h5", "_notes/a.md", "_temporary/b.parquet"]:
+        raw(f"d/{name}", b"?")
+    assert read()[ID] == IDS
+    assert "left out: 'd/model.h5'" in caplog.text
+
+
+def test_an_array_that_is_rewritten_meanwhile_is_refused():
+    npy("a.npy", X)
+    os.utime("a.npy", (1e9, 1e9))
+    source = open_source("a.npy", ReadOptions(row_numbers=True))
+    npy("a.npy", np.flip(X))
+    with pytest.raises(BadRequest, match="changed while it was read"):
+        source.read_all()

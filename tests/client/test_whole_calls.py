@@ -1,0 +1,180 @@
+"""A call that is refused has written nothing, two runs share no target, and one that is stopped can go on."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from medoid.client import streams
+from medoid.client.readers import source
+from medoid.client.transport import Transport
+from medoid.errors import Conflict
+from tests.client.helpers import cli, refusal
+
+X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
+IDS = np.arange(2000)
+
+
+@pytest.fixture(autouse=True)
+def small_pieces(monkeypatch, tmp_path):
+    monkeypatch.setattr(streams, "PIECE_BYTES", 1 << 14)
+    monkeypatch.setattr(source, "BATCH_BYTES", 1 << 15)
+    monkeypatch.chdir(tmp_path)
+
+
+def filled(client, name, **attributes):
+    collection = client.create_collection(name, 8, partitions=2)
+    collection.insert(IDS, X, **attributes)
+    return collection
+
+
+def digest(client, name):
+    return client.collection(name).snapshot(partial=True).digest
+
+
+def stop(*_):
+    raise ConnectionError
+
+
+def test_an_insert_in_pieces_is_checked_by_the_types_of_now(client, name):
+    collection = client.create_collection(name, 8)
+    client.collection(name).insert(IDS[:9], -X[:9], weight=1)
+    before = digest(client, name)
+    with pytest.raises(Conflict, match="'weight' is int64"):
+        collection.insert(IDS, X, weight=[1.0] * 1999 + [0.5])
+    assert digest(client, name) == before
+
+
+def test_an_iterator_of_wide_ids_is_deleted(client, name):
+    collection = client.create_collection(name, 8, id_type="string")
+    collection.insert([7, 2**63, 9], X[:3])
+    assert collection.delete(iter([7, 2**63])).rows == 2
+    assert collection.snapshot().rows == 1
+
+
+def test_a_resumed_import_does_not_take_back_ids_that_another_file_has_taken(client, name):
+    for folder, vectors in ("raw", np.r_[X[:-1], np.zeros((1, 8))]), ("fixed", -X):
+        os.mkdir(folder)
+        np.save(f"{folder}/a.npy", vectors)
+    raw, ids = ("import", name, "raw/a.npy", "--id-from-path", "p"), [f"p/a/{n}" for n in IDS]
+    assert "is unfinished" in refusal(*raw)
+    cli("import", name, "fixed/a.npy", "--id-from-path", "p", "--replace")
+    assert "add --replace" in refusal(*raw, "--on-bad-row", "skip")
+    assert digest(client, name) == medoid.select(-X, 1, ids=ids).snapshot_digest
+    cli(*raw, "--on-bad-row", "skip", "--replace")
+    assert digest(client, name) == medoid.select(np.r_[X[:-1], -X[-1:]], 1, ids=ids).snapshot_digest
+    assert not client.collection(name).imports()
+
+
+def test_a_second_export_to_a_folder_is_refused_while_the_first_runs(client, name):
+    filled(client, name).snapshot("v1")
+    said = []
+
+    def again(state):
+        if not said:
+            said.append(refusal("export", f"{name}@v1", "out"))
+
+    client.export(name, "out", snapshot="v1", progress=again)
+    assert "another export" in said[0]
+    assert pq.read_table("out").num_rows == len(X)
+
+
+def test_an_export_that_was_split_by_a_column_keeps_it(client, name, caplog):
+    filled(client, name, lang=["en", "de"] * 1000)
+    exported = client.export(name, "day=3")
+    pq.write_to_dataset(pq.read_table("day=3", partitioning=None), "day=4", partition_cols=["lang"])
+    for folder in "day=3", "day=4":
+        assert medoid.Points.read(folder).select(1).snapshot_digest == exported.digest
+    assert "takes no 'day' from its folders" in caplog.text
+
+
+def test_an_export_has_its_digest_file_by_file(client, name, monkeypatch):
+    monkeypatch.setattr("medoid.client.client.SPLIT_AT", 100)
+    filled(client, name)
+    exported = client.export(name, "out")
+    for file in sorted(os.listdir("out")):
+        client.import_files(f"{name}.2", f"out/{file}")
+    assert client.collection(f"{name}.2").info.split_at * 2 >= len(X)
+    assert digest(client, f"{name}.2") == exported.digest
+
+
+def test_a_name_with_a_nul_is_exported(client, name):
+    filled(client, name, **{"label\0": 1})
+    exported = client.export(name, "out")
+    assert medoid.Points.read("out").select(1).snapshot_digest == exported.digest
+
+
+def test_a_copy_does_not_go_into_a_collection_that_was_made_meanwhile(client, name, monkeypatch):
+    filled(client, name)
+    other = client.create_collection(f"{name}.2", 8)
+    monkeypatch.setattr(client, "_find", lambda name: None)
+    with pytest.raises(Conflict, match="exists already"):
+        client.copy_collection(name, other.name)
+    assert other.snapshot().rows == 0
+
+
+def test_a_copy_of_long_texts_goes_in_small_parts_and_on_with_its_snapshot(client, name, monkeypatch):
+    original = filled(client, name, text=["x" * 100] * len(X))
+    before, sizes, send = digest(client, name), [], medoid.Collection.send_rows
+    with pytest.raises(ConnectionError):
+        client.copy_collection(name, f"{name}.2", partitions=2, progress=stop)
+    original.insert([-1], X[:1])
+    monkeypatch.setattr(
+        medoid.Collection,
+        "send_rows",
+        lambda to, rows, *more: sizes.append(rows.nbytes) or send(to, rows, *more),
+    )
+    assert client.copy_collection(name, f"{name}.2").resumed
+    assert digest(client, f"{name}.2") == before
+    assert max(sizes) < 1.1 * streams.PIECE_BYTES
+
+
+def test_the_parts_of_a_copy_do_not_depend_on_how_its_rows_came():
+    rows = pa.table({"id": IDS, "text": pa.array(["x" * (n % 97) for n in IDS], pa.large_string())})
+    cuts = [
+        [len(part) for part in streams.in_even_pieces(rows[at : at + step] for at in range(0, 2000, step))]
+        for step in (1, 333, 2000)
+    ]
+    assert cuts[0] == cuts[1] == cuts[2]
+    assert sum(cuts[0]) == 2000 > 4 * max(cuts[0])
+
+
+def test_ctrl_c_before_the_reply_cancels_the_job(client, name, monkeypatch):
+    filled(client, name)
+    call, seen = Transport.call, []
+
+    def interrupted(self, method, path, *arguments, **options):
+        answer = call(self, method, path, *arguments, **options)
+        if path.startswith("/v1/jobs"):
+            seen.append((method, answer.job))
+            if len(seen) == 1:
+                raise KeyboardInterrupt
+        return answer
+
+    monkeypatch.setattr(Transport, "call", interrupted)
+    said = refusal("select", name, "-k", 1000, code=130)
+    assert seen[-1] == ("DELETE", seen[0][1])
+    assert f"job {seen[0][1]} is " in said
+
+
+UNJOINED = """
+import sys, threading, numpy, medoid, medoid.client.streams
+medoid.client.streams.PIECE_BYTES = 1 << 14
+client, name = medoid.Client(), sys.argv[1]
+def load():
+    threading.main_thread().join()
+    client.create_collection(name, 8).insert(numpy.arange(2000), numpy.ones((2000, 8)))
+    client.export(name, "out")
+    print(client.import_files(name, "out").rows, medoid.Points.read("out", threads=2).select(1).points)
+threading.Thread(target=load).start()
+"""
+
+
+def test_calls_work_in_a_thread_that_outlives_the_main_one(client, name):
+    done = subprocess.run([sys.executable, "-c", UNJOINED, name], capture_output=True, text=True)
+    assert done.stdout == "2000 2000\n", done.stderr
