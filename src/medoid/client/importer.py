@@ -4,6 +4,7 @@ The cluster remembers which parts have landed, so the same input, sent again, ca
 Each part is named by a digest of its rows, so that other rows are never taken for those that have landed.
 """
 
+import logging
 import os
 import socket
 import threading
@@ -30,6 +31,8 @@ from medoid.rows.checks import BadRow
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
 """One file's checked rows and skipped rows, cut the same way every time."""
+
+_log = logging.getLogger(__name__)
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _READERS = 6
@@ -98,6 +101,11 @@ class Import:
         for other in self._collection.imports():
             if self._supersedes(other):
                 self._collection.abandon_import(other.import_id)
+                if other.rows:
+                    _log.warning(
+                        f"import {other.import_id}, an earlier run on these paths, is closed. Any of its "
+                        f"{other.rows:,} rows that are no longer in the files stay in the collection"
+                    )
             else:
                 self._state.others_unfinished.append(other.import_id)
         return self._state

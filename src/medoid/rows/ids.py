@@ -63,14 +63,18 @@ def id_array(ids: Any) -> Column:
 def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
     """A list of IDs in the given type. One that cannot be an ID of that type is refused."""
     original = id_array(list(ids) if isinstance(ids, Set) else ids)
-    if _is_mask(original):
-        raise BadRequest("the list holds only 0 and 1, as a mask does; give the IDs, as np.flatnonzero does")
+    refuse_mask(original)
     cast = usable_ids(original, id_type)
     if cast.null_count:
         row = pc.index(cast.is_null(), True).as_py()
         value = original[row].as_py()
         raise BadRequest(f"entry {row} of the IDs, {show_id(value)}: {id_fault(value, id_type)}")
     return cast.combine_chunks() if isinstance(cast, pa.ChunkedArray) else cast
+
+
+def refuse_mask(ids: Column) -> None:
+    if _is_mask(ids):
+        raise BadRequest("the list holds only 0 and 1, as a mask does; give the IDs, as np.flatnonzero does")
 
 
 def _is_mask(ids: Column) -> bool:

@@ -272,6 +272,21 @@ def test_lists_that_were_joined_with_their_byte_order_marks():
     assert read_ids("a.txt", "string").to_pylist() == ["a", "b"]
 
 
+def test_parquet_files_that_were_appended_to_one_another_are_refused():
+    for part in slice(6), slice(6, 12):
+        with open("a.parquet", "ab") as file:
+            pq.write_table(pa.table({"id": IDS[part], "emb": ROWS[part]}), file, compression="none")
+    with pytest.raises(BadRequest, match="several Parquet files"):
+        read("a.parquet")
+
+
+def test_an_arrow_stream_that_is_cut_between_batches_is_refused():
+    rows = pa.record_batch({"id": IDS, "emb": ROWS})
+    raw("a.arrows", rows.schema.serialize().to_pybytes() + rows.serialize().to_pybytes())
+    with pytest.raises(BadRequest, match="cut short"):
+        read("a.arrows")
+
+
 def test_among_several_lists_text_is_an_id():
     points = medoid.Points(X, NAMES)
     first = points.select(2)

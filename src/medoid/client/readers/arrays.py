@@ -153,6 +153,7 @@ class ArrayReader(Reader):
                 yield source
             else:
                 with zipfile.ZipFile(source) as archive, archive.open(member) as inner:
+                    inner.read(self._arrays[name].start)  # from Python 3.12, a seek turns the checksum off
                     yield inner
 
 

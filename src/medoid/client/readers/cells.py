@@ -74,10 +74,11 @@ def exact_integers(floats: pa.Array | None) -> pa.Array | None:
     """These floats as integers, if each can stand for only one."""
     if floats is None:
         return None
-    values = floats.drop_null().to_numpy()
+    values = floats.to_numpy(zero_copy_only=False)
+    are_missing = np.isnan(values)
     most = 2.0 ** (np.finfo(values.dtype).nmant + 1)
-    are_exact = ((np.abs(values) < most) & (np.floor(values) == values)).all()
-    return floats.cast(pa.float64()).cast(pa.int64()) if are_exact else None
+    are_exact = (are_missing | ((np.abs(values) < most) & (np.floor(values) == values))).all()
+    return pa.array(np.nan_to_num(values).astype(np.int64), mask=are_missing) if are_exact else None
 
 
 def why_text(name: str, cells: pa.Array, decimal_comma: bool = False) -> dict[str, str]:

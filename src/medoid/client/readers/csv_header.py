@@ -28,7 +28,7 @@ class FirstLine(NamedTuple):
     skipped: int  # empty lines and comments before it
     lines: int  # up to its end
     gaps: int = 0  # of the skipped lines, the last that are rows of empty cells
-    has_empty_rows: bool = False  # an empty line is a row, as in a file of one column
+    has_empty_rows: bool = False  # an empty line is a row, as under the header of a lone column
     texts: frozenset[int] = frozenset()  # in a result as medoid wrote it, the columns of text
 
     @property
@@ -51,8 +51,9 @@ def read_first_line(file: File) -> FirstLine:
             reader = csv.reader(lines[skipped:], delimiter=delimiter)
             first = next(reader)
             end = skipped + reader.line_num
-            is_lone = len(first) == 1 and "\r\r\n" not in top  # Python on Windows may double the line ends
-            empty = [delimiter * (len(first) - 1)] * (is_lone or len(first) > 1) + ['""']
+            # Python on Windows may double the line ends.
+            is_lone = len(first) == 1 and "\r\r\n" not in top and not vector_text.are_vectors(pa.array(first))
+            empty = [delimiter * (len(first) - 1) or '""']
             gaps = len(
                 list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))
             )
@@ -62,14 +63,14 @@ def read_first_line(file: File) -> FirstLine:
 
 def _own_texts(top: str) -> frozenset[int]:
     """medoid quotes all text and no number, so that "7" is text. A file that was saved again may not."""
-    if not top.startswith('"id","gain","represents",'):
+    if not top.startswith(('"id","gain","represents"', '"id","representative","similarity"')):
         return frozenset()
     texts, place, is_header = set(), 0, True
     for cell, end in re.findall(r'("[^"]*+(?:""[^"]*+)*+"|[^",\n]*+)([,\n])|(?s:.+)', top):
         if cell.startswith('"') and not is_header:
             texts.add(place)
         place, is_header = (place + 1, is_header) if end == "," else (0, False)
-    return frozenset(() if 1 in texts else texts)
+    return frozenset(() if 2 in texts else texts)
 
 
 def has_decimal_comma(first: FirstLine, sample: list[pa.Array]) -> bool:

@@ -237,8 +237,9 @@ def find_files(path: PathLike) -> list[Found]:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         is_pattern = glob.has_magic(root) and not (listing.is_web(filesystem) and "?" in root)
-        # A file's own name may hold a "[".
-        if listing.is_there(filesystem, root) if is_pattern else listing.look_up(filesystem, root):
+        # A file's own name may hold a "[". A server may answer anything to a "*".
+        may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
+        if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
             return [_found(filesystem, root, name)]
         if is_pattern and (found := find_matches(filesystem, root)):
             return found

@@ -16,7 +16,7 @@ from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
 from medoid.rows.columns import find_id_column, is_frame_index, is_result, listed
-from medoid.rows.ids import cast_ids
+from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
 _ID_WORD = re.compile(r"(?i)(?<![a-z])(id|key)s?$")
@@ -73,6 +73,7 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
     if name.startswith("$"):  # a bare list
         return True
     values, indexes = reader.texts(name), [each for each in reader.names if each != name]
+    refuse_mask(values)
     is_named, are_distinct = bool(_ID_WORD.search(name)), len(values.unique()) == len(values)
     if indexes:
         is_the_text = reader.kinds.get(name) == "string" and "string" not in map(reader.kinds.get, indexes)
