@@ -142,3 +142,14 @@ async def test_nothing_is_written_into_another_catalog(store, key):
         with pytest.raises(Unavailable, match="replaced"):
             await store.txn((), [etcd.put(key, b"value")])
     assert await Etcd(store.urls, store._session).get(key) is None
+
+
+async def test_the_catalog_has_gone_back_once_two_members_say_so(store, key):
+    await store.get(key)
+    store.revision += 1 << 30
+    with pytest.raises(Unavailable, match="went back"):
+        await store.get(key)
+    assert not store.lost
+    while not store.lost:
+        with pytest.raises(Unavailable, match="went back"):
+            await store.get(key)

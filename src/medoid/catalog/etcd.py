@@ -279,6 +279,7 @@ class Etcd:
         self.last_read: dict[int, float] = {}
         """When each past revision was last read at."""
         self._failing_since = math.inf
+        self._behind: set[str] = set()
         self._wary = wary
         self._founding: bytes | None = None
         self._session = session
@@ -352,7 +353,12 @@ class Etcd:
         if founding and founding != _founding_in(reply):
             self.lost = "the catalog has been replaced by another since this process started"
         elif self._wary and revision < floor:
-            self.lost = f"etcd went back from revision {floor} to {revision}: it has lost writes"
+            went_back = f"etcd went back from revision {floor} to {revision}"
+            self._behind.add(reply["header"]["member_id"])
+            if len(self._behind) == 1:  # it may only have miscounted, since the last note
+                self.leave(self._current)
+                raise Unavailable(went_back)
+            self.lost = f"{went_back}: it has lost writes"
         if self.lost:
             raise Unavailable(self.lost)
         self.revision = max(self.revision, revision)
