@@ -135,6 +135,6 @@ def test_the_trace_says_what_each_level_sent_and_why():
     assert merge.demand and root.demand
 
 
-@pytest.mark.parametrize(("given", "is_safe"), [(0, False), (0.4, False), (0.6, True)])
-def test_what_the_given_points_earn_counts_toward_half(given, is_safe):
-    assert Evidence(Coverage(0.9), 100, 0.1, given).is_safe == is_safe
+@pytest.mark.parametrize("given", [0, 0.4, 0.6])
+def test_what_the_given_points_earn_does_not_count_toward_half(given):
+    assert not Evidence(Cosine(), 100, 0.1, given).is_safe

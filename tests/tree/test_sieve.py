@@ -9,6 +9,7 @@ import medoid
 from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
 from medoid.errors import TooLarge
+from medoid.greedy.evidence import Hubs
 from medoid.jobs.select import mergers
 from medoid.jobs.select.intake import Intake
 from medoid.kernels.codes import Space
@@ -111,7 +112,7 @@ def test_a_candidate_with_few_rows_keeps_them_and_a_crowded_one_keeps_its_weight
     rows["number"], rows["weight"], rows["opening"], rows["ceiling"] = np.arange(5000), 2, 1, 1
     sample = Sample(EXACT.encode(vectors), EXACT, rows)
     pieces = (sample[start : start + 333] for start in range(0, 5000, 333))
-    kept = sieve.sifted(Problem(objective, 1, 0, None, 1), sites, EXACT, pieces, 100, 0.2).rows
+    kept = sieve.sifted(Problem(objective, 1, 0, None, 1), sites, EXACT, pieces, 100, Hubs(0, 0.2, 1)).rows
     assert len(kept) == 100
     assert kept["weight"][owner[kept["number"]] == 1].tolist() == [2] * 5
     assert kept["weight"].sum() == pytest.approx(10_000)

@@ -11,7 +11,6 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import by_group, plan
 from medoid.jobs.select import leaves
@@ -92,7 +91,7 @@ def run(snapshot, job, threads):
 
     def watched_trial(problem, *arguments):
         sums = trial(problem, *arguments)
-        decided["safe"].add(Evidence.of(problem.objective, problem.k, *sums).is_safe)
+        decided["safe"].add(problem.pooled(*sums).is_safe)
         return sums
 
     with (

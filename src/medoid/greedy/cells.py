@@ -5,7 +5,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.tuning import TUNING
+from medoid.greedy.urn import Urn
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, scramble, spread
 from medoid.kernels.search import Probes
@@ -15,6 +18,8 @@ _TRAINING_ROWS, _ROUNDS = 24, 3
 _CROWDED = 16  # times the mean size
 _TRIAL_ROWS, _TRIAL_SITES, _TRIAL_EDGES = 512, 4096, 4
 _TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 256, 2048, 16
+_REAL_HUBS = 8  # rows of hubs in a trial, which then has none about once in 3,000 times
+_LEAST_HUB_ROWS = 3
 
 
 @dataclass(frozen=True)
@@ -42,12 +47,13 @@ class Search:
 
     @staticmethod
     def within(
-        points: Codes, limit: np.ndarray, sites: Codes, pairs: float, threads: int, radius: float = 0
+        demand: Demand, limit: np.ndarray, sites: Codes, pairs: float, threads: int, hubs: Hubs
     ) -> "Search":
-        """For the sites within each point's limit, in at most so many distances: fewer if those find most.
+        """For the sites within each row's limit, in at most so many distances: fewer if those find most.
 
-        It takes more if most pairs at the squared distance `radius` would not meet otherwise.
+        It takes more if most of a hub's rows would not meet it otherwise, be they made up or real.
         """
+        points, radius = demand.codes, hubs.radius if hubs.places else 0
         size, trial = len(points) * len(sites), spread(np.flatnonzero(limit > 0), _TRIAL_ROWS)
         count = min(_cell_count(points, sites, pairs), math.isqrt(TUNING.visits * len(sites) // 2))
         is_cheap = size <= min(pairs / TUNING.dense_share, math.inf if radius else TUNING.least_pairs / 4)
@@ -61,9 +67,17 @@ class Search:
         share = (pairs - len(points) * len(centres)) / np.count_nonzero(limit) / len(sites)
         stretch = ordered[int(min(max(share, 0), 1) * (len(ordered) - 1))]
         if radius:
-            hubs, ends = spokes(sites, radius)
-            needs = _stretches(search.distances(centres, ends), np.float32(radius))
-            stretch = max(stretch, enough(needs[search.nearest(hubs, centres)[0], np.arange(len(hubs))]))
+
+            def needed(hubs: Codes, ends: Codes, limit: np.ndarray | np.float32) -> float:
+                needs = _stretches(search.distances(centres, ends), limit)
+                return enough(needs[search.nearest(hubs, centres)[0], np.arange(len(hubs))])
+
+            stretch = max(stretch, needed(*spokes(sites, radius), np.float32(radius)))
+            if ordered.searchsorted(stretch) <= TUNING.dense_share * len(ordered):
+                if (real := _real_spokes(demand, limit, sites, hubs, threads)) is None:
+                    return Search(points, threads)
+                if len(real[0]):
+                    stretch = max(stretch, needed(sites[real[0]], points[real[1]], limit[real[1]]))
         else:
             some = sites[spread(np.arange(len(sites)), _TRIAL_SITES)]
             # A few edges of each row, or those with very many would decide.
@@ -174,6 +188,38 @@ def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
     middle = others[nearest.ravel()].means(np.arange(len(hubs)).repeat(count), len(hubs)).floats()
     across = others[nearest[:, -1]].floats() - others[nearest[:, count // 2]].floats()
     return hubs, hubs.like(middle + tie * (hubs.floats() - middle) + np.sqrt((1 - tie * tie) / 2) * across)
+
+
+def _real_spokes(
+    demand: Demand, limit: np.ndarray, sites: Codes, hubs: Hubs, threads: int
+) -> tuple[np.ndarray, np.ndarray] | None:
+    """The sites and rows of some edges of the best sites. None if finding them takes most of all pairs.
+
+    Made-up spokes lie as usual neighbours do, but real ones may come from other sources. So some rows meet
+    every site: enough that a few belong to hubs, if hubs gain much in all. The sites that they find then
+    meet every row.
+    """
+    if not (rows := demand.urn.count):
+        return np.empty(0, int), np.empty(0, int)
+    count = math.ceil(_REAL_HUBS / hubs.places / max(hubs.gain / demand.left, _LEAST_HUB_ROWS / rows))
+    if count > TUNING.dense_share * rows:
+        return None
+    trial = demand.urn.draw(count)[0]
+    site, distance = search.top(demand.codes[trial], sites, 2, threads)
+    is_edge = (distance < limit[trial, None]).all(axis=1)
+    # A row's nearest site may be itself.
+    is_edge |= (distance[:, 0] < limit[trial]) & (distance[:, 0] > limit[trial] / 16)
+    found = np.unique(site[is_edge[:, None] & (distance < limit[trial, None])])
+    hub, row = [found[:0]], [found[:0]]
+    if len(found):
+        gain = replace(demand, own=np.full(len(demand), -1)).rough_gains(sites[found], threads)
+        for each in found[np.argsort(-gain, kind="stable")[: 2 * _REAL_HUBS]]:
+            to_hub = search.distances(sites[each : each + 1], demand.codes, threads)[0]
+            near = np.flatnonzero(to_hub < limit)
+            gains = demand.weight[near] * (demand.loss[near] - demand.objective.loss(to_hub[near]))
+            row.append(near[Urn(gains).draw(4 * _NEIGHBOURS)[0]])
+            hub.append(np.full(len(row[-1]), each))
+    return np.concatenate(hub), np.concatenate(row)
 
 
 def enough(needs: np.ndarray, share: float = TUNING.recall) -> float:

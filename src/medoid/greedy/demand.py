@@ -76,6 +76,18 @@ class Demand:
     def served(self, picks: Codes, threads: int) -> "Demand":
         return self.capped(search.nearest(self.codes, picks, threads)[1])
 
+    def rough_gains(self, sites: Codes, threads: int) -> np.ndarray:
+        """A row's loss is taken to fall in a straight line, which under a threshold is short."""
+        objective, limit = self.objective, self.limit
+        span = np.inf if objective.smooth else objective.reach / 256
+        slope = self.weight * (self.loss - objective.loss(limit / 2)) / np.maximum(limit / 2, 1e-30)
+        gain = search.gains(sites, self.codes, limit, slope, span, threads)
+        # In a sample a row stands for many, but its own candidate gains only from the one.
+        own = np.flatnonzero((self.own >= 0) & (limit > 0))
+        others = 1 - self.own_weight[own] / self.weight[own]
+        gain[self.own[own]] -= slope[own] * np.minimum(limit[own], span) * others
+        return gain
+
     @cached_property
     def limit(self) -> np.ndarray:
         """The squared distance within which a pick would lower each loss."""
@@ -89,6 +101,11 @@ class Demand:
     @cached_property
     def left(self) -> float:
         return total(self.at_stake)
+
+    @property
+    def mean_score(self) -> float:
+        """Of the rows, each counted by what it has at stake. Under a threshold that is 0."""
+        return total(self.at_stake * (1 - self.loss)) / self.left if self.left else 0.0
 
     @property
     def effective_rows(self) -> float:

@@ -6,7 +6,7 @@ closely enough to see one, or sends on what it cannot judge.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ from medoid.kernels.objectives import Objective
 
 _SAFE_SHARE = 0.56  # half, and a margin for a trial's noise
 _LEAST_SCORE = 0.02  # pairs that score less are not searched for beyond the usual
+_MOST_NUMBERS = 1 << 32  # past them, a second batch would send the mergers more than they can take
 
 
 class Hubs(NamedTuple):
@@ -24,6 +25,8 @@ class Hubs(NamedTuple):
     """Of a hub, in the unit of the demand's weights."""
     radius: float = 0.0
     """The squared distance within which its rows lie."""
+    places: int = 0
+    """There may be so many, and a search takes whatever effort will show them. Zero for the usual effort."""
 
 
 @dataclass(frozen=True)
@@ -33,28 +36,29 @@ class Evidence:
     earned: float
     """The share of what is left to gain that k picks are known to earn."""
     given: float = 0.0
-    """The share of all the weight that the given points earn."""
-
-    @staticmethod
-    def of(objective: Objective, k: int, weight: float, left: float, earned: float) -> "Evidence":
-        """From all the weight, the part of it that is left to gain, and the part of that which is earned."""
-        return Evidence(
-            objective, k, earned / left if left else 1.0, max(1 - left / weight, 0) if weight else 0.0
-        )
+    """The mean score that the given points give the rows, each counted by what it has left to gain."""
+    numbers: int = 0
+    """The job's rows times their dimensions."""
 
     @property
-    def in_hand(self) -> float:
-        return self.given + (1 - self.given) * self.earned
+    def is_served(self) -> bool:
+        """Whether the rows that are left score so well that hubs lie close to them, as ordinary picks do."""
+        return self._score > _SAFE_SHARE * self.objective.best_possible(self._score)
 
     @property
     def is_safe(self) -> bool:
-        return self.in_hand > _SAFE_SHARE * self.objective.best_possible(self.in_hand)
+        """Only what the picks add counts, since that is what was asked for."""
+        best = (self.objective.best_possible(self._score) - self.given) / max(1 - self.given, 1e-12)
+        return self.earned > _SAFE_SHARE * best or (self.is_served and self.numbers > _MOST_NUMBERS)
+
+    @property
+    def _score(self) -> float:
+        return self.given + (1 - self.given) * self.earned
 
     @property
     def hub(self) -> float:
         """What a hub gains at least, as a share of what is left to gain."""
-        wanted = self.in_hand / _SAFE_SHARE - self.given
-        return max(wanted / max(1 - self.given, 1e-12), 1e-12) / self.k
+        return max(self.earned / _SAFE_SHARE, 1e-12) / self.k
 
     @property
     def radius(self) -> float:
@@ -62,14 +66,22 @@ class Evidence:
         score = min(max(self.hub * self.k, _LEAST_SCORE), 0.99)
         return 0.0 if self.is_safe else float(self.objective.distance_at(np.array([1 - score]))[0])
 
+    @property
+    def places(self) -> int:
+        return 0 if self.is_safe or self.is_served else self.k
+
     def hubs(self, left: float) -> Hubs:
         """If so much is left to gain."""
-        return Hubs() if self.is_safe else Hubs(self.hub * left, self.radius)
+        return Hubs() if self.is_safe else Hubs(self.hub * left, self.radius, self.places)
 
     def rows(self, per_hub: float) -> int:
         """The sample in which a hub has so many rows. No row gains more than its weight."""
         return 0 if self.is_safe else math.ceil(per_hub / self.hub)
 
     def __str__(self) -> str:
-        known = f"a set in hand earns {self.in_hand:.2g} of all that there is"
-        return f"{known}, so half of greedy is safe" if self.is_safe else f"{known}, so hubs are searched for"
+        known = f"a set in hand earns {self.earned:.2g} of what is left to gain"
+        if not self.is_safe:
+            return f"{known}, so hubs are searched for"
+        if replace(self, numbers=0).is_safe:
+            return f"{known}, so half of greedy is safe"
+        return f"{known}; the given points serve most rows, which are too many to search for hubs"

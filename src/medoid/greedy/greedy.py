@@ -16,12 +16,12 @@ from medoid.greedy.evidence import Evidence, Hubs
 from medoid.greedy.graph import EXACT, Graph
 from medoid.greedy.race import raced, raced_shortlist
 from medoid.greedy.settle import by_greedy, by_swaps, promising
-from medoid.greedy.shortlist import Effort, possible_hubs, stand_ins
+from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, stand_ins
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Traced, total
 
-_TRIAL_ROWS = 2048
+_TRIAL_ROWS, _SERVED_ROWS = 2048, 32
 
 
 def is_small(candidates: Codes, demand: Demand) -> bool:
@@ -30,11 +30,11 @@ def is_small(candidates: Codes, demand: Demand) -> bool:
 
 
 def greedy(
-    candidates: Codes, demand: Demand, k: int, threads: int = 1, given: float = 0.0, is_hurried: bool = False
+    candidates: Codes, demand: Demand, k: int, threads: int = 1, is_hurried: bool = False
 ) -> np.ndarray:
     """min(k, candidates) distinct picks. Those that gain nothing come last, and the first wins ties.
 
-    `given` is the share of all the weight that earlier picks earn. One of many small searches `is_hurried`.
+    One of many small searches `is_hurried`.
     """
     k, everything = min(k, len(candidates)), np.arange(len(candidates))
     if is_small(candidates, demand) or not k:
@@ -45,7 +45,7 @@ def greedy(
         picks = graph.greedy(demand.weight, demand.loss, k, threads, EXACT).index
     else:
         least = TUNING.least_pairs / max(candidates.pair_cost / 4, 1) / (16 if is_hurried else 1)
-        picks = _searched(candidates, demand, k, given, Effort(least, 0, threads), is_hurried)
+        picks = _searched(candidates, demand, k, Effort(least, 0, threads), is_hurried)
     return np.append(picks, np.delete(everything, picks)[: k - len(picks)])
 
 
@@ -64,9 +64,7 @@ def earned(picks: Codes, trial: Demand, threads: int) -> float:
     return 1 - total(losses(picks, trial, threads)) / trial.left if trial.left else 1.0
 
 
-def _searched(
-    candidates: Codes, demand: Demand, k: int, given: float, effort: Effort, is_hurried: bool
-) -> np.ndarray:
+def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurried: bool) -> np.ndarray:
     """`effort` is the least for any step."""
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
@@ -94,13 +92,27 @@ def _searched(
         picks = _improved(candidates, picks, rivals, sample, len(few), k, heat, rough)
     pool = np.concatenate([picks, rivals, promising(candidates, picks, sample, settling)])
 
-    share = earned(candidates[picks], demand.drawn(_TRIAL_ROWS, 1), threads)
-    evidence = Evidence(demand.objective, k, share, given)
+    evidence = Evidence(demand.objective, k, _share(candidates[picks], demand, threads), demand.mean_score)
     if (hubs := evidence.hubs(demand.left)).radius:
         if (more := evidence.rows(4 * TUNING.rows_per_hub)) > rows:
             sample = demand.take(*urn.draw(more))
         pool = np.append(pool, possible_hubs(candidates, sample, picks, hubs, listing))
-    return by_swaps(candidates, np.unique(pool), sample, picks, k, settling, hubs)
+    found = by_swaps(candidates, np.unique(pool), sample, picks, k, settling, hubs)
+    if not (hubs.radius and demand.objective.smooth):
+        return found
+    # A search for hubs leaves faint edges out, and the picks in hand may have lived on those.
+    judges = sample.drawn(max(hub_rows(sample, hubs), TUNING.least_rows), 2)
+    return min(found, picks, key=lambda each: total(losses(candidates[each], judges, threads)))
+
+
+def _share(picks: Codes, demand: Demand, threads: int) -> float:
+    """What they earn, on a trial so large that a few lucky rows do not decide."""
+    count = _TRIAL_ROWS
+    while (share := earned(picks, demand.drawn(count, 1), threads)) * count < _SERVED_ROWS:
+        if count >= demand.urn.count:
+            break
+        count *= 4
+    return share
 
 
 def _improved(

@@ -38,7 +38,7 @@ def raced(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort)
     sites = _least(cell, distance, max(int(effort.pairs * share / _LEAST_EDGES), count))
     while len(sites) > count + cells:
         rows = demand.drawn(int(effort.pairs / len(sites)) + 1, effort.salt + len(sites))
-        gain = _gains(candidates[sites], rows.among(sites, len(candidates)), effort.threads)
+        gain = rows.among(sites, len(candidates)).rough_gains(candidates[sites], effort.threads)
         is_last = len(sites) < 2 * _CUT * count or len(rows) >= demand.urn.count
         sites = sites[_least(cell[sites], gain.max() - gain, count if is_last else len(sites) // _CUT)]
     return sites
@@ -50,19 +50,6 @@ def _edge_share(candidates: Codes, demand: Demand) -> float:
     loss = demand.objective.loss(search.distances(candidates[some], trial.codes))
     gain = (np.maximum(trial.loss - loss, 0) * trial.weight * (trial.own != some[:, None])).ravel()
     return total(gain) ** 2 / (total(np.square(gain, dtype=np.float64)) * len(gain) or 1)
-
-
-def _gains(sites: Codes, rows: Demand, threads: int) -> np.ndarray:
-    """Roughly: a row's loss is taken to fall in a straight line, which under a threshold is short."""
-    objective, limit = rows.objective, rows.limit
-    span = np.inf if objective.smooth else objective.reach / 256
-    slope = rows.weight * (rows.loss - objective.loss(limit / 2)) / np.maximum(limit / 2, 1e-30)
-    gain = search.gains(sites, rows.codes, limit, slope, span, threads)
-    # In a sample a row stands for many, but its own candidate gains only from the one.
-    own = np.flatnonzero((rows.own >= 0) & (limit > 0))
-    others = 1 - rows.own_weight[own] / rows.weight[own]
-    gain[rows.own[own]] -= slope[own] * np.minimum(limit[own], span) * others
-    return gain
 
 
 def _least(cell: np.ndarray, cost: np.ndarray, count: int) -> np.ndarray:

@@ -21,6 +21,7 @@ from medoid.kernels.codes import Codes, scramble, spread
 _SERVED_ROWS_PER_PICK = 8
 _SPARE_DRAWS = 64  # or a small k leaves it to luck which clusters are seen
 _MOST_EDGES = 1 << 26
+_NEAREST = 8
 
 
 def by_greedy(
@@ -45,7 +46,7 @@ def by_swaps(
     effort: Effort,
     hubs: Hubs,
 ) -> np.ndarray:
-    """Up to k of the pool, which is in order, and no worse than `start`."""
+    """Up to k of the pool, which is in order. They beat `start` on the edges that are listed."""
     rows, graph = _below_ceilings(candidates, pool, demand, start, effort, hubs)
     assert rows.floor is not None
     picks = swapped(graph, rows.weight, rows.floor, pool.searchsorted(start), k, effort.threads)
@@ -62,7 +63,7 @@ def _below_ceilings(
     capped = demand.capped(distance[:, -1])
     # A pick whose edges are missed looks worthless, and would be swapped away.
     search = Search.within(
-        demand.codes, capped.limit, candidates[pool], effort.pairs, effort.threads, hubs.radius
+        capped, capped.limit, candidates[pool], effort.pairs, effort.threads, hubs
     ).meeting(sites, nearest[:, 0])
     room = min(4 * TUNING.depth * (len(pool) // len(rough) + 1) * len(demand), _MOST_EDGES) + len(pool)
     capped, graph = edges_within(candidates, pool, capped, np.arange(len(demand)), room, search, hubs)
@@ -81,16 +82,19 @@ def edges_within(
     """The sites' edges, and the rows with the weights that go with them.
 
     If there are too many, the rows are thinned by their numbers, and so alike in every region. But hubs
-    must keep enough rows to stand out, and before that the edges beyond their radius go.
+    must keep enough rows to stand out, and before that the edges beyond their radius go, but for
+    each row's nearest few, which may be all that an ordinary pick has.
     """
-    times, radius = np.ones(len(demand), np.uint64), np.float32(np.inf)
+    times, radius, is_cut = np.ones(len(demand), np.uint64), np.full(1, np.inf, np.float32), False
     while True:
         limit = np.minimum(demand.limit, radius)
         if graph := Graph.of(candidates, sites, demand, limit, room, search, is_sharp=True):
             return demand, graph
         is_scarce = hubs.gain * demand.urn.count < 4 * TUNING.rows_per_hub * demand.left
-        if is_scarce and radius == np.inf and demand.objective.smooth:
-            radius = np.float32(hubs.radius)
+        if is_scarce and not is_cut and demand.objective.smooth:
+            count = min(max(room // (2 * demand.urn.count), 1), _NEAREST)
+            beyond = search.top(candidates[sites], count + 1)[1][:, -1]
+            radius, is_cut = np.maximum(beyond, np.float32(hubs.radius)), True
         else:
             halved = demand.objective.smooth or _crowded(candidates, sites, demand, room, search)
             times <<= np.uint64(halved)

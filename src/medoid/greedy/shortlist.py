@@ -16,6 +16,8 @@ from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread
 
+_NO_HUBS = Hubs()
+
 
 @dataclass(frozen=True)
 class Effort:
@@ -64,20 +66,36 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
     """Up to `count` rivals for so many places, best first.
 
     Greedy runs on as large a sample as its edges allow. If that is too small to rank so many, it only cuts
-    the candidates, and runs again.
+    the candidates, and runs again. Under a threshold a few piles can fill the sample, so that a few rivals
+    leave nothing to gain on it. The list then goes on, on the rows that those leave.
     """
-    sites = np.arange(len(candidates), dtype=np.int32)
+    found, has_seen_all = _rivals(candidates, demand, places, count, effort)
+    more = found
+    while len(more) and len(found) < count and not has_seen_all and not demand.objective.smooth:
+        distance = near(demand.codes, candidates[more], effort.pairs / 4, effort.threads)[1]
+        demand = demand.capped(distance)
+        more, has_seen_all = _rivals(candidates, demand, places, count - len(found), effort)
+        found = np.append(found, more := more[~np.isin(more, found)])
+    return found
+
+
+def _rivals(
+    candidates: Codes, demand: Demand, places: int, count: int, effort: Effort
+) -> tuple[np.ndarray, bool]:
+    """And whether every candidate was tried on all of the demand."""
+    sites, has_seen_all = np.arange(len(candidates), dtype=np.int32), True
     while len(sites) and demand.urn.count:
         sample, graph = sampled_graph(candidates, sites, demand, effort)
+        has_seen_all &= len(sample) >= demand.urn.count
         kept = len(sites) // TUNING.cut
         if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
             kept = count
         step = min(max(places / kept, TUNING.least_step), len(sample) / (4 * kept), 1)
         index = graph.greedy(sample.weight, sample.loss, kept, effort.threads, ROUGH, step).index
         if kept == count or len(index) <= count:
-            return sites[index]
+            return sites[index], has_seen_all
         sites = np.sort(sites[index])
-    return sites[:0]
+    return sites[:0], has_seen_all
 
 
 def possible_hubs(
@@ -92,7 +110,7 @@ def possible_hubs(
         sample = sample.capped(near(sample.codes, candidates[picks], effort.pairs / 8, effort.threads)[1])
     # Every candidate has a row of its own, so that is no sign of a hub.
     sample = replace(sample, own_weight=np.zeros(len(sample), np.float32))
-    sample, graph = sampled_graph(candidates, sites, sample, effort, hubs.radius)
+    sample, graph = sampled_graph(candidates, sites, sample, effort, hubs)
     # A hub must not lose its few rows to one lucky neighbour, so each place gets two rivals.
     state, price = (sample.weight, sample.loss), TUNING.price * hubs.gain
     found = graph.greedy(*state, len(sites), effort.threads, ROUGH, 1 / 2, price).index
@@ -105,12 +123,12 @@ def hub_rows(demand: Demand, hubs: Hubs) -> int:
 
 
 def sampled_graph(
-    candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, radius: float = 0
+    candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, hubs: Hubs = _NO_HUBS
 ) -> tuple[Demand, Graph]:
-    """The graph of as many rows as the effort has edges for. For hubs, only those within `radius`."""
+    """The graph of as many rows as the effort has edges for. For hubs, only those within their radius."""
     codes = candidates if len(sites) == len(candidates) else candidates[sites]
     some, room = codes[spread(np.arange(len(sites)), min(max(len(sites) // 64, 251), 4093))], effort.edges
-    room, within = max(room, len(sites)), np.float32(radius or np.inf)
+    room, within = max(room, len(sites)), np.float32(hubs.radius or np.inf)
     rows, times = demand.urn.draw(len(demand))
     while True:
         trial = demand.take(spread(rows, 509))
@@ -119,8 +137,8 @@ def sampled_graph(
         if excess <= 1.25 or len(rows) == 1:
             sample = demand.drawn(len(demand)) if len(rows) == demand.urn.count else demand.take(rows, times)
             limit = np.minimum(sample.limit, within)
-            near = Search.within(sample.codes, limit, codes, effort.pairs, effort.threads, radius)
-            if graph := Graph.of(candidates, sites, sample, limit, int(4 * room), near, radius > 0):
+            near = Search.within(sample, limit, codes, effort.pairs, effort.threads, hubs)
+            if graph := Graph.of(candidates, sites, sample, limit, int(4 * room), near, hubs.radius > 0):
                 return sample, graph
             excess = 2
         # Edges need not grow in step with rows: a crowd of near copies has little at stake, and enters late.

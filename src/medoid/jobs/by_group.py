@@ -4,12 +4,14 @@ census ... census.end   fixes each group's allotment
 leaf                    a core-set of each large group, or a sample of its target, and every row of the others
 root                    several tasks, each of which picks for some of the groups
 
-A leaf has a bucket for each task of the root. For a target or a least gain it also has one for each large
-group, with all its rows, which that task reads in pieces.
+A leaf has a bucket for each task of the root. If that task may need all the rows of a large group, the leaf
+has a bucket for that group too, which the task reads in pieces.
 """
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import chain
 
 import msgspec
@@ -17,7 +19,17 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error, TooLarge
-from medoid.jobs import avoid, census, eligible, least_gain, lookup, parameter, strata, target_in_groups
+from medoid.jobs import (
+    avoid,
+    census,
+    eligible,
+    idle_picks,
+    least_gain,
+    lookup,
+    parameter,
+    strata,
+    target_in_groups,
+)
 from medoid.jobs.avoid_in_groups import passing_picks
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
@@ -32,6 +44,8 @@ from medoid.jobs.select.common import (
     problem_of,
     scans,
 )
+from medoid.jobs.select.for_target import as_table
+from medoid.jobs.select.leaves import heavy_rows, is_uneven, lies_in_few
 from medoid.jobs.strata import GROUP, RANK
 from medoid.jobs.sweep import piece_rows, pieces
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -39,7 +53,7 @@ from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import few, root, target, wire
+from medoid.tree import few, idle, root, target, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
@@ -98,10 +112,12 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.OUTPUT
         later = (Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True) for each in buckets)
         cost = census.root_memory(job, picks[index], rows[index]), found.seconds[index]
-        if buckets and has_target(job.request):
+        if buckets and _may_have_target(job):
             cost = cost[0] + costs.leaf(max(piece_rows(job), *largest), 0)[0] // 2, cost[1]
         if buckets and job.request.min_gain:
             cost = least_gain.cost(job, cost, found.picks // len(picks), sum(sizes), max(largest))
+        if job.request.objective == "coverage":
+            cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), max(largest, default=0))
         pulls_in_all = (*pulls, *later, *given_pulls(job))
         return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
 
@@ -117,7 +133,12 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 
 
 def _reads_pieces(job: Job) -> bool:
-    return bool(job.request.min_gain) or has_target(job.request)
+    return bool(job.request.min_gain) or _may_have_target(job) or idle_picks.needs_rows(job)
+
+
+def _may_have_target(job: Job) -> bool:
+    """Demand that lies in a few rows is served as a target is."""
+    return has_target(job.request) or is_uneven(job)
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -167,6 +188,13 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)
         demand[group.task] += len(core.sample)
+        if is_uneven(job):
+            heavy, times, in_few = heavy_rows(job, problem, core)
+            left = core.opening.left * core.opening.unit
+            drawn = target.Target(candidates.vectors, weight[own]).take(heavy, times)
+            buckets[group.task][f"{place}.heavy"] = as_table(drawn)
+            buckets[group.task][f"{place}.stake"] = pa.table({"heavy": [in_few], "left": [left]})
+            demand[group.task] += len(heavy)
     table = pa.table(
         {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
     )
@@ -252,23 +280,55 @@ def _picks(
     members = strata.members(places[number], len(rest))
     for (place, group, problem), some in zip(_groups(job, inputs, groups, rest), members, strict=True):
         if not group.is_whole:
-            received = pa.concat_tables(each[str(place)] for each in buckets)
-            if has_target(job.request):
-                later = _pieces_of(job, inputs, place)
-                picks = target_in_groups.picks(job, inputs, problem, group, received, later)
-            else:
-                picks = _of_coresets(job, inputs, problem, received)
+            picks = _of_large(job, inputs, problem, group, place, buckets)
         elif has_target(job.request):
             points = some[weight[some] > 0]
             demand = target.Target(rows.vectors[points], weight[points])
             picks = next(iter(target.choose(problem, rows[some[allowed[some]]], demand)[0].values()))
         else:
             picks = _of_rows(problem, rows[some], weight[some], allowed[some])
+        if job.request.objective == "coverage" and (group.is_whole or _reads_pieces(job)):
+            held = (
+                partial(map, whole.take, [some])
+                if group.is_whole
+                else partial(_pieces_of, job, inputs, place)
+            )
+            picks = _without_idle(job, inputs, problem, picks, held)
         if len(picks) != group.picks:
             raise Error(f"a group got {len(picks):,} picks where its allotment is {group.picks:,}")
         tables.append(picks.to_table())
         numbers.append(np.full(len(picks), place))
     return pa.concat_tables(tables), np.concatenate(numbers)
+
+
+def _of_large(
+    job: Job, inputs: Inputs, problem: Problem, group: Group, place: int, buckets: list[Parts]
+) -> Candidates:
+    def part(suffix: str = "") -> pa.Table:
+        return pa.concat_tables(each[f"{place}{suffix}"] for each in buckets)
+
+    def as_target(sampled: pa.Table) -> Candidates:
+        return target_in_groups.picks(job, inputs, problem, group, sampled, _pieces_of(job, inputs, place))
+
+    if has_target(job.request):
+        return as_target(part())
+    if is_uneven(job) and lies_in_few(problem.k, *(math.fsum(c.to_pylist()) for c in part(".stake").columns)):
+        return as_target(part(".heavy"))
+    return _of_coresets(job, inputs, problem, part())
+
+
+def _without_idle(
+    job: Job, inputs: Inputs, problem: Problem, picks: Candidates, tables: Callable[[], Iterable[pa.Table]]
+) -> Candidates:
+    def rows() -> Iterator[idle.Rows]:
+        for each in tables():
+            yield idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
+
+    def passes(vectors: np.ndarray) -> np.ndarray:
+        screen = avoid.screen_of(job, inputs, vectors.__getitem__, np.ones(len(vectors), bool))
+        return screen.passes(np.arange(len(vectors)))
+
+    return idle.replaced(problem, picks, rows, idle_picks.room(job), passes)
 
 
 def _in_one_call(

@@ -10,10 +10,10 @@ from itertools import chain
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import avoid
 from medoid.jobs.census import Group, root_memory
+from medoid.jobs.request import has_target
 from medoid.jobs.select.for_target import as_table, check_seen
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.schema import VECTOR, to_matrix
@@ -38,7 +38,7 @@ def picks(
     offered = filter(len, (Candidates.of(piece.filter(piece["allowed"])) for piece in pieces))
     stand_ins = (first := next(offered)).vectors[: problem.k].copy()
     tried = target.trial(problem, demand, stand_ins, np.zeros(len(demand), bool))
-    evidence = Evidence.of(problem.objective, problem.k, *tried)
+    evidence = problem.pooled(*tried)
     shared = demand.take(*demand.draw(problem, sizes.shared(evidence.rows(GREEDY.rows_per_hub)), 7))
     kept: list[pa.Table] = []
     for rows in chain([first], offered):
@@ -49,7 +49,7 @@ def picks(
         kept.append(rows[found].to_table())
     inputs.require(root_memory(job, sum(map(len, kept)), len(demand)))  # hubs come on top of the pool
     sets, evidence = target.choose(problem, Candidates.of(pa.concat_tables(kept)), demand)
-    if len(shared) < len(demand) or group.weighty > sizes.room:
+    if len(shared) < len(demand) or (has_target(job.request) and group.weighty > sizes.room):
         check_seen(evidence, len(shared))
     return next(iter(sets.values()))
 

@@ -121,21 +121,16 @@ def swap_picks(
 ) -> None:
     for _ in range(passes if len(picks) else 0):
         search = _Swaps((begin, end, edge_row, edge_loss), weight, loss, picks)
-        opening = search.price.copy()
-        by_price = opening[:-1].argsort(kind="stable").tolist()
+        by_price = sorted((price, slot) for slot, price in enumerate(search.price[:-1].tolist()))
         others = np.setdiff1d(np.arange(len(begin)), picks).tolist()
-        hopes = sorted((search.best_move(candidate, by_price[0])[0], candidate) for candidate in others)
+        hopes = sorted((search.best_move(candidate, by_price[0][1])[0], candidate) for candidate in others)
         if not hopes or hopes[0][0] >= 0:
             return
-        swapped, place = set(), 0
         for candidate in (candidate for change, candidate in hopes if change < 0):
-            while place + 1 < len(picks) and (
-                by_price[place] in swapped or search.price[by_price[place]] > opening[by_price[place]]
-            ):
-                place += 1
-            change, slot = search.best_move(candidate, by_price[place])
+            while (price := int(search.price[cheapest := by_price[0][1]])) > by_price[0][0]:
+                heapq.heapreplace(by_price, (price, cheapest))
+            change, slot = search.best_move(candidate, cheapest)
             if change < 0:
                 search.remove(slot)
                 picks[slot] = candidate
                 search.add(slot)
-                swapped.add(slot)

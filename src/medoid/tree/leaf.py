@@ -22,7 +22,7 @@ from medoid.kernels.codes import Codes, Space, spread, total
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
-from medoid.tree.problem import Problem, given_share
+from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
@@ -87,7 +87,7 @@ def coreset(
     # A share that sends every row that passes hides no hub, however little those earn.
     tried = finalist if len(picks) == count else usual
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
-    evidence = problem.evidence(share, given_share(opening, weight))
+    evidence = problem.evidence(share, opening.mean_score)
     if budget.picks >= size or evidence.rows(TUNING.evidence) > opening.effective_rows:
         picks = screen.passing(np.arange(size))
     elif evidence.radius:

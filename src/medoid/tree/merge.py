@@ -42,11 +42,16 @@ class Wanted(msgspec.Struct, frozen=True, array_like=True):
     hub: float
     radius: float
     """What a hub gains, from rows within that squared distance. Zero if none is searched for."""
+    is_thorough: bool
+    """Whether that search takes more than the usual effort."""
     places: int = 0
     """About so many of the offers will be picked."""
     count: int = 0
     most: int = 0
     """The usual number of offers, and the most if they are hubs."""
+
+    def hubs(self, gain: float) -> Hubs:
+        return Hubs(gain, self.radius, self.places * self.is_thorough)
 
 
 @dataclass(frozen=True)
@@ -69,7 +74,7 @@ def offers(
     codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
     demand = replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss))
     scale = opening.unit / wanted.unit
-    hubs = Hubs(wanted.hub / scale, wanted.radius)
+    hubs = wanted.hubs(wanted.hub / scale)
     is_home, least_rows = sample.rows["role"] == Role.HOME, _LEAST_ROWS_PER_PLACE * wanted.places
 
     sites = np.arange(len(codes))
@@ -88,7 +93,7 @@ def offers(
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
     def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:
-        search = Search.within(demand.codes, demand.limit, codes[sites], pairs, threads, hubs.radius)
+        search = Search.within(demand, demand.limit, codes[sites], pairs, threads, hubs)
         return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, search, hubs)
 
     thinned, graph = edges(sites, demand, effort.pairs)

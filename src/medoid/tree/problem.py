@@ -27,6 +27,8 @@ class Problem:
     given: np.ndarray | None
     """The stored vectors of the points that are already chosen."""
     threads: int
+    numbers: int = 0
+    """The snapshot's rows times their dimensions."""
 
     def salt(self, purpose: int) -> int:
         """For one of the job's random draws."""
@@ -36,7 +38,11 @@ class Problem:
         return Effort(pairs, self.salt(1), self.threads)
 
     def evidence(self, earned: float, given: float) -> Evidence:
-        return Evidence(self.objective, self.k, earned, given)
+        return Evidence(self.objective, self.k, earned, given, self.numbers)
+
+    def pooled(self, left: float, earned: float, given: float) -> Evidence:
+        """From sums over trials: of what is left to gain, and of that times each share."""
+        return self.evidence(earned / left, given / left) if left else self.evidence(1.0, 0.0)
 
     def shuffled(self, count: int) -> np.ndarray:
         """An order that only the seed decides. It settles the last ties."""
@@ -93,9 +99,3 @@ class Problem:
         picks = np.setdiff1d(rows.urn.draw(min(self.k, 4096), self.salt(9))[0], trial)
         share = earned(rows.codes[picks], rows.take(trial, times), self.threads) + 1 / rows.urn.count
         return hidden > _HIDDEN_SHARE * share * rows.left
-
-
-def given_share(opening: Demand, weight: np.ndarray | None) -> float:
-    """The share of all the weight that the given points earn."""
-    everything = len(opening) if weight is None else total(weight)
-    return max(1 - opening.left * opening.unit / everything, 0) if everything else 0.0

@@ -10,7 +10,7 @@ import numpy as np
 from medoid.greedy.cells import enough, spokes
 from medoid.greedy.evidence import Evidence
 from medoid.kernels import search
-from medoid.kernels.codes import Codes, spread
+from medoid.kernels.codes import Codes, scramble, spread, total
 from medoid.tree.coreset import Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.tuning import TUNING
@@ -41,12 +41,32 @@ class Router:
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
         visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used), room)
         margin = float(np.sort(self._excess(trial), axis=None)[int(max(visits, 1) * len(trial)) - 1])
-        if not evidence.radius:
+        if not evidence.places:
             return margin
         hubs, ends = spokes(rows, evidence.radius)
         needs = self._excess(ends)[self._excess(hubs).argmin(axis=0), np.arange(len(ends))]
         # Under a threshold nothing further out than the hubs' radius counts.
-        return float(max(margin * evidence.objective.smooth, enough(needs)))
+        across = self._across_cells(self._placed(trial), evidence.radius)
+        return float(max(margin * evidence.objective.smooth, enough(needs), enough(across)))
+
+    def _across_cells(self, rows: Codes, radius: float) -> np.ndarray:
+        """The margins that rows need to meet their like in another cell, if that lies within the radius.
+
+        The same content from another source lies so, and no usual neighbour shows that. Nor can a leaf look
+        for real pairs, as it seldom holds both rows of one.
+        """
+        centres, threads = self._frame.centres, self._threads
+        cell, distance = search.nearest(rows, centres, threads)
+        middle = rows.means(np.zeros(len(rows), np.int32), 1)
+        to_rows, to_centres = (total(search.distances(each, middle)[:, 0]) for each in (rows, centres[cell]))
+        # Centres lie further out than the means of their rows.
+        shrink = np.float32((to_rows + to_centres - total(distance)) / (2 * to_centres or 1))
+        is_near = search.distances(centres[cell], centres, threads) * (shrink * shrink) <= radius
+        lots = scramble(np.arange(is_near.size)).reshape(is_near.shape) * is_near
+        other = centres[lots.argmax(axis=1)]
+        ends = rows.like(rows.floats() + shrink * (other.floats() - centres[cell].floats()))
+        distance = search.group_distances(ends, centres, self._place, threads)
+        return distance[self._place[cell], np.arange(len(rows))] - distance.min(axis=0)
 
     def visits(self, placed: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
         """None if there are more than `room`."""

@@ -10,7 +10,7 @@ from medoid.greedy.greedy import greedy, is_small
 from medoid.greedy.settle import checked, swapped
 from medoid.kernels.codes import Space
 from medoid.tree.coreset import Candidates, Role, Sample
-from medoid.tree.problem import Problem, given_share
+from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
 _SPARSE = 2  # numbers for each edge, past which the rows are numbered anew
@@ -40,36 +40,26 @@ def of_rows(
         order = order[np.argsort(-weight[order], kind="stable")]
     opening, space = problem.fitted_opening(rows.vectors, weight, None)
     demand = opening.take(order).paired()
-    codes, given = demand.codes, given_share(opening, weight)
+    codes = demand.codes
     if len(sites := np.flatnonzero(allowed[order])) < len(order):
         codes, demand, order = codes[sites], demand.among(sites, len(order)), order[sites]
-    picks = order[greedy(codes, demand, problem.k, problem.threads, given, is_hurried)]
+    picks = order[greedy(codes, demand, problem.k, problem.threads, is_hurried)]
     judges = Judges(opening.drawn(2 * TUNING.judge_rows, problem.salt(6)), space)
     return rows[picks], None if is_small(codes, demand) else judges
 
 
-def of_demand(
-    problem: Problem, candidates: Candidates, demand: Demand, space: Space, given: float
-) -> Candidates:
+def of_demand(problem: Problem, candidates: Candidates, demand: Demand, space: Space) -> Candidates:
     order = problem.shuffled(len(candidates))
     codes = problem.encode(space, candidates.vectors)[order]
-    return candidates[
-        order[greedy(codes, demand.among(order, len(order)), problem.k, problem.threads, given)]
-    ]
+    return candidates[order[greedy(codes, demand.among(order, len(order)), problem.k, problem.threads)]]
 
 
 def of_coresets(
-    problem: Problem,
-    candidates: Candidates,
-    twins: np.ndarray | None,
-    sample: Sample,
-    given: float | None = None,
+    problem: Problem, candidates: Candidates, twins: np.ndarray | None, sample: Sample
 ) -> Candidates:
-    """`given` is the share that the given points earn. By default the sample tells, which may be less."""
     sample = sample.where(sample.rows["role"] == Role.HOME)
     demand, space = sample.demand(problem, twins)
-    given = given_share(demand, sample.rows["weight"]) if given is None else given
-    return of_demand(problem, candidates, demand, space, given)
+    return of_demand(problem, candidates, demand, space)
 
 
 def of_edges(

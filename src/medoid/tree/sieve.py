@@ -9,6 +9,8 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from medoid.greedy.cells import Search
+from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.kernels.codes import Codes, Space, scramble
 from medoid.tree.coreset import Sample
 from medoid.tree.problem import Problem
@@ -21,13 +23,13 @@ _NEAR_FIRST = 8  # a candidate keeps so many near rows for each far one
 
 
 def sifted(
-    problem: Problem, vectors: np.ndarray, space: Space, pieces: Iterable[Sample], room: int, radius: float
+    problem: Problem, vectors: np.ndarray, space: Space, pieces: Iterable[Sample], room: int, hubs: Hubs
 ) -> Sample:
-    """At most `room` rows, by their numbers, for the candidates with those vectors. Hubs reach `radius`."""
+    """At most `room` rows, by their numbers, for the candidates with those vectors."""
     sites = space.encode(vectors, problem.threads)
     kept, groups, weights = Sample.none(vectors.shape[1]), np.empty(0, np.int64), np.zeros(2 * len(sites))
     for batch in _batches(pieces, room // BATCHES + 1):
-        batch, group = _grouped(problem, sites, space, batch, radius)
+        batch, group = _grouped(problem, sites, space, batch, hubs)
         weights += np.bincount(group, batch.rows["weight"], len(weights))
         kept, groups = Sample.join([kept, batch]), np.append(groups, group)
         if len(kept) > room:
@@ -53,12 +55,13 @@ def _batches(pieces: Iterable[Sample], size: int) -> Iterator[Sample]:
 
 
 def _grouped(
-    problem: Problem, sites: Codes, space: Space, rows: Sample, radius: float
+    problem: Problem, sites: Codes, space: Space, rows: Sample, hubs: Hubs
 ) -> tuple[Sample, np.ndarray]:
     """The rows that can count. Group 2 c has those near the candidate c, and 2 c + 1 its others."""
     objective, codes = problem.objective, rows.moved_to(space, problem.threads).codes
+    radius, demand = hubs.radius, Demand.of(objective, codes, rows.rows["weight"], rows.rows["opening"])
     effort, limit = (sites, len(codes) * _PAIRS, problem.threads), np.full(len(codes), radius, np.float32)
-    search = Search.within(codes, limit, *effort, radius) if radius else Search.of(codes, *effort)
+    search = Search.within(demand, limit, *effort, hubs) if radius else Search.of(codes, *effort)
     owner, distance = (each[:, 0] for each in search.top(sites, 1))
     group = 2 * np.maximum(owner, 0).astype(np.int64)
     if objective.smooth:

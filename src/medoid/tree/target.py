@@ -14,12 +14,12 @@ from medoid.greedy.greedy import earned, greedy, is_small
 from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
-from medoid.kernels.codes import Space, spread, total
+from medoid.kernels.codes import Space, spread
 from medoid.kernels.resolution import TRIAL_ROWS
 from medoid.tree import leaf, root
 from medoid.tree.coreset import Candidates
 from medoid.tree.finalists import finalists
-from medoid.tree.problem import Problem, given_share
+from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
@@ -59,13 +59,14 @@ class Target:
 def trial(
     problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray
 ) -> tuple[float, float, float]:
-    """Of other rows than the picks' own: their weight, what is left to gain, and what the picks earn."""
+    """Of other rows than the picks' own: what is left to gain, and that times `Evidence`'s two shares."""
     some = target.take(*Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4)))
     if not len(some):
         return 0.0, 0.0, 0.0
     opening, space = some.opening(problem, len(picks))
     left = opening.left * opening.unit
-    return total(some.weight), left, left * earned(problem.encode(space, picks), opening, problem.threads)
+    share = earned(problem.encode(space, picks), opening, problem.threads)
+    return left, left * share, left * opening.mean_score
 
 
 def leaf_picks(
@@ -98,14 +99,13 @@ def leaf_picks(
 
 
 def choose(
-    problem: Problem, candidates: Candidates, target: Target, given: float | None = None
+    problem: Problem, candidates: Candidates, target: Target
 ) -> tuple[dict[str, Candidates], Evidence]:
-    """The finalists, ranked, and what greedy's set earns. `given` is the share that the given points earn."""
+    """The finalists, ranked, and what greedy's set earns."""
     if not len(candidates) or not len(target):
         return {"root": candidates[np.arange(min(problem.k, len(candidates)))]}, problem.evidence(1.0, 0.0)
     opening, space = target.opening(problem, len(candidates))
-    given = given_share(opening, target.weight) if given is None else given
-    sets, threads = {"root": root.of_demand(problem, candidates, opening, space, given)}, problem.threads
+    sets, threads = {"root": root.of_demand(problem, candidates, opening, space)}, problem.threads
     share = earned(problem.encode(space, sets["root"].vectors), opening.drawn(TRIAL_ROWS), threads)
     if is_small(opening.codes, opening):
         # Plain greedy can lose to the candidates that are nearest to its picks inside the target.
@@ -113,4 +113,4 @@ def choose(
         nearest = search.nearest(inside, space.encode(candidates.vectors, threads), threads)[0]
         sets["nearest"] = candidates[nearest[np.sort(np.unique(nearest, return_index=True)[1])]]
     judges = root.Judges(opening.drawn(2 * TUNING.judge_rows, problem.salt(6)), space)
-    return finalists(problem, sets, judges), problem.evidence(share, given)
+    return finalists(problem, sets, judges), problem.evidence(share, opening.mean_score)

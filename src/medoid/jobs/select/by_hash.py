@@ -9,7 +9,7 @@ from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
-from medoid.tree import root, wire
+from medoid.tree import merge, root, wire
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.finalists import finalists
 
@@ -17,20 +17,19 @@ from medoid.tree.finalists import finalists
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="hash"):
     intake: Intake
     candidates: int
-    given: float
-    radius: float
+    wanted: merge.Wanted
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, frame = problem_of(job, inputs), frame_of(job, inputs)
         offers, (finalist,), *rows = inputs.pulled
         candidates = Candidates.of(joined([offers]))
         if pulls := self.intake.pulls:
-            sample = Sample.join(self.intake.sifted(problem, frame, candidates, rows[:pulls], self.radius))
+            sample = Sample.join(self.intake.sifted(problem, frame, candidates, rows[:pulls], self.wanted))
         else:
             sample = wire.sample_in(joined(rows[:1]), frame.space, job.schema.dim)
             self.intake.check(len(candidates), len(sample))
         sets = {
-            "root": root.of_coresets(problem, candidates, None, sample, self.given),
+            "root": root.of_coresets(problem, candidates, None, sample),
             "merger": Candidates.of(offers[0][: problem.k]),
             "leaf": wire.candidates_in(finalist, job.schema),
         }
@@ -45,7 +44,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         )
         intake, rows = _sample(leaves, picks)
         pulls = Pull("merge", (0, len(reports["merge"]))), leaves.finalist, *rows
-        order = RootOrder(intake, leaves.count("candidates"), leaves.evidence.given, usual.radius)
+        order = RootOrder(intake, leaves.count("candidates"), msgspec.structs.replace(usual, places=sizes.k))
         task = task_of(job, 0, pulls, order, intake.cost(leaves, 1.5))
         reason = "all the mergers' offers, judged on the leaves' sample"
         return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=intake.rows, reason=reason)

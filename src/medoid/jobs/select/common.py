@@ -1,12 +1,15 @@
 """What all routes share."""
 
+import math
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
+from medoid.greedy.evidence import Evidence
 from medoid.jobs import eligible, lookup
 from medoid.jobs.parts import pack
 from medoid.jobs.request import objective_of
@@ -41,7 +44,18 @@ def given_pulls(job: Job) -> tuple[Pull, ...]:
 def problem_of(job: Job, inputs: Inputs) -> Problem:
     given = lookup.given_of(job, inputs)
     vectors = None if given is None else to_matrix(given[VECTOR])
-    return Problem(objective_of(job.request), job.request.k, job.request.seed, vectors, inputs.threads)
+    return replace(_problem(job), given=vectors, threads=inputs.threads)
+
+
+def evidence_of(job: Job, trials: Sequence[object]) -> Evidence:
+    """From the reports of the partitions."""
+    sums = (math.fsum(getattr(each, name) for each in trials) for name in ("left", "earned", "given"))
+    return _problem(job).pooled(*sums)
+
+
+def _problem(job: Job) -> Problem:
+    request = job.request
+    return Problem(objective_of(request), request.k, request.seed, None, 1, sum(job.rows) * job.schema.dim)
 
 
 def frame_of(job: Job, inputs: Inputs) -> Frame:

@@ -15,7 +15,6 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
     """The picks and the sampled rows that it must receive."""
     candidates: int
     is_whole: bool
-    given: float
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, received = problem_of(job, inputs), joined(inputs.pulled[:1])
@@ -28,7 +27,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
         sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
         check_intake(self.intake, len(candidates), len(sample))
         sets = {
-            "root": root.of_coresets(problem, candidates, wire.twins_in(received), sample, self.given),
+            "root": root.of_coresets(problem, candidates, wire.twins_in(received), sample),
             "leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),
         }
         return for_scoring(finalists(problem, sets, root.Judges.of(problem, sample)), self.candidates, 2)
@@ -48,7 +47,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     pulls = (
         [leaves.pull(Part.ROWS)] if is_whole else [leaves.pull(Part.PICKS, Part.ROUTED - 1), leaves.finalist]
     )
-    order = RootOrder((picks, rows), leaves.count("candidates"), is_whole, leaves.evidence.given)
+    order = RootOrder((picks, rows), leaves.count("candidates"), is_whole)
     task = task_of(job, 0, pulls, order, cost(job, leaves), not is_whole)
     return Stage(name="root", round=2, tasks=(task,), picks=picks, demand=rows or picks, reason=reason)
 

@@ -9,7 +9,6 @@ root         greedy on the leaves' picks, for the first samples
 If every partition added its candidates, the root follows at once.
 """
 
-import math
 from dataclasses import dataclass
 
 import msgspec
@@ -19,13 +18,13 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import avoid, eligible, least_gain
+from medoid.jobs import avoid, eligible, idle_picks, least_gain
 from medoid.jobs.parts import pack, unpack
-from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
+    evidence_of,
     flat_sizes,
     joined,
     on_partitions,
@@ -49,7 +48,9 @@ STAGES = (_SHARED.stage, _LEAF_AGAIN)
 
 
 class _Seen(Scan, frozen=True):
-    """The report of a task of "target", whose buckets are its sample, its first candidates and the rest."""
+    """The report of a task of "target", whose buckets are its sample, its first candidates, the rest, and
+    its rows if it keeps them for `idle_picks`.
+    """
 
     points: int
     allowed: int
@@ -59,10 +60,11 @@ class _Seen(Scan, frozen=True):
     """Points that are not given."""
     sampled: int
     is_sent: bool
-    weight: float
+    keeps_rows: bool
     left: float
     earned: float
-    """The part of the weight `left` that the first k candidates earn."""
+    given: float
+    """The sums of `target.trial`, for the first k candidates."""
 
 
 class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
@@ -74,22 +76,29 @@ class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
     round: Round
     intake: tuple[int, int]
-    given: float
     seen_rows: int | None
     """The sample for which the leaves dropped candidates, if it was not the whole target."""
     largest: int
     """The most points that count in one share."""
+    has_rows: bool
+    """Whether its third pull is for `idle_picks`."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, demand = problem_of(job, inputs), _target_in(job, joined(inputs.pulled[:1]))
         candidates = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema)
         check_intake(self.intake, len(candidates), len(demand))
-        sets, evidence = target.choose(problem, candidates, demand, self.given)
+        sets, evidence = target.choose(problem, candidates, demand)
         if self.seen_rows:
             check_seen(evidence, self.seen_rows)
+        if self.has_rows:
+            mended = idle_picks.replacing(job, problem, inputs.pulled[2], candidates)
+            sets = {name: mended(picks) for name, picks in sets.items()}
         parts = {name: picks.to_table() for name, picks in sets.items()}
         if self.round.thinned:
-            points = (_target_in(job, piece) for piece in pieces(job, inputs.pulled[2], self.largest))
+            points = (
+                _target_in(job, piece)
+                for piece in pieces(job, inputs.pulled[2 + self.has_rows], self.largest)
+            )
             parts = least_gain.thinned(job, inputs, parts, map(as_table, points))
         round = msgspec.structs.replace(
             self.round, picks=min(problem.k, len(candidates)), finalists=len(parts)
@@ -99,7 +108,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
 
 def check_seen(evidence: Evidence, rows: int) -> None:
     """For picks among candidates that were judged on only so many rows of the target."""
-    if evidence.rows(TUNING.evidence) > rows:
+    if evidence.places and evidence.rows(TUNING.evidence) > rows:
         raise TooLarge(
             f"the picks reach only {evidence.earned:.2g} of the target, so the {rows:,} rows of it that a "
             f"task can take may hide much better ones. Narrow the target to {rows:,} rows, or let each pick "
@@ -122,6 +131,7 @@ class _Plan:
     """For each share."""
     evidence: Evidence
     round: Round
+    kept_rows: Pull | None
 
     def through_leaves(self, reports: Reports, name: str, reason: str) -> Stage:
         job, costs, candidates = self.job, costs_of(self.job), sum(self.candidates)
@@ -153,9 +163,10 @@ class _Plan:
     def root(self, rounds: int, pull: Pull, picks: int, seen_rows: int | None, reason: str) -> Stage:
         thins = bool(self.job.request.min_gain) and rounds == 3
         round = msgspec.structs.replace(self.round, number=rounds, thinned=thins)
-        order = RootOrder(round, (picks, self.sampled), self.evidence.given, seen_rows, max(self.points))
+        rows = [self.kept_rows] if self.kept_rows else []
+        order = RootOrder(round, (picks, self.sampled), seen_rows, max(self.points), bool(rows))
         points = [Pull(pull.stage, pull.tasks, (1, 2), in_pieces=True)] * thins
-        return self._alone("root", rounds, [pull, *points], order, picks, reason)
+        return self._alone("root", rounds, [pull, *rows, *points], order, picks, reason)
 
     def _alone(
         self, name: str, round: int, pulls: list[Pull], order: object, picks: int, reason: str
@@ -163,7 +174,9 @@ class _Plan:
         memory, seconds = costs_of(self.job).picking(picks, self.sampled, effort=2)
         # As pulled and joined, and as drawn for the leaves.
         cost = memory + (2 if name == "root" else 3) * share_bytes(self.job, self.sampled), seconds
-        if pulls[-1].in_pieces:
+        if self.kept_rows in pulls:
+            cost = idle_picks.cost(self.job, cost, sum(self.job.rows), max(self.job.rows))
+        if pulls[-1].in_pieces and pulls[-1] != self.kept_rows:
             cost = least_gain.cost(self.job, cost, self.job.request.k, sum(self.points), max(self.points))
         task = task_of(self.job, 0, [self.sample, *pulls], order, cost, is_framed=False)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
@@ -180,6 +193,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         candidates=[leaf.candidates for leaf in leaves.reports],
         evidence=leaves.evidence,
         round=Round(candidates=leaves.count("candidates"), picks=0),
+        kept_rows=leaves.kept_rows,
     )
     return plan.through_leaves(reports, _LEAF_AGAIN, reason)
 
@@ -200,10 +214,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         for name in ("points", "allowed", "candidates", "open", "sampled")
     )
     eligible.check_matched(job, points, allowed)
-    weight, left, earned = (
-        math.fsum(getattr(each, name) for each in seen) for name in ("weight", "left", "earned")
-    )
-    evidence = Evidence.of(objective_of(job.request), job.request.k, weight, left, earned)
+    evidence = evidence_of(job, seen)
     plan = _Plan(
         job=job,
         sample=Pull("target", (0, count), (0, 1)),
@@ -214,6 +225,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         candidates=[each.candidates for each in seen],
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
+        kept_rows=Pull("target", (0, count), (3, 4), True) if all(each.keeps_rows for each in seen) else None,
     )
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
@@ -241,23 +253,30 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
     is_sent &= not avoid.is_dear(job, inputs, len(rows) * leaves)
     places = np.arange(len(rows))[: None if is_sent else problem.k]
-    places = avoid.screen(job, inputs, allowed & ~given).passing(places)
+    screen = avoid.screen(job, inputs, allowed & ~given)
+    places = screen.passing(places)
     first, is_first = rows[places[: problem.k]], np.zeros(len(share), bool)
     is_first[first] = True
-    weighed, left, earned = target.trial(
-        problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open]
-    )
-    evidence = Evidence.of(problem.objective, problem.k, weighed, left, earned)
+    tried = target.trial(problem, whole, to_matrix(share[VECTOR].take(first)), is_first[is_open])
+    evidence = problem.pooled(*tried)
     wanted = min(max(sizes.sampled, evidence.rows(4 * GREEDY.rows_per_hub)), sizes.most_sampled)
     drawn, times = whole.draw(problem, -(-wanted // leaves), 5)
 
     none, places = Sample.none(job.schema.dim), places if is_sent else places[places < stand_ins]
     sent = Candidates.of(share.select([ID, VECTOR]).take(rows[places]))
     packer, places = wire.Packer(sent, None, none, 8), np.arange(len(sent))
+    # The root has the candidates that were sent, or in a large job those that the leaves will pick.
+    keeps_rows = idle_picks.needs_rows(job, evidence.earned, len(whole))
+    signed, may_pick = np.zeros(len(share)), np.zeros(len(share), bool)
+    if keeps_rows:
+        signed[is_open], may_pick[rows] = whole.weight, idle_picks.allowed(job, inputs, screen)
+    kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent and idle_picks.needs_rows(job)))
+    held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (
         wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
         packer.bucket(places[:stand_ins]),
         packer.bucket(places[stand_ins:]),
+        held.bucket(None, np.copysign(signed, may_pick - 0.5)[kept]),
     )
     seen = _Seen(
         *(
@@ -269,9 +288,9 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
             len(whole),
             len(drawn),
         ),
-        *(is_sent, weighed, left, earned),
+        *(is_sent, keeps_rows, *tried),
     )
-    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(seen), np.arange(4))
+    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(seen), np.arange(5))
 
 
 def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:

@@ -14,6 +14,7 @@ from medoid.jobs.tasks import Pull
 from medoid.tree import sieve, wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
+from medoid.tree.merge import Wanted
 from medoid.tree.problem import Problem
 
 
@@ -60,7 +61,7 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
         frame: Frame,
         candidates: Candidates,
         pulls: Sequence[Sequence[pa.Table]],
-        radius: float,
+        wanted: Wanted,
         placed: Callable[[Sample], Sample] | None = None,
     ) -> tuple[Sample, Sample]:
         """The demand and the judges, of those rows that are `placed` here."""
@@ -77,6 +78,6 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
                     yield rows.where(~is_judge)
 
         dim, space = vectors.shape[1], problem.fitted_opening(vectors, None, frame.space)[1]
-        demand = sieve.sifted(problem, vectors, space, pieces(), self.room, radius)
+        demand = sieve.sifted(problem, vectors, space, pieces(), self.room, wanted.hubs(0))
         self.check(len(candidates), sum(counts))
         return demand, Sample.join(judges)

@@ -11,9 +11,17 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
-from medoid.jobs import avoid, eligible
-from medoid.jobs.request import objective_of
-from medoid.jobs.select.common import Scan, costs_of, frame_of, on_partitions, problem_of, scans, sizes_of
+from medoid.jobs import avoid, eligible, idle_picks
+from medoid.jobs.select.common import (
+    Scan,
+    costs_of,
+    evidence_of,
+    frame_of,
+    on_partitions,
+    problem_of,
+    scans,
+    sizes_of,
+)
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Codes, spread, total
 from medoid.kernels.search import sort_by_cell
@@ -75,11 +83,12 @@ class LeafReport(Scan, frozen=True):
     picks: int = 0
     sampled: int = 0
     bits: int = 0
-    weight: float = 0.0
     left: float = 0.0
     """The weight that the given points leave to gain."""
     earned: float = 0.0
     """The part of that which its own answer earns."""
+    given: float = 0.0
+    """That weight, times the mean score that the given points give it."""
     heavy: float = 0.0
     """The part of it in its few heaviest rows."""
     heavy_rows: int = 0
@@ -93,6 +102,8 @@ class LeafReport(Scan, frozen=True):
     width: int = 1
     packed_counts: bytes = b""
     packed_needs: bytes = b""
+    keeps_rows: bool = False
+    """Whether ROWS is filled for `idle_picks`."""
 
     @property
     def counts(self) -> np.ndarray:
@@ -124,8 +135,7 @@ class Leaves:
 
     @cached_property
     def evidence(self) -> Evidence:
-        sums = (self.total(name) for name in ("weight", "left", "earned"))
-        return Evidence.of(objective_of(self.job.request), self.job.request.k, *sums)
+        return evidence_of(self.job, self.reports)
 
     @cached_property
     def unrouted_rows(self) -> int:
@@ -168,6 +178,13 @@ class Leaves:
         ]
 
     @property
+    def kept_rows(self) -> Pull | None:
+        """For `idle_picks`."""
+        return (
+            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True) if self.all("keeps_rows") else None
+        )
+
+    @property
     def finalist(self) -> Pull:
         """The first leaf's own answer."""
         return Pull(self.stage, (0, 1), (int(Part.FINALIST), int(Part.FINALIST) + 1))
@@ -199,7 +216,9 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     weight = np.ones(len(rows)) if weights is None else weights
     leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
-    report = LeafReport(task.partition, len(inputs.share), len(share), has_rows)
+    report = LeafReport(
+        task.partition, len(inputs.share), len(share), has_rows, keeps_rows=idle_picks.needs_rows(job, 1.0, 0)
+    )
     screen = avoid.screen(job, inputs, keep)
     signed = np.copysign(weight, screen.passes(np.arange(len(share))) - 0.5) if has_rows else weight
     if not order.buckets:
@@ -212,14 +231,19 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     heaviest = float(core.sample.rows["weight"].max(initial=0))
     has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
-    stake, few = core.opening.at_stake, 2 * min(HEAVY_ROWS // leaves, len(share) // 128) + 4
-    is_uneven = weights is not None or problem.given is not None
-    drawn = min(2 * HEAVY_ROWS, TUNING.whole_numbers // job.schema.dim) // leaves + 16
-    heavy, times = core.opening.urn.draw(drawn, problem.salt(7)) if is_uneven else (_NONE, _NONE)
+    heavy, times, in_few = heavy_rows(job, problem, core)
+    keeps_rows = idle_picks.needs_rows(job, core.evidence.earned, core.opening.urn.count * (not has_rows))
+    if keeps_rows and not has_rows:
+        signed = np.copysign(weight, idle_picks.allowed(job, inputs, screen) - 0.5)
     finalist = core.finalist if task.partition == 0 else _NONE
 
     packer, costs = wire.Packer(share, core.twins, core.sample, core.bits, problem.threads), costs_of(job)
-    vectors = len(share) * has_rows + len(finalist) + len(heavy) + len(core.picks) * (1 + has_coreset)
+    vectors = (
+        len(share) * (has_rows or keeps_rows)
+        + len(finalist)
+        + len(heavy)
+        + len(core.picks) * (1 + has_coreset)
+    )
     if by_hash:
         # Another key than the placement's, or a leaf's picks would stay together.
         bucket = partition_of(mix(rows[HASH].to_numpy()[core.picks], ~problem.seed), order.buckets)
@@ -236,11 +260,11 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     unrouted = np.arange(0 if visits else sampled)
     pieces = np.array([(0, len(each)) for each in np.array_split(unrouted, PIECES)])
     parts = {
-        Part.ROWS: packer.bucket(None, signed) if has_rows else packer.bucket(_NONE),
+        Part.ROWS: packer.bucket(None, signed) if has_rows or keeps_rows else packer.bucket(_NONE),
         Part.FINALIST: packer.bucket(finalist),
         Part.HEAVY: packer.bucket(heavy, weight[heavy] * times),
         Part.STAND_INS: packer.bucket(
-            screen.passing(np.arange(min(stand_in_count(job), len(share)) * is_uneven))
+            screen.passing(np.arange(min(stand_in_count(job), len(share)) * is_uneven(job)))
         ),
         Part.PICKS: packer.bucket(core.picks if has_coreset else _NONE),
         Part.SAMPLE: packer.bucket(_NONE, has_sample=has_coreset and visits is not None),
@@ -258,10 +282,11 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         picks=len(core.picks),
         sampled=sampled,
         bits=(wire.FLOAT_BITS if core.sample.space.centre is None else core.bits) * (sampled > 0),
-        weight=total(weight),
         left=left,
         earned=core.evidence.earned * left,
-        heavy=total(np.sort(stake)[-few:]) * core.opening.unit if is_uneven else 0.0,
+        given=core.evidence.given * left,
+        heavy=in_few,
+        keeps_rows=keeps_rows,
         heavy_rows=len(heavy),
         has_all_heavy=len(heavy) == core.opening.urn.count and bool((times == 1).all()),
         heaviest=heaviest,
@@ -272,6 +297,27 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         packed_needs=needs.tobytes() * (task.partition < _LEAVES_WITH_NEEDS),
     )
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
+
+
+def is_uneven(job: Job) -> bool:
+    """Whether some rows may have far more to gain than others."""
+    return job.request.weight is not None or bool(job.attachments.get("given"))
+
+
+def heavy_rows(job: Job, problem: Problem, core: Coreset) -> tuple[np.ndarray, np.ndarray, float]:
+    """A small sample of the demand; how many each row stands for; and what the few heaviest have at stake."""
+    if not is_uneven(job):
+        return _NONE, _NONE, 0.0
+    opening, leaves = core.opening, len(job.rows)
+    few = 2 * min(HEAVY_ROWS // leaves, len(opening) // 128) + 4
+    drawn = min(2 * HEAVY_ROWS, TUNING.whole_numbers // job.schema.dim) // leaves + 16
+    return *opening.urn.draw(drawn, problem.salt(7)), total(np.sort(opening.at_stake)[-few:]) * opening.unit
+
+
+def lies_in_few(k: int, heavy: float, left: float) -> bool:
+    """Whether those rows hold so much of the demand that no leaf can judge by its own."""
+    # A sample of that size has enough rows for a small k even if half of the demand is spread out.
+    return heavy > (0.5 if 64 * k <= HEAVY_ROWS else 0.9) * left
 
 
 def stand_in_count(job: Job) -> int:

@@ -67,9 +67,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
         if in_pieces:
             placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
-            demand, judges = self.intake.sifted(
-                problem, frame, candidates, in_pieces, self.wanted.radius, placed
-            )
+            demand, judges = self.intake.sifted(problem, frame, candidates, in_pieces, self.wanted, placed)
         else:
             sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
             self.intake.check(len(candidates), len(sample))
@@ -137,7 +135,7 @@ def wanted(leaves: Leaves) -> merge.Wanted:
     # A hub must not be priced so low that every row passes for one, by what it gains from itself.
     rows = min(leaves.count("sampled"), leaves.count("candidates"))
     hub = leaves.total("left") / unit * max(evidence.hub, 1.05 / GREEDY.price / max(rows, 1))
-    return merge.Wanted(unit, hub if evidence.radius else math.inf, evidence.radius)
+    return merge.Wanted(unit, hub if evidence.radius else math.inf, evidence.radius, evidence.places > 0)
 
 
 def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], reason: str) -> Stage:

@@ -8,15 +8,19 @@ for_target  a sample of the demand goes to every leaf
 For a least gain, the mergers are `folded` into their root.
 """
 
+from dataclasses import replace
 from enum import Enum
 
 import msgspec
 
+from medoid.jobs import idle_picks
+from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
-from medoid.jobs.select.common import costs_of, sizes_of
+from medoid.jobs.select.common import costs_of, problem_of, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
 
@@ -38,9 +42,7 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
     sizes, candidates, picks = sizes_of(job), totals.count("candidates"), totals.count("picks")
     if direct.takes_rows(job, totals):
         return Route.DIRECT, f"one task can take all {candidates:,} eligible rows"
-    # A sample of that size has enough rows for a small k even if half of the demand is spread out.
-    enough = 0.5 if 64 * sizes.k <= leaves.HEAVY_ROWS else 0.9
-    if picks < candidates and totals.total("heavy") > enough * totals.total("left"):
+    if picks < candidates and leaves.lies_in_few(sizes.k, totals.total("heavy"), totals.total("left")):
         return Route.FOR_TARGET, "most of the demand lies in a few rows, too few for each leaf to judge by"
     reason = str(totals.evidence)
     if totals.all("has_coreset"):
@@ -65,7 +67,16 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         return leaves.stage(job, leaves.AGAIN)
     route, reason = decide(job, totals)
     stage: Stage = _PLANS[route].after_leaves(job, totals, reports, reason)
-    return folded.stage(job, totals, stage) if job.request.min_gain and stage.name == "merge" else stage
+    stage = folded.stage(job, totals, stage) if job.request.min_gain and stage.name == "merge" else stage
+    if stage.name == "root" and route is not Route.FOR_TARGET and (rows := totals.kept_rows):
+        (task,), counts = stage.tasks, [leaf.candidates for leaf in totals.reports]
+        memory, seconds = idle_picks.cost(job, (task.memory, task.seconds), sum(counts), max(counts))
+        params = msgspec.msgpack.encode(_ThenIdle(task.params))
+        task = msgspec.structs.replace(
+            task, pulls=(rows, *task.pulls), params=params, memory=memory, seconds=seconds
+        )
+        return msgspec.structs.replace(stage, tasks=(task,))
+    return stage
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -77,6 +88,19 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return order.run(job, inputs)
 
 
+class _ThenIdle(msgspec.Struct, frozen=True, array_like=True, tag="idle"):
+    """A root that first pulls the leaves' rows, for `idle_picks`."""
+
+    params: bytes
+
+    def run(self, job: Job, inputs: Inputs) -> Output:
+        order = msgspec.msgpack.decode(self.params, type=_Order)
+        output: Output = order.run(job, replace(inputs, pulled=inputs.pulled[1:]))
+        mended = idle_picks.replacing(job, problem_of(job, inputs), inputs.pulled[0])
+        sets = {name: mended(Candidates.of(picks)).to_table() for name, picks in unpack(output.table).items()}
+        return replace(output, table=pack(sets))
+
+
 _Order = (
     direct.RootOrder
     | mergers.MergeOrder
@@ -84,6 +108,7 @@ _Order = (
     | by_hash.RootOrder
     | for_target.RootOrder
     | folded.RootOrder
+    | _ThenIdle
 )
 
 

@@ -145,11 +145,11 @@ void swap_picks(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<flo
 
   for (int pass = 0; pass < passes; pass++) {
     search.refresh(weight.data(), loss.data(), threads);
-    const std::vector<int64_t> opening = search.price;
-    std::vector<int32_t> by_price(slots);
-    for (int32_t slot = 0; slot < slots; slot++) by_price[slot] = slot;
-    std::stable_sort(by_price.begin(), by_price.end(), [&](int32_t a, int32_t b) { return opening[a] < opening[b]; });
-    std::vector<bool> picked(candidates), swapped(slots);
+    // A heap of the slots, by minus the price that each had when it was last looked at, and minus its number.
+    std::vector<std::pair<int64_t, int32_t>> by_price(slots);
+    for (int32_t slot = 0; slot < slots; slot++) by_price[slot] = {-search.price[slot], -slot};
+    std::make_heap(by_price.begin(), by_price.end());
+    std::vector<bool> picked(candidates);
     for (int32_t slot = 0; slot < slots; slot++) picked.at(picks(slot)) = true;
 
     constexpr int32_t kChunk = 64;
@@ -162,7 +162,7 @@ void swap_picks(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<flo
       Walk walk = search.walk();
       for (int64_t task; tasks.next(task);)
         walk(&runs[task * kChunk], std::min<int64_t>(kChunk, runs.size() - task * kChunk), [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
-          return moves[task * kChunk + i] = appraiser.best_move(runs[task * kChunk + i], later, by_price[0]), true;
+          return moves[task * kChunk + i] = appraiser.best_move(runs[task * kChunk + i], later, -by_price[0].second), true;
         });
     });
     moves.erase(std::remove_if(moves.begin(), moves.end(), [](const Move& move) { return move.gain <= 0; }), moves.end());
@@ -170,13 +170,16 @@ void swap_picks(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<flo
     std::stable_sort(moves.begin(), moves.end(), [](const Move& a, const Move& b) { return a.gain > b.gain; });
 
     Appraiser appraiser(search);
-    auto cheapest = by_price.begin();
     for (size_t i = 0; i < moves.size(); i++) runs[i] = graph.run(moves[i].candidate);
     Walk hopes = search.walk(), swaps = search.walk();
     hopes(runs.data(), moves.size(), [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
-      while (cheapest + 1 < by_price.end() && (swapped[*cheapest] || search.price[*cheapest] > opening[*cheapest])) cheapest++;
-      if (const Move move = appraiser.best_move(runs[i], later, *cheapest); move.gain > 0)
-        search.swap(move.slot, move.candidate, swaps), swapped[move.slot] = true;
+      while (search.price[-by_price[0].second] > -by_price[0].first) {
+        std::pop_heap(by_price.begin(), by_price.end());
+        by_price.back().first = -search.price[-by_price.back().second];
+        std::push_heap(by_price.begin(), by_price.end());
+      }
+      if (const Move move = appraiser.best_move(runs[i], later, -by_price[0].second); move.gain > 0)
+        search.swap(move.slot, move.candidate, swaps);
       return true;
     });
   }

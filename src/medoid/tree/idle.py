@@ -1,0 +1,129 @@
+"""Under a threshold, gives the places of picks that gain nothing to rows that no pick covers.
+
+The search works on samples and on cells, so it cannot know that nothing is left to gain. This looks at
+every row, exactly. It stops as soon as each pick is seen to gain.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.greedy.urn import Urn
+from medoid.kernels.exact import Cover, cover
+from medoid.kernels.objectives import Coverage
+from medoid.tree import root
+from medoid.tree.coreset import Candidates
+from medoid.tree.problem import Problem
+from medoid.tree.target import Target
+
+_PASSES = 4  # each covers a roomful of rows, and with them all the larger piles
+_SOUGHT = 4096  # on top of 2 k: rows that may not be picked, which are compared with every candidate
+
+
+@dataclass(frozen=True)
+class Rows:
+    points: Candidates
+    weight: np.ndarray
+    allowed: np.ndarray
+    """Marks those that may be picked."""
+
+    def __len__(self) -> int:
+        return len(self.weight)
+
+    def __getitem__(self, rows: np.ndarray) -> "Rows":
+        return Rows(self.points[rows], self.weight[rows], self.allowed[rows])
+
+    @staticmethod
+    def join(parts: list["Rows"]) -> "Rows":
+        weight, allowed = (
+            np.concatenate([getattr(p, name) for p in parts]) for name in ("weight", "allowed")
+        )
+        return Rows(_joined(*(part.points for part in parts)), weight, allowed)
+
+
+Pieces = Callable[[], Iterable[Rows]]
+"""Every row that counts, once, and the candidates. Each call starts anew."""
+Check = Callable[[np.ndarray], np.ndarray]
+"""Marks those of some allowed vectors that pass a last, dearer check."""
+
+
+def replaced(
+    problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check | None = None
+) -> Candidates:
+    """As many picks, worth no less. It holds `room` uncovered rows at a time."""
+    for _ in range(_PASSES if isinstance(problem.objective, Coverage) and len(picks) else 0):
+        is_idle, left, is_all = _uncovered(problem, picks, pieces, room)
+        if not is_idle.any() or not len(left):
+            break
+        own, others = left.points[np.flatnonzero(left.allowed)], Urn(left.weight * ~left.allowed)
+        sought = others.draw(2 * problem.k + _SOUGHT)[0]
+        candidates = _joined(own, _covering(problem, left.points[sought], pieces))
+        if passes is not None:
+            candidates = candidates[np.flatnonzero(passes(candidates.vectors))]
+        more = _picked(problem, candidates, Target(left.points.vectors, left.weight), int(is_idle.sum()))
+        kept, idle = picks[np.flatnonzero(~is_idle)], picks[np.flatnonzero(is_idle)[len(more) :]]
+        picks = _joined(kept, more, idle)
+        if not len(more) or not len(idle) or (is_all and len(sought) == others.count):
+            break
+    return picks
+
+
+def _uncovered(
+    problem: Problem, picks: Candidates, pieces: Pieces, room: int
+) -> tuple[np.ndarray, Rows, bool]:
+    """A mark on each pick that gains nothing; the first rows that are left; and whether those are all."""
+    centres = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
+    is_idle, left, count = (
+        np.ones(len(picks), bool),
+        [Rows(picks[np.arange(0)], np.empty(0), np.empty(0, bool))],
+        0,
+    )
+    for piece in pieces():
+        piece = piece if piece.weight.all() else piece[np.flatnonzero(piece.weight)]
+        found, rows = _cover(problem, piece.points.vectors, centres)
+        is_idle &= found.gains[-len(picks) :] == 0
+        if not is_idle.any():
+            break
+        left.append(piece[rows[: max(room - count, 0)]])
+        count += len(rows)
+    return is_idle, Rows.join(left), count <= room
+
+
+def _covering(problem: Problem, rows: Candidates, pieces: Pieces) -> Candidates:
+    """A candidate for each of the rows that has one."""
+    found, vectors = [rows[np.arange(0)]], rows.vectors
+    for piece in pieces() if len(rows) else ():
+        candidates = piece.points[np.flatnonzero(piece.allowed)]
+        covered, left = _cover(problem, vectors, candidates.vectors)
+        found.append(candidates[np.unique(np.delete(covered.nearest, left))])
+        if not len(vectors := vectors[left]):
+            break
+    return _joined(*found)
+
+
+def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) -> Candidates:
+    """Up to so many that each gain something. With fewer, the candidates can cover no more of the rows."""
+    found, problem = [candidates[np.arange(0)]], replace(problem, given=None)
+    while count and len(rows) and len(candidates):
+        picks, problem = candidates, replace(problem, k=count)
+        if count < len(candidates):
+            picks = root.of_demand(problem, candidates, *rows.opening(problem, len(candidates)))
+        covered, left = _cover(problem, rows.vectors, picks.vectors)
+        found.append(picks[np.flatnonzero(covered.gains)])
+        if picks is candidates or not len(found[-1]):
+            break
+        count, rows = count - len(found[-1]), rows.take(left, np.ones(len(left)))
+    return _joined(*found)
+
+
+def _cover(problem: Problem, points: np.ndarray, picks: np.ndarray) -> tuple[Cover, np.ndarray]:
+    """With no weights; and the points that it leaves."""
+    assert isinstance(problem.objective, Coverage)
+    found = cover(problem.objective, points, picks, None, problem.threads)
+    return found, np.flatnonzero(found.closeness < problem.objective.threshold)
+
+
+def _joined(*parts: Candidates) -> Candidates:
+    return Candidates(pa.concat_arrays([p.ids for p in parts]), np.concatenate([p.vectors for p in parts]))
