@@ -58,7 +58,6 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
             bits=32 if is_blind else 8,
             has_rows=bool(has_rows[p]),
             has_coreset=bool(has_coreset[p]),
-            weight=float(eligible[p]),
             left=float(eligible[p]),
             earned=(1e-6 if is_blind else 0.7) * int(eligible[p]),
             heaviest=1.0,

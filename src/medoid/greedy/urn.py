@@ -24,6 +24,7 @@ class Urn:
     @cached_property
     def _sizes(self) -> tuple[np.ndarray, np.ndarray]:
         size = np.ceil(self.importance / np.float64(self.importance.max()) * _LARGEST).astype(np.int64)
+        size = np.maximum(size, self.importance > 0)  # the quotient may have underflowed
         return size, size.cumsum()
 
     def draw(self, count: int, salt: int = 0) -> tuple[np.ndarray, np.ndarray]:

@@ -92,7 +92,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     frame = ("frame",) if found.large and not has_target(job.request) else ()
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.large else costs.sending(n) for n in job.rows)
-        tasks = on_partitions(job, needs, (census.OUTPUT,), len(found.seconds), frame)
+        tasks = on_partitions(job, needs, (census.output(reports),), len(found.seconds), frame)
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{len(found.large):,} of them, and its rows of the others"
@@ -109,7 +109,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 
     def task(index: int) -> Task:
         buckets, sizes, largest = np.array(large[index], int).reshape(-1, 3).T.tolist()
-        pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.OUTPUT
+        pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.output(reports)
         later = (Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True) for each in buckets)
         cost = census.root_memory(job, picks[index], rows[index]), found.seconds[index]
         if buckets and _may_have_target(job):

@@ -1,6 +1,7 @@
 """The first round of a select with groups: count each, fix its allotment, and deal them to tasks."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -19,10 +20,11 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import scramble
 from medoid.tree import apportion, costs, few
 from medoid.tree.flat import Flat
+from medoid.tree.screen import Screen
 
 MAX_GROUPS = 100_000
 
-_SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows")
+_SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows", "passed")
 _MOST_SINGLES = (
     0.75  # of the rows: with more that are alone in their groups, the column is an ID or a measure
 )
@@ -66,6 +68,8 @@ class Census(msgspec.Struct, frozen=True):
     """For each group that does not go whole: its task, its rows, and the most in one share."""
     seconds: list[float]
     """For each task of the root."""
+    is_sure: bool
+    """False if some allotment needs candidates that were not checked against the rows to avoid."""
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -80,14 +84,21 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         )
 
     last_task = Task(index=0, memory=(16 << 20) + min(sum(job.rows), 32 * MAX_GROUPS) * 128, seconds=0.01)
-    return SWEEP.next_stage(job, reports, 1, scan_task, last_task)
+    if stage := SWEEP.next_stage(job, reports, 1, scan_task, last_task):
+        return stage
+    # Only rows that follow the placement's order make a share's first ones mislead.
+    return None if taken(reports).is_sure else AGAIN.next_stage(job, reports, 1, scan_task, last_task)
+
+
+def output(reports: Reports) -> Pull:
+    return Pull(AGAIN.end if AGAIN.end in reports else SWEEP.end, (0, 1))
 
 
 def taken(reports: Reports) -> Census:
-    return msgspec.msgpack.decode(reports[SWEEP.end][0], type=Census)
+    return msgspec.msgpack.decode(reports[output(reports).stage][0], type=Census)
 
 
-def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
+def _scan(job: Job, task: Task, inputs: Inputs, checks_all: bool = False) -> Parts:
     assert inputs.share is not None
     counted, allowed, given = (
         eligible.counted(job, inputs),
@@ -96,26 +107,29 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     )
     weighty = eligible.weighty(job, inputs) if job.request.weight else counted
     candidates = allowed & ~given
+    passed = candidates.copy()
     if job.request.avoid:
-        candidates[candidates.copy()] = _not_avoided(job, inputs, candidates)
-    marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given)
+        screen, rows = _screened(job, inputs, candidates, checks_all), np.flatnonzero(candidates)
+        candidates[rows], passed[rows] = screen.is_open, screen.has_passed
+    marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given, passed)
     table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
     counts = _by_group(table.filter(counted | allowed | given), dict.fromkeys(_SUMS, "sum"))
     _check_count(job, counts)
     return {"counts": counts.append_column("largest", counts["rows"])}
 
 
-def _not_avoided(job: Job, inputs: Inputs, candidates: np.ndarray) -> np.ndarray:
-    """As far as that matters to the allotments."""
+def _screened(job: Job, inputs: Inputs, candidates: np.ndarray, checks_all: bool) -> Screen:
+    """Checked as far as that matters to the allotments."""
     assert inputs.share is not None
     screen, request, shares = avoid.screen(job, inputs, candidates), job.request, len(job.rows)
-    if not avoid.is_dear(job, inputs, len(screen.is_open) * shares):
-        return screen.passes(np.arange(len(screen.is_open)))
+    if checks_all or not avoid.is_dear(job, inputs, len(screen.is_open) * shares):
+        screen.passes(np.arange(len(screen.is_open)))
+        return screen
     groups = inputs.share.select([GROUP]).filter(candidates)
     number = strata.numbers(groups, pa.chunked_array([groups[GROUP].unique()]))
     claims = None if has_target(request) or request.weight else np.bincount(number) ** bool(request.stratify)
     check_for_allotments(screen, number, claims, -(-(request.k + job.attachments.get("given", 0)) // shares))
-    return screen.is_open
+    return screen
 
 
 def _combine(replies: Sequence[Parts]) -> Parts:
@@ -140,7 +154,7 @@ def _check_count(job: Job, counts: pa.Table) -> None:
 def _allotments(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
     """Each group's picks, and how many groups are left out. Refuses a job whose picks would be arbitrary."""
     request, column = job.request, allotted_by(job.request)
-    points, weighty, allowed, candidates, given, rows = (counts[name].to_numpy() for name in _SUMS)
+    points, weighty, allowed, candidates, given, rows, _ = (counts[name].to_numpy() for name in _SUMS)
     eligible.check_matched(job, points.sum(), allowed.sum())
     claims = (weighty > 0) * (1 if request.balance else points)
     picks = apportion.allotments(request.k, claims, candidates, given)
@@ -209,6 +223,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             )
         ),
         seconds=np.bincount(task_of, seconds, tasks).tolist(),
+        is_sure=bool((picks <= counts["passed"].to_numpy()).all()),
     )
     return Output(served.select([GROUP, *Group._fields]).combine_chunks(), msgspec.msgpack.encode(report))
 
@@ -229,4 +244,4 @@ def _dealt(job: Job, seconds: np.ndarray, sent: np.ndarray) -> np.ndarray:
 
 
 SWEEP = Sweep("census", _scan, _finish, _combine)
-OUTPUT = Pull(SWEEP.end, (0, 1))
+AGAIN = Sweep("recount", partial(_scan, checks_all=True), _finish, _combine)

@@ -9,22 +9,22 @@ import pyarrow as pa
 from medoid.jobs import strata
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import Request, allotted_by, has_target, objective_of
-from medoid.kernels.codes import spread
-from medoid.kernels.exact import cover, gains_over
+from medoid.kernels.codes import scramble, spread
+from medoid.kernels.exact import Cover, cover, gains_over
+from medoid.kernels.objectives import Coverage, Objective
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
 PROBES = 4096
-"""Points on which random subsets are tried."""
+"""Points on which random subsets are tried at a time."""
 
 ALL_PAIRS_WORK = 2**30
 """The most candidates squared times dimensions for which the certificate compares all pairs."""
 
-_MOST_DRAWS = 32
 _SHUFFLE = np.uint64(0x9E3779B97F4A7C15)
 
 
 def sample_size(picks: int) -> int:
-    return picks + PROBES
+    return picks + 2 * PROBES
 
 
 def sample_share(
@@ -97,19 +97,19 @@ def _earned(
     request: Request, drawn: Sample, given: np.ndarray, picks: int, threads: int
 ) -> tuple[float, float]:
     """What random subsets add, and what the given points leave, scaled up from the probes."""
-    objective, size, draws = objective_of(request), len(drawn.vectors), _draws(picks + len(given))
-    earned = at_stake = 0.0
-    for draw in range(draws if size else 0):
-        rows = (np.arange(min(size, picks + PROBES // draws)) + draw * size // draws) % size
-        subset, probes = rows[:picks], rows[picks:]
-        centres, weights = np.concatenate([given, drawn.vectors[subset]]), drawn.weights[probes]
-        gains = cover(objective, drawn.vectors[probes], centres, weights, threads).gains
-        stake = _total(weights) - _total(gains[: len(given)])
-        # The picks cover themselves. The probes tell how much of them the given points had left.
-        own = _total(drawn.weights[subset]) * (stake / _total(weights) if weights.any() else 1)
-        times = (drawn.candidates - len(subset)) / max(len(probes), 1)
-        earned += own + times * _total(gains[len(given) :])
-        at_stake += own + times * stake
+    objective, size = objective_of(request), len(drawn.vectors)
+    picks, earned, at_stake = min(picks, size), 0.0, 0.0
+    each = min(size - picks, PROBES // _draws(picks))
+    before = _scores(objective, cover(objective, drawn.vectors, given, None, threads))
+    for turn in range(_turns(picks) if size else 0):
+        subsets, probes = np.split(_subsets(size, picks + each, _draws(picks), turn), [picks], axis=1)
+        groups = np.arange(len(probes)).repeat(each), np.arange(len(probes)).repeat(picks)
+        subsets, probes = subsets.ravel(), probes.ravel()
+        found = cover(objective, drawn.vectors[probes], drawn.vectors[subsets], None, threads, groups)
+        weights, times = drawn.weights[probes], (drawn.candidates - picks) / max(each, 1)
+        own = _total(drawn.weights[subsets] * (1 - before[subsets]))  # the picks cover themselves
+        earned += own + times * _total(weights * np.maximum(_scores(objective, found) - before[probes], 0))
+        at_stake += own + times * _total(weights * (1 - before[probes]))
     return earned, at_stake
 
 
@@ -131,15 +131,45 @@ def _earned_apart(
 ) -> tuple[float, float]:
     """As `_earned`, from the `random_picks` of every share."""
     probes, pool = (parts[name].take(_shuffled(parts[name])) for name in ("sample", "random"))
-    probes, picks, draws = probes[:PROBES], min(picks, len(pool)), _draws(picks + len(given))
-    weights, earned, at_stake = probes["weight"].to_numpy(), 0.0, 0.0
-    for draw in range(draws):
-        subset = pool.take((np.arange(picks) + draw * len(pool) // draws) % max(len(pool), 1))
-        centres = pa.concat_tables(strata.columns(each, VECTOR) for each in (given, subset))
-        gains = strata.cover(objective_of(request), probes, centres, weights, threads).gains
-        earned += _total(gains[len(given) :])
-        at_stake += _total(weights) - _total(gains[: len(given)])
+    if not len(probes := probes[: 2 * PROBES]):
+        return 0.0, 0.0
+    objective, picks, weights = objective_of(request), min(picks, len(pool)), probes["weight"].to_numpy()
+    before = _scores(objective, strata.cover(objective, probes, given, None, threads))
+    of_probes, of_pool, count = np.zeros(len(probes), int), np.zeros(len(pool), int), 1
+    if strata.GROUP in probes.column_names:
+        values = pa.chunked_array([pool[strata.GROUP].unique()])
+        of_probes, of_pool, count = (
+            strata.numbers(probes, values),
+            strata.numbers(pool, values),
+            len(values) + 1,
+        )
+    draws, earned, at_stake = _draws(picks), 0.0, 0.0
+    for turn in range(_turns(picks)):
+        subsets, place = _subsets(len(pool), picks, draws, turn).ravel(), np.arange(PROBES)
+        rows = (place + turn * PROBES) % len(probes)
+        groups = (
+            place * draws // PROBES * count + of_probes[rows],
+            np.arange(draws).repeat(picks) * count + of_pool[subsets],
+        )
+        numbers = np.unique(np.concatenate(groups), return_inverse=True)[1]
+        vectors = to_matrix(probes[VECTOR])[rows], to_matrix(pool[VECTOR])[subsets]
+        after = _scores(
+            objective, cover(objective, *vectors, None, threads, (numbers[:PROBES], numbers[PROBES:]))
+        )
+        earned += _total(weights[rows] * np.maximum(after - before[rows], 0))
+        at_stake += _total(weights[rows] * (1 - before[rows]))
     return earned, at_stake
+
+
+def _subsets(size: int, length: int, count: int, turn: int) -> np.ndarray:
+    """So many rows of distinct numbers below `size`, each with a start and a stride of its own."""
+    start, stride = (scramble(np.arange(2 * count), turn) % max(size, 1)).astype(np.int64).reshape(2, -1, 1)
+    return (start + np.where(np.gcd(stride, size) == 1, stride, 1) * np.arange(length)) % max(size, 1)
+
+
+def _scores(objective: Objective, found: Cover) -> np.ndarray:
+    scores = found.similarity >= objective.threshold if isinstance(objective, Coverage) else found.similarity
+    return np.where(found.nearest < 0, 0.0, scores).clip(0, 1)
 
 
 def certified_share(
@@ -161,9 +191,13 @@ def _shuffled(table: pa.Table) -> np.ndarray:
     return np.argsort(table[HASH].to_numpy() * _SHUFFLE, kind="stable")
 
 
-def _draws(centres: int) -> int:
-    """Small subsets differ a lot from one another, so several are tried."""
-    return min(max(PROBES // (8 * max(centres, 1)), 1), _MOST_DRAWS)
+def _draws(picks: int) -> int:
+    """Small subsets differ a lot from one another, so the probes are shared out among many."""
+    return max(PROBES // max(picks, 1), 1)
+
+
+def _turns(picks: int) -> int:
+    return 4 if picks < PROBES else 2
 
 
 def _total(values: np.ndarray) -> float:

@@ -24,22 +24,24 @@ from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
 
 _PROBES = 1024
-SAMPLE = 9 * _PROBES
-"""Points, and as many candidates. Beyond these, the trend is as good as a measurement."""
+_LEAST_SAMPLE = 9 * _PROBES
+_SAMPLE_BYTES = 1 << 28  # a task holds a dozen times as many
 _DRAWS = 8  # a few random picks differ a lot from another few, so the probes are shared out among draws
 _ROUNDING = 1e-12  # 1 - cosine, for vectors that point the same way
 _NEAR_COPIES = ((0.9, 32), (0.99, 1e5))
 """A near copy of a pick is so many times nearer, in squared distance, than that quantile of the points."""
 _PILE = 0.1
-"""However many, points are near copies if they lie within this 1 - cosine of a pick, before a gap."""
+"""However many, points are near copies if most lie within this 1 - cosine of a pick, before a gap."""
 _GAP_WIDTHS = (4, 2)
 """It ends at so many times the squared distance. Many piles in few dimensions leave only the narrower."""
 _GAP = 4
 """So many times more points lie beyond it than in it."""
 _PICKS_FOR_A_ROW = 16  # fewer points beyond it than one for so many picks are outliers, and not the data
+_CROWDED = 8  # times nearer to each other than the worst served row is to any
 _CENTRES = 256  # of a share's piles
 _TIMES, _IS_EXTRA = "$times", "$extra"
 
+_MOST_GAMMA = 1e32
 _ALONE = 0.1
 """Picks cover only themselves if each covers less than this much of another point."""
 _EVERYTHING = 0.99
@@ -62,6 +64,18 @@ def with_number(request: Request, report: bytes | None) -> Request:
     return msgspec.structs.replace(request, **{name: DEFAULTS[name] if number is None else number})
 
 
+def sample_size(job: Job) -> int:
+    """Points, and as many candidates: the probes, and a random pick for each pick and given point."""
+    chosen = job.attachments.get("ids", job.request.k) + job.attachments.get("given", 0)
+    return max(min(chosen + _PROBES, _SAMPLE_BYTES // share_bytes(job, 1)), _LEAST_SAMPLE)
+
+
+def memory(job: Job) -> int:
+    """Of the task that takes the sample."""
+    rows = min(sum(job.rows), sample_size(job) + len(job.rows))
+    return 12 * share_bytes(job, rows + min(rows, _LEAST_SAMPLE))
+
+
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     lists = eligible.id_lists(job)
     list_bytes = 64 * sum(job.attachments.values())
@@ -76,7 +90,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     last_task = Task(
         index=0,
         attachments=("ids",) if "ids" in job.attachments else (),
-        memory=24 * share_bytes(job, min(sum(job.rows), SAMPLE + len(job.rows))) + list_bytes,
+        memory=memory(job) + list_bytes,
         seconds=0.05,
     )
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
@@ -89,7 +103,7 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
 
     def first(marks: np.ndarray) -> pa.Table:
         # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
-        count, rows = -(-SAMPLE * len(marks) // max(sum(job.rows), 1)), np.flatnonzero(marks)
+        count, rows = -(-sample_size(job) * len(marks) // max(sum(job.rows), 1)), np.flatnonzero(marks)
         band = _bands(_metric(job.request), share[VECTOR], rows, count, inputs.threads)
         places = np.flatnonzero(strata.ranks(band) < count)
         table = strata.columns(share, HASH, VECTOR).take(rows[places])
@@ -167,14 +181,30 @@ def check_default(
         )
 
 
+def check_scale(request: Request, sample: np.ndarray) -> None:
+    """Refuses vectors whose squared distances, near 1 / gamma, are past what the search's float32 holds."""
+    objective = objective_of(request)
+    if not isinstance(objective, Rbf) or 1 / _MOST_GAMMA <= objective.gamma <= _MOST_GAMMA:
+        return
+    size = _quantile(np.abs(sample).max(axis=1, initial=0), 0.5)
+    if (0 < size < 1e-12) if objective.gamma > 1 else size > 1e15:
+        raise BadRequest(
+            f"under rbf, numbers of about {size:.0e} with a gamma of {objective.gamma:g} are past the "
+            f"search's range. Divide the vectors by {size:.0e}, and multiply gamma by the square of that"
+        )
+
+
 def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
     """Whether most picks are near copies of another, while some points have no pick closer than `worst`."""
     objective, picks = _metric(request), picks[: 2 * _PROBES]
     if len(picks) < 4 or request.weight:  # those points may have none
         return False
     far = 1 - worst if objective.unit else -worst
-    near = min(_widest_pile(objective, picks), far / _NEAR_COPIES[0][1])
-    return bool(np.mean(_distances(objective, picks[1::2], picks[::2], 1) < near) > 0.5)
+    near, place = min(_widest_pile(objective, picks), far / _CROWDED), np.arange(len(picks))
+    # To the nearest other pick: any two differ in some bit of their places.
+    halves = [place >> bit & 1 for bit in range((len(picks) - 1).bit_length())]
+    apart = np.min([_distances(objective, picks, picks, 1, (half, 1 - half)) for half in halves], axis=0)
+    return bool(np.mean(apart < near) > 0.5)
 
 
 def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None:
@@ -240,7 +270,8 @@ def _gap(distance: np.ndarray, times: np.ndarray, widest: float, least: float) -
     after = before[-1] - before
     for width in _GAP_WIDTHS:
         beyond = after[distance.searchsorted(width * distance, "right") - 1]
-        is_gap = (before > after) & (distance > 0) & (distance <= widest)
+        # Some rows of a loose pile lie further out, so its median decides.
+        is_gap = (before > after) & (distance > 0) & (distance[before.searchsorted(before / 2)] <= widest)
         is_gap &= beyond >= np.maximum(_GAP * np.maximum(after - beyond, 1), least)
         if is_gap.any():
             return width * float(distance[is_gap][0])
@@ -302,15 +333,18 @@ def _spacing(
         rows = rows[is_kept]
         drawn = rows[np.argsort(scramble(rows))]  # or the extra rows would all be picks, and none a probe
 
-    # Past the sample's size, each doubling shrinks the distance as the last two did. Only + - * / and sqrt
-    # are used, which give the same bits on any CPU.
+    # Past the sample's size, each doubling shrinks the distance as the gentler of the last two did: the other
+    # may hold the one fall from between topics to within them. Only + - * / are used, for the same bits.
     distance = _quantile(found[found > near], 0.5)
     if (short := _quantile((allotment / np.maximum(have, 1))[group[probes]], 0.5)) > 1:
-        fewer = to_random_picks(probes, np.maximum(np.minimum(allotment, have) // 4, 1))
-        shrink = math.sqrt(distance / _quantile(np.append(fewer[fewer > near], distance), 0.5))
+        fewer = (to_random_picks(probes, np.maximum(np.minimum(allotment, have) // n, 1)) for n in (2, 4))
+        half, quarter = (_quantile(np.append(each[each > near], distance), 0.5) for each in fewer)
+        shrink = max(distance / half, half / quarter)
         while short > 1:
             distance, short = distance * (1 + min(shrink - 1, 0) * min(short - 1, 1)), short / 2
-    return max(distance, least)  # one pick should cover its copies
+    # One pick should cover its copies, and no pick comes nearer to a row of a target than its own does.
+    own = distances(probes, picks[probes], (np.arange(len(probes)),) * 2)
+    return max(distance, least, float(np.sort(own)[len(own) // 2]))
 
 
 def _quantile(values: np.ndarray, share: float) -> float:

@@ -42,7 +42,11 @@ CHECKPOINTS = frozenset({lookup.OUTPUT.stage, avoid.OUTPUT.stage, common.OUTPUT.
 
 _SWEEPS = {
     sweep.name: sweep
-    for sweep in (score.AGAIN, *(each.SWEEP for each in (lookup, avoid, score, describe, census, parameter)))
+    for sweep in (
+        score.AGAIN,
+        census.AGAIN,
+        *(each.SWEEP for each in (lookup, avoid, score, describe, census, parameter)),
+    )
 }
 
 

@@ -69,9 +69,8 @@ def _next_stage(
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
     others = round.picks * (round.finalists - 1)
-    sample = (
-        estimates.sample_size(round.picks) + len(job.rows) + parameter.SAMPLE * _tries_default(job, round)
-    )
+    sample = estimates.sample_size(round.picks) + len(job.rows)
+    sample += parameter.sample_size(job) * _tries_default(job, round)
     sample += round.finalists * round.picks * bool(job.request.min_gain)  # the rows that were missed
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
@@ -237,6 +236,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs.pulled[:-1])
     drawn = estimates.Sample.of(replies)
+    if job.kind == "select":
+        parameter.check_scale(request, drawn.vectors)
     unthinned = finalists.pop(least_gain.UNTHINNED, next(iter(finalists.values())))
     if _tries_default(job, round):
         (tried,) = replies["sums.$default"].to_pylist()

@@ -11,6 +11,9 @@ from typing import ClassVar
 
 import numpy as np
 
+FAINT = 1e-5
+"""Of what is left to gain: so little may be a guess, as a loss in float32 shows no score under 6e-8."""
+
 
 class Objective(ABC):
     unit: ClassVar[bool]
@@ -66,8 +69,8 @@ class Coverage(Objective):
 
     @property
     def reach(self) -> float:
-        # A point exactly at the threshold is covered.
-        return max(2 - 2 * self.threshold, 1e-13) * (1 + 2**-20)
+        # A point exactly at the threshold is covered, and float64 takes a cosine this near to 1 for 1.
+        return max(2 - 2 * self.threshold, 2**-52) * (1 + 2**-20)
 
     def loss(self, distance: np.ndarray) -> np.ndarray:
         return (distance >= self.reach).astype(distance.dtype)
@@ -79,12 +82,14 @@ class Coverage(Objective):
 @dataclass(frozen=True)
 class Rbf(Objective):
     gamma: float
+    offset: float = 0.0
+    """Taken off every squared distance, which magnifies all scores alike. Only a search uses it."""
     unit = False
 
     @property
     def reach(self) -> float:
         # From here on the loss rounds to 1 in float32.
-        return min(17.5 / self.rate, 3e38)
+        return min(17.5 / self.rate + self.offset, 3e38)
 
     @property
     def rate(self) -> float:
@@ -94,6 +99,7 @@ class Rbf(Objective):
     def loss(self, distance: np.ndarray) -> np.ndarray:
         # With g(x) = 1 - exp(-x), g(2x) = g(x) * (2 - g(x)): halve x until a short series is enough.
         halvings, terms, far = (6, 6, 17.5) if distance.dtype == np.float32 else (8, 11, 40)
+        distance = np.maximum(distance - self.offset, 0) if self.offset else distance
         with np.errstate(over="ignore"):
             small = np.minimum(distance * self.rate, far) * 0.5**halvings
         loss = small / terms
@@ -109,4 +115,4 @@ class Rbf(Objective):
         for _ in range(10):
             small /= 1 + np.sqrt(1 - small)
         distance = small * (1 + small * (1 / 2 + small * (1 / 3 + small / 4))) * (1024 / self.rate)
-        return np.minimum(distance, self.reach).astype(loss.dtype)
+        return np.minimum(distance + self.offset, self.reach).astype(loss.dtype)

@@ -15,7 +15,7 @@ import numpy as np
 from medoid.kernels import grouped
 from medoid.kernels.codes import Codes, Space, group_sums
 from medoid.kernels.grouped import Runs
-from medoid.kernels.objectives import Objective, Rbf
+from medoid.kernels.objectives import FAINT, Objective, Rbf
 from medoid.kernels.search import sort_by_cell
 from medoid.tree.problem import Problem
 
@@ -159,7 +159,8 @@ class _Search:
             improve(marks, Runs(first[0], k[marks]), few)
         improve(is_open := np.ones(len(k), bool), picks, sample)
 
-        is_blind = ~is_open
+        # Scores so faint are lost in the losses' rounding.
+        is_blind = left >= (1 - FAINT) * whole
         for _ in range(_ROUNDS):
             before, average = left.copy(), np.maximum(whole - left, 1e-30) / k
             needed = np.minimum(_ROWS_PER_HUB * whole / average, demand.runs.sizes)

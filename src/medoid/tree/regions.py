@@ -19,6 +19,8 @@ Visits = tuple[np.ndarray, np.ndarray, np.ndarray]
 """The region, the sampled row and its role there, by region."""
 
 _BLOCK = 16_384
+_GAP = 0.7  # of a row's pull, halfway to another cell. In one cloud a tenth of the rows at most have less
+_LEAST_APART = 16
 
 
 class Router:
@@ -50,7 +52,7 @@ class Router:
         return float(max(margin * evidence.objective.smooth, enough(needs), enough(across)))
 
     def _across_cells(self, rows: Codes, radius: float) -> np.ndarray:
-        """The margins that rows need to meet their like in another cell, if that lies within the radius.
+        """The margins that rows need to meet their like beyond a gap, in a cell within the radius.
 
         The same content from another source lies so, and no usual neighbour shows that. Nor can a leaf look
         for real pairs, as it seldom holds both rows of one.
@@ -63,10 +65,20 @@ class Router:
         shrink = np.float32((to_rows + to_centres - total(distance)) / (2 * to_centres or 1))
         is_near = search.distances(centres[cell], centres, threads) * (shrink * shrink) <= radius
         lots = scramble(np.arange(is_near.size)).reshape(is_near.shape) * is_near
-        other = centres[lots.argmax(axis=1)]
-        ends = rows.like(rows.floats() + shrink * (other.floats() - centres[cell].floats()))
-        distance = search.group_distances(ends, centres, self._place, threads)
-        return distance[self._place[cell], np.arange(len(rows))] - distance.min(axis=0)
+        shift = shrink * (centres[lots.argmax(axis=1)].floats() - centres[cell].floats())
+        ends, halfway = (rows.like(rows.floats() + part * shift) for part in (np.float32(1), np.float32(0.5)))
+
+        def pull(points: Codes) -> np.ndarray:
+            """Twice the largest inner product with a centre, about the middle."""
+            sums = search.distances(points, middle) + search.distances(middle, centres)
+            return (sums - search.distances(points, centres, threads)).max(axis=1)
+
+        # Cells of one cloud have no gap between them, and usual neighbours cross their borders too.
+        apart = np.flatnonzero(pull(halfway) < np.float32(_GAP) * pull(rows))
+        if len(apart) < max(len(rows) // 5, _LEAST_APART):
+            return np.empty(0)
+        distance = search.group_distances(ends[apart], centres, self._place, threads)
+        return distance[self._place[cell[apart]], np.arange(len(apart))] - distance.min(axis=0)
 
     def visits(self, placed: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
         """None if there are more than `room`."""

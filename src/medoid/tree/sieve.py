@@ -28,7 +28,9 @@ def sifted(
     """At most `room` rows, by their numbers, for the candidates with those vectors."""
     sites = space.encode(vectors, problem.threads)
     kept, groups, weights = Sample.none(vectors.shape[1]), np.empty(0, np.int64), np.zeros(2 * len(sites))
-    for batch in _batches(pieces, room // BATCHES + 1):
+    # A row that is very light beside the heaviest arrives with no weight.
+    weighty = (piece.where(piece.rows["weight"] > 0) for piece in pieces)
+    for batch in _batches(weighty, room // BATCHES + 1):
         batch, group = _grouped(problem, sites, space, batch, hubs)
         weights += np.bincount(group, batch.rows["weight"], len(weights))
         kept, groups = Sample.join([kept, batch]), np.append(groups, group)

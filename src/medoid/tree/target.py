@@ -3,7 +3,7 @@
 So every leaf runs greedy for one shared sample of that demand.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -15,6 +15,7 @@ from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
 from medoid.kernels.codes import Space, spread
+from medoid.kernels.objectives import FAINT, Rbf
 from medoid.kernels.resolution import TRIAL_ROWS
 from medoid.tree import leaf, root
 from medoid.tree.coreset import Candidates
@@ -82,6 +83,7 @@ def leaf_picks(
     """`count` rows by greedy, and any hubs. The `stand_ins` are of all leaves, and the root has them."""
     if len(vectors) <= count or not len(target):
         return screen.filled(np.arange(0), count)
+    problem = _magnified(problem, vectors, target) if evidence.earned < FAINT else problem
     opening, space = target.opening(problem, len(vectors))
     codes, demand = problem.encode(space, vectors), opening
     if len(stand_ins) and count < problem.k:
@@ -98,6 +100,24 @@ def leaf_picks(
     return screen.mended(codes, problem.threads, picks)[0]
 
 
+def _magnified(problem: Problem, vectors: np.ndarray, target: Target) -> Problem:
+    """Under rbf, if all the candidates' scores are faint: with the best of them as 1. Else the same."""
+    objective = problem.objective
+    if not isinstance(objective, Rbf) or objective.offset:
+        return problem
+    opening, space = target.opening(problem, len(vectors))
+    rows = opening.codes[np.flatnonzero(opening.at_stake * (opening.loss > 1 - FAINT))]
+    distance = near(
+        rows, space.encode(vectors, problem.threads), len(rows) * _STAND_IN_PAIRS, problem.threads
+    )[1]
+    least = float(distance.min(initial=np.inf))
+    return (
+        replace(problem, objective=Rbf(objective.gamma, least))
+        if 4 < least * objective.rate < 750
+        else problem
+    )
+
+
 def choose(
     problem: Problem, candidates: Candidates, target: Target
 ) -> tuple[dict[str, Candidates], Evidence]:
@@ -107,6 +127,8 @@ def choose(
     opening, space = target.opening(problem, len(candidates))
     sets, threads = {"root": root.of_demand(problem, candidates, opening, space)}, problem.threads
     share = earned(problem.encode(space, sets["root"].vectors), opening.drawn(TRIAL_ROWS), threads)
+    if share < FAINT and (magnified := _magnified(problem, candidates.vectors, target)) is not problem:
+        return choose(magnified, candidates, target)
     if is_small(opening.codes, opening):
         # Plain greedy can lose to the candidates that are nearest to its picks inside the target.
         inside = opening.codes[greedy(opening.codes, opening, problem.k, threads)]

@@ -53,8 +53,10 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     for load in loads:
         # In proportion to their picks, so that the root gets k however small some mergers are.
         count = -(-max(sizes.k, sizes.capacity - len(loads)) * load.rows // leaves.count("picks"))
-        most = min(count, load.rows)
-        wanted = msgspec.structs.replace(usual, places=sizes.k, count=min(most, 4 * sizes.k), most=most)
+        # Every merger offers the same large piles, and those must not crowd out its hubs.
+        hubs = min(sizes.k, leaves.costs.most_picks // len(loads)) if usual.radius else 0
+        count, most = min(count, load.rows, 4 * sizes.k), min(max(count, hubs), load.rows)
+        wanted = msgspec.structs.replace(usual, places=sizes.k, count=count, most=most)
         (first, stop), (intake, rows) = load.buckets, _sample(leaves, load.rows)
         order_of_load = MergeOrder(intake, 1 + len(rows) - intake.pulls, wanted, True)
         work.append(([leaves.routed(2 * first, 2 * stop, load.leaves), *rows], order_of_load))

@@ -125,8 +125,7 @@ def _pool(job: Job, leaves: Leaves, offers: list[MergeReport]) -> np.ndarray:
 
     # A wide cluster is offered by every region that it touches, and its copies must not crowd out a hub.
     hubs = np.count_nonzero(worth > mergers.wanted(leaves).hub * _HUB_SHARE)
-    count = min(
-        max(sizes.pool, hubs), sizes.capacity, max(most(USUAL_MEMORY), min(2 * sizes.k, most(TASK_MEMORY)))
-    )
+    # So those are taken whatever the capacity.
+    count = min(max(sizes.pool, hubs), max(most(USUAL_MEMORY), min(2 * sizes.k, most(TASK_MEMORY))))
     merger = np.repeat(np.arange(len(offers)), offered)
     return np.bincount(merger[best[: max(count, sizes.k, len(offers))]], minlength=len(offers))

@@ -1,0 +1,85 @@
+"""Valid jobs at the edges of what floats hold, and of what a sample tells."""
+
+import numpy as np
+import pytest
+
+import medoid
+from medoid.greedy.evidence import Hubs
+from medoid.greedy.urn import Urn
+from medoid.jobs import avoid
+from medoid.jobs.request import Request
+from medoid.kernels.codes import Space
+from medoid.kernels.objectives import Cosine
+from medoid.tree import sieve
+from medoid.tree.coreset import ROW, Sample
+from medoid.tree.problem import Problem
+from tests.support import plain
+from tests.support.snapshot import Snapshot
+
+
+def normal(seed, *shape):
+    return np.random.default_rng(seed).normal(size=shape)
+
+
+@pytest.mark.parametrize("noise", [5e-8, 1.5e-7])
+def test_a_threshold_of_one_tells_copies_from_rows_that_differ_in_their_last_bits(noise):
+    noisy = normal(1, 10, 64).repeat(100, axis=0) * (1 + noise * normal(2, 1000, 64))
+    vectors = np.vstack([normal(0, 10, 64).repeat(20, axis=0), noisy]).astype(np.float32)
+    assert medoid.select(vectors, 10, objective="coverage", threshold=1.0).value >= 200
+
+
+@pytest.mark.parametrize("more", [{}, {"merge_capacity": 500}, {"balance": "one"}], ids=str)
+@pytest.mark.parametrize("gamma", [0.5, 3.0])
+def test_faint_scores_for_a_target_are_told_apart(gamma, more):
+    vectors, request = normal(0, 2000, 64).astype(np.float32), {"objective": "rbf", "gamma": gamma}
+    scores, best = plain.scores(Request(**request), vectors[:200], vectors[200:]), np.zeros((200, 1))
+    for _ in range(20):
+        best = np.maximum(best, scores[:, [np.maximum(scores - best, 0).sum(axis=0).argmax()]])
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=4)
+    result = points.select(20, represent="id < 200", candidates="@rest", **request, **more)
+    assert result.value >= 0.95 * best.sum()
+
+
+@pytest.mark.parametrize("scale", [1e-25, 1e-18, 1e-15, 1e15, 1e18, 1e25])
+def test_rbf_at_any_scale_is_right_or_refused(scale):
+    groups = normal(0, 30, 32).repeat(20, axis=0) + 0.03 * normal(1, 600, 32)
+    vectors = (scale * np.vstack([groups, normal(2, 2400, 32)])).astype(np.float32)
+    if 1e-16 < scale < 1e16:
+        assert medoid.select(vectors, 30, objective="rbf", gamma=scale**-2).value > 550
+    else:
+        with pytest.raises(medoid.BadRequest, match="Divide the vectors by"):
+            medoid.select(vectors, 30, objective="rbf", gamma=scale**-2)
+
+
+def test_an_urn_draws_from_weights_whose_quotient_underflows():
+    rows, _ = Urn(np.repeat([1e90, 1e-250], [100, 1000])).draw(512)
+    assert set(range(100)) <= set(rows) and len(rows) <= 512
+
+
+def test_rows_that_arrive_with_no_weight_are_not_sifted():
+    vectors, space, rows = normal(0, 100, 8).astype(np.float32), Space(True, None), np.ones(100, ROW)
+    rows["number"], rows["role"], rows["weight"] = np.arange(100), 0, np.arange(100) % 2
+    pieces = [Sample(space.encode(vectors), space, rows)]
+    kept = sieve.sifted(Problem(Cosine(), 1, 0, None, 1), vectors, space, pieces, 100, Hubs())
+    assert kept.rows["weight"].sum() == 50
+
+
+def test_groups_get_the_few_rows_that_pass_though_one_share_lists_them_first(monkeypatch):
+    monkeypatch.setattr(avoid, "is_dear", lambda *_: True)
+    vectors = 1 + 0.01 * normal(0, 4000, 8)
+    listed = Snapshot(4000, 4).share(0)["row"].to_numpy()
+    far = listed[listed >= 100][:70]
+    vectors[far] *= -1
+    points = medoid.Points(vectors, Snapshot(4000, 4).ids, {"row": np.arange(4000), "one": 1}, partitions=4)
+    result = points.select(100, balance="one", avoid="row < 100", avoid_threshold=0.9, columns=["row"])
+    assert sorted(result.columns["row"]) == sorted(far)
+
+
+@pytest.mark.parametrize("more", [{}, {"candidates": "true"}], ids=str)
+def test_the_random_estimate_of_two_picks_beside_a_pile_is_within_a_hundredth(more):
+    vectors = normal(0, 12_000, 32).astype(np.float32)
+    vectors[:6000] = vectors[0]
+    options = {"objective": "coverage", "threshold": 0.95} | more
+    results = (medoid.Points(vectors, placement_key=key).score([0, 1], **options) for key in range(16))
+    errors = [result.random_value_estimate / 12_000 - 0.375 for result in results]
+    assert np.mean(np.square(errors)) ** 0.5 < 0.01

@@ -1,0 +1,72 @@
+"""Under `coverage` no pick is idle while a row is left that a candidate could cover."""
+
+import numpy as np
+import pytest
+
+import medoid
+from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs import idle_picks, sweep
+from medoid.tree.tuning import TUNING
+from tests.support.tuning import tuned
+
+ROWS, PILES, LONE, K = 60_000, 100, 300, 500
+ROW = np.arange(ROWS)
+OPTIONS = {"objective": "coverage", "threshold": 0.95}
+TREE = {"merge_capacity": 10_000}
+ROUTES = {
+    "all rows": {},
+    "core-sets": {"merge_capacity": 50_000},
+    "by region": TREE,
+    "by hash": TREE | {"routing": "hash"},
+    "given": TREE | {"given": range(0, ROWS, 1001)},
+    "weights": TREE | {"weight": "w"},
+    "target": TREE | {"candidates": "true"},
+    "target apart": TREE | {"represent": "half = 0", "candidates": "@rest"},
+    "target at once": {"candidates": "true"},
+    "groups": TREE | {"balance": "one"},
+    "whole groups": {"balance": "one"},
+    "avoid": TREE | {"where": "id < 59999", "avoid": "id = 59999", "avoid_threshold": 1.0},
+}
+
+
+@pytest.fixture(scope="module")
+def points():
+    """Piles, and lone pairs with a row in each half."""
+    rng = np.random.default_rng(0)
+    pile = np.where(ROW < 2 * LONE, PILES + ROW // 2, rng.integers(PILES, size=ROWS))
+    vectors = rng.normal(size=(PILES + LONE, 32))[pile] + 0.05 * rng.normal(size=(ROWS, 32))
+    attributes = {"half": ROW % 2, "one": ROW * 0, "w": rng.uniform(1, 2, ROWS)}
+    return medoid.Points(vectors.astype(np.float32), attributes=attributes, partitions=6, threads=2)
+
+
+@pytest.fixture(autouse=True)
+def small_samples(monkeypatch):
+    """Which miss most of the lone rows, as those of a large job do."""
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 20)
+    with (
+        tuned(TUNING, rows=(4000, 4000), small_rows=4000, judge_rows=2048),
+        tuned(GREEDY, least_pairs=1 << 22, least_rows=2048, rows_per_pick=8),
+    ):
+        yield
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_an_ample_k_covers_every_row(points, route):
+    result = points.select(K, **OPTIONS, **ROUTES[route])
+    assert result.certified_share == pytest.approx(1, abs=1e-12) and result.rounds <= 3
+    assert len(set(result.ids)) == K and 0 in result.gains
+
+
+@pytest.mark.parametrize("route", ["by region", "target", "groups"])
+def test_dropping_near_copies_keeps_one_of_each(points, route):
+    result = points.select(K, min_gain=1, **OPTIONS, **ROUTES[route])
+    assert (len(result.ids), result.value) == (PILES + LONE, ROWS)
+
+
+def test_a_large_job_keeps_its_rows_if_k_may_be_ample(points, monkeypatch):
+    monkeypatch.setattr(idle_picks, "_FEW_NUMBERS", 0)
+    assert points.select(K, seed=1, **OPTIONS, **TREE).value == ROWS
+
+
+def test_too_few_picks_all_gain(points):
+    assert min(points.select(PILES + LONE // 2, **OPTIONS, **TREE).gains) == 2
