@@ -43,7 +43,8 @@ def test_the_sample_estimates_the_gain_of_points_that_the_leaf_never_saw():
     weight, given = np.random.default_rng(1).lognormal(0, 1.5, len(VECTORS)), VECTORS[:5]
     weight[::3] = 0
     core, others = coreset_of(VECTORS, Cosine(), weight, given), Corpus(50, seed=0)[:]
-    assert len(core.picks) == BUDGET.picks
+    # The picks add little to the given points, so some possible hubs come on top.
+    assert not core.evidence.is_safe and BUDGET.picks <= len(core.picks) < 1.2 * BUDGET.picks
     true = weight @ np.maximum((VECTORS @ others.T).max(1) - (VECTORS @ given.T).max(1).clip(0), 0)
     sample = home_rows(core)
     loss = Cosine().loss(search.nearest(sample.codes, SPACE.encode(others))[1])

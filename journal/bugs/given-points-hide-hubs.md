@@ -1,0 +1,9 @@
+# Given points hid hubs
+
+- **Found by** a model going through the known bugs (`given-points-hide-hubs`).
+- **Showed** as the picks adding 0.18 of what greedy's do, when one given row covered 2% of the rows.
+- **Cause.** `Evidence` counted the given points' value toward half of greedy, and toward what a hub must gain.
+- **Fix.** Both follow from what the picks add. What the given points score on the rows that are left only decides the effort: where that is high,
+  hubs lie close to their rows, and the usual visits are kept.
+- **Test.** `tests/tree/test_hidden_gains.py`, `test_what_given_points_earn_hides_no_hub`.
+- **Cost.** COST_GIVEN
