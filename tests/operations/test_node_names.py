@@ -73,6 +73,17 @@ def test_a_new_label_keeps_the_name_and_the_files(site):
     site.restart(0)
 
 
+def test_an_emptied_disk_gets_its_name_back_whatever_the_label_has_become(site):
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+    site.restart(3, "--machine", "rack3")
+    site.wait_for(THREE | {"m3-0": "rack3"})
+    site.machines.kill("node", 3)
+    shutil.rmtree(site.machines.data_dir("node", 3))
+    site.machines.start("node", 3, "--machine", "rack3")
+    site.wait_for(THREE | {"m3-0": "rack3"})
+
+
 def test_a_new_name_does_not_strand_a_folder(site):
     assert site.restart(0, "--name", "other").wait(60) == 2
     assert "holds the files of m0-0" in site.machines.log("node", 0)

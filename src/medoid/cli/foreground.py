@@ -258,7 +258,7 @@ def node(
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # it may wait long for a coordinator
     unique = "-".join(dict.fromkeys([machine, place.address.host, str(place.address.port)]))
     folders = take_folders(
-        data_dir, count, given, machine, unique, lambda prefix: asyncio.run(reserve(configure(prefix, 0)))
+        data_dir, count, given, machine, lambda: asyncio.run(reserve(configure(machine, 0), machine, unique))
     )
     box.preload()
     supervise([functools.partial(run, number) for number in range(count)])

@@ -15,7 +15,6 @@ from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict, Error, NotFound
-from medoid.net.addresses import Address
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
@@ -93,6 +92,8 @@ class Members:
             raise await self._refusal(
                 join, "it runs an earlier release than the cluster's files need. Upgrade it."
             )
+        if join.has_other_name and await self.former_name(node) not in ("", node.name.removesuffix("-0")):
+            raise Conflict(f"the node at {node.origin} has another name")
         if known:
             await self._refuse_twin(join, known)
             node = replace(node, draining=known.draining, draining_since=known.draining_since)
@@ -104,9 +105,18 @@ class Members:
         when.append(LEAST_RELEASE.unchanged(least) if least else LEAST_RELEASE.absent(""))
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
+    async def former_name(self, first: NodeInfo, _: object = None) -> str:
+        await self.refresh()
+        names = [
+            node.name
+            for node in self.nodes.values()
+            if node.machine == first.machine and node.name.endswith("-0") and node.has_address_of(first)
+        ]
+        return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
+
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
-        if not known.url or Address.parse(known.url) == Address.parse(join.url):
+        if not known.url or known.has_address_of(join):
             return
         if known.disk not in ("", join.disk):
             remedy = f"If that is gone for good, run `medoid nodes remove {known.name}`. Otherwise give"

@@ -6,6 +6,8 @@ import logging
 import random
 import secrets
 import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -13,10 +15,11 @@ from medoid.errors import Conflict, Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
-from medoid.protocol.nodes import JOIN, Join
+from medoid.protocol.nodes import FORMER_NAME, JOIN, Join
 from medoid.storage.private import write_private
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 _ASK_AGAIN = 2.0  # seconds
 
@@ -37,14 +40,15 @@ async def join(config: NodeConfig, peers: Peers, process: str) -> None:
         await asyncio.sleep(_ASK_AGAIN)
 
 
-async def reserve(config: NodeConfig) -> bool:
-    """Record a node before it starts. False if another one has its name."""
-    async with Peers(config.security) as peers:
+async def reserve(first: NodeConfig, label: str, unique: str) -> str:
+    """How a new machine's names start: as they did at this address, or with the label if that is free."""
+    message = replace(_introduction(first, ""), has_other_name=True)
+    async with Peers(first.security) as peers:
         try:
-            await _tell(config, peers, replace(_introduction(config, ""), has_other_name=True))
+            await _tell(first, peers, message)
         except Conflict:
-            return False
-    return True
+            return await _ask_any(first, lambda url: peers.call(url, FORMER_NAME, message)) or unique
+    return label
 
 
 def _introduction(config: NodeConfig, process: str) -> Join:
@@ -73,14 +77,21 @@ def disk_id(config: NodeConfig) -> str:
 
 
 async def _tell(config: NodeConfig, peers: Peers, message: Join) -> None:
+    async def tell(url: str) -> None:
+        nonlocal message
+        while revision := await peers.call(url, JOIN, message):
+            message = replace(message, as_of=revision)
+
+    await _ask_any(config, tell)
+
+
+async def _ask_any(config: NodeConfig, ask: Callable[[str], Awaitable[T]]) -> T:
     """Any one coordinator."""
-    shuffled = random.sample(config.coordinators, len(config.coordinators))
-    for attempt, url in enumerate(itertools.cycle(shuffled)):
+    urls, attempt = itertools.cycle(random.sample(config.coordinators, len(config.coordinators))), 0
+    while True:
         began = time.monotonic()
         try:
-            while revision := await peers.call(url, JOIN, message):
-                message = replace(message, as_of=revision)
-            return
+            return await ask(next(urls))
         except Conflict:
             raise
         except Error as error:
@@ -88,3 +99,4 @@ async def _tell(config: NodeConfig, peers: Peers, message: Join) -> None:
             # A slow failure may mean that a thousand joining nodes swamp the coordinator: spread out.
             spread = min(2 * attempt * (time.monotonic() - began), 20)
             await asyncio.sleep(min(0.1 * attempt, 2) + random.uniform(0, spread))
+            attempt += 1

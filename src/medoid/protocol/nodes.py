@@ -48,6 +48,9 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """Whether no other node answers at its URL. Up to release 0.3, any node on that port did."""
         return bool(urlsplit(self.url).path)
 
+    def has_address_of(self, other: "NodeInfo") -> bool:
+        return urlsplit(self.url).netloc == urlsplit(other.url).netloc
+
     @cached_property
     def crew(self) -> int:
         return crew_of(self.box, self.machine)
@@ -64,6 +67,8 @@ class Join(NodeInfo, frozen=True, kw_only=True):
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
+FORMER_NAME = Rpc("former-name", NodeInfo, str)
+"""How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)

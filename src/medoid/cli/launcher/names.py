@@ -41,17 +41,19 @@ class Folders:
 
 
 def take_folders(
-    data_dir: Path, count: int, given: str | None, label: str, unique: str, reserve: Callable[[str], bool]
+    data_dir: Path, count: int, given: str | None, label: str, reserve: Callable[[], str]
 ) -> Folders:
-    """New nodes are named after the `label`, or take the `unique` name if they cannot `reserve` that."""
+    """New nodes are named after the `label`, unless `reserve` gives another name."""
     with locked(data_dir):
         folders = Folders(data_dir, _choose(data_dir, given, label), count)
-    if given or folders.prefix != label or any(map(_has_files, folders.paths)) or reserve(label):
+    if given or folders.prefix != label or any(map(_has_files, folders.paths)):
+        return folders
+    if (prefix := reserve()) == label:
         return folders
     with locked(data_dir):
         for folder in folders.paths:
             shutil.rmtree(folder)
-        return Folders(data_dir, unique, count)
+        return Folders(data_dir, prefix, count)
 
 
 def _choose(data_dir: Path, given: str | None, label: str) -> str:
