@@ -5,6 +5,7 @@ import shutil
 from unittest.mock import patch
 
 import pytest
+import urllib3
 
 from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups, etcd
@@ -12,7 +13,7 @@ from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import ERASED_BY, PURGES
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.restoring import restore
-from medoid.errors import Conflict, NotFound, Unauthorized, Unavailable
+from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import holders
 from tests.data.test_purge_orders import NODES, Crowd
@@ -133,9 +134,7 @@ def test_no_purge_ends_while_a_restore_is_cut_short(cluster, steward, tmp_path):
 
     with patch.object(Tokens, "add", side_effect=ConnectionError), pytest.raises(ConnectionError):
         asyncio.run(all_but_the_end())
-    with pytest.raises(Unavailable, match="until the restore is finished"):
-        message = {"ids": crowd.names[1:2], "purge": True}
-        cluster.transport().call("POST", f"/v1/collections/{crowd.name}/deletes", message=message, patience=0)
+    assert_waits(cluster, f"/v1/collections/{crowd.name}/deletes", {"ids": crowd.names[1:2], "purge": True})
     steward.do("purge", "purge", "purge")
     assert [each.record.info.state for each in scan(cluster, PURGES)] == ["erasing"]
     cluster.run("catalog", "restore", file)
@@ -239,6 +238,12 @@ def as_release_2_wrote_it(cluster, file):
     backup.nodes = []
     file.write_bytes(backups.encode(backup))
     stop_without(cluster, lambda path: "-roll-" in path.name)
+
+
+def assert_waits(cluster, path, message):
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    reply = urllib3.request("POST", cluster.urls[0] + path, json=message, headers=headers, timeout=60)
+    assert (reply.status, "until the restore is finished" in reply.json()["error"]) == (503, True)
 
 
 def scan(cluster, table, under=""):

@@ -33,7 +33,15 @@ def cluster(start_cluster):
 
 
 def problems(cluster):
-    return " ".join(cluster.client().status().problems)
+    def read():
+        found = cluster.client().status().problems
+        return not any("could not be read" in each or "does not answer" in each for each in found) and [found]
+
+    return " ".join(*eventually(read, what="the whole status"))
+
+
+def await_copies(cluster, steward):
+    eventually(lambda: steward.do("mend") or "copies are missing" not in problems(cluster))
 
 
 def collect_garbage(steward):
@@ -61,10 +69,7 @@ def whole_backups(cluster):
     return [each["whole"] for each in cluster.json("catalog", "list")["backups"]]
 
 
-@pytest.mark.parametrize("kind", ["segment", "blob"])
-def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(
-    cluster, steward, tmp_path, kind
-):
+def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(cluster, steward, tmp_path):
     crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
     back_up(cluster, older)
     later = Crowd(cluster)
@@ -72,7 +77,7 @@ def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(
     cluster.down()
     plan(cluster.home, Wishes(nodes=4))
     (late := cluster.data_dir("node-3") / "files").mkdir(parents=True)
-    for path in copies(cluster, kind):  # the blobs are the holds
+    for path in copies(cluster, "segment") + copies(cluster, "blob"):  # the blobs are the holds
         path.replace(late / path.name)
     (cluster.data_dir("node-1") / "disk-id").unlink()  # so two machines' disks count as away
     lose_catalog_without(cluster, "node-2", "node-3")
@@ -89,7 +94,7 @@ def test_a_collection_that_was_left_out_for_its_purged_rows_is_left_out_again(cl
     crowd, file = Crowd(cluster), tmp_path / "backup.json"
     Crowd(cluster)
     back_up(cluster, file)
-    eventually(lambda: not problems(cluster), what="three copies")
+    await_copies(cluster, steward)
     cluster.run("catalog", "release")
     cluster.kill("node-0")
     crowd.purge(crowd.names[:1])
@@ -105,7 +110,7 @@ def miss_a_purge(cluster, steward, file):
     crowd, image = Crowd(cluster), file.with_name("image")
     crowd.points.snapshot("v1")
     back_up(cluster, file)
-    eventually(lambda: not problems(cluster), what="three copies")
+    await_copies(cluster, steward)
     cluster.kill("node-2")
     shutil.copytree(cluster.data_dir("node-0"), image)
     crowd.purge(crowd.names[:3])
@@ -268,7 +273,9 @@ def read_blob(cluster, prefix):
 
 
 @pytest.mark.parametrize("kind", ["layout", "batch"])
-def test_a_lost_file_of_one_collection_does_not_stop_the_backup_of_the_others(cluster, tmp_path, kind):
+def test_a_lost_file_of_one_collection_does_not_stop_the_backup_of_the_others(
+    cluster, steward, tmp_path, kind
+):
     sound, file = Crowd(cluster), tmp_path / "backup.json"
     sound.points.snapshot()
     before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)

@@ -15,7 +15,7 @@ from medoid.coordinator.restoring import _Restore, restore
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_restores import scan
+from tests.data.test_purge_restores import assert_waits, restoring, scan, stop_without
 from tests.operations.test_backups import back_up, lose_catalog
 
 
@@ -85,8 +85,7 @@ def test_nothing_else_acts_until_a_restore_is_finished(cluster, steward, tmp_pat
         ("/v1/catalog/backups", {}),
         ("/v1/catalog/abandon", {"catalog": lost}),
     ]:
-        with pytest.raises(Unavailable, match="until the restore is finished"):
-            cluster.transport().call("POST", target, message=message, patience=0)
+        assert_waits(cluster, target, message)
     with patch("medoid.coordinator.steward.compaction._QUIET_AFTER", -1):
         steward.do("compact", "mend", "purge")
     assert (set(copies(cluster, "segment")), scan(cluster, HEADS)) == (segments, heads)
@@ -115,3 +114,17 @@ def test_a_create_that_was_under_way_when_a_restore_began_is_refused(cluster, tm
     cluster.run("catalog", "restore", file)
     crowd.points = cluster.client().collection(crowd.name)
     assert crowd.ids() == set(crowd.names)
+
+
+def test_a_restore_whose_answer_was_lost_gives_it_again_until_something_is_written(cluster, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    crowd.points.snapshot()
+    before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)
+    back_up(cluster, file)
+    stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
+    restoring(cluster, file, skip_lost=True)
+    said = cluster.run("catalog", "restore", file).stdout
+    assert ("changed nothing" in said, f"Left out: {broken.name}" in said) == (True, True)
+    cluster.client().collection(crowd.name).delete(crowd.names[:1])
+    said = cluster.run("catalog", "restore", file, code=2).stderr
+    assert ("has been used" in said, f"left out {broken.name}" in said) == (True, True)

@@ -155,3 +155,5 @@ class Restored(msgspec.Struct, kw_only=True):
     """Any purge of these collections that was unfinished has ended, and may have left rows."""
     absent_nodes: list[str] = []
     """They have not joined. Purges wait for them until they do, or are removed."""
+    earlier: bool = False
+    """An earlier request had finished it, and no row has been written since. This one changed nothing."""

@@ -101,12 +101,21 @@ class _Sealed(msgspec.Struct):
     least_format: int = 1
 
 
+class Done(msgspec.Struct, frozen=True):
+    """What a restore has to tell, for a rerun. Collections are given by their places in the backup."""
+
+    lost: list[int]
+    purge_again: list[int]
+    with_tokens: bool
+
+
 class Progress(msgspec.Struct, frozen=True):
     backup: str
     finished_by: str | None = None
     """The ID of the request that finished it."""
     plan: str = ""
     """Stands for what the last attempt found, and is writing."""
+    done: Done | None = None
 
 
 RESTORE = Table("restore", Progress)

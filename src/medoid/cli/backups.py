@@ -83,6 +83,8 @@ def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     reply = connect().request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
     done = msgspec.json.decode(reply.data, type=Restored)
     click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
+    if done.earlier:
+        click.echo("An earlier run had done that, and this one changed nothing")
     if done.lost:
         click.echo(f"Left out: {', '.join(done.lost)}")
     if done.purge_again:

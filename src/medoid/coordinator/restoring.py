@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
-from medoid.catalog.backups import LEAP, RESTORE, Backup, Progress, Saved
+from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import BLOBS, COLLECTIONS, File
-from medoid.catalog.etcd import Compare
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File
+from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold
@@ -52,7 +52,44 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
     # Release 0.3.0 let that happen in the middle of a restore, which is then the only way on.
     if backup.time.catalog in await foreign.abandoned(store) and not await backups.is_being_restored(store):
         raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
-    return await _Restore(data, backup, await whereabouts(data.context)).run(options)
+    request, progress = options.request_id or secrets.token_hex(8), await RESTORE.get(store, "")
+    if progress is None or progress.record.finished_by is None:
+        await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
+        progress = await RESTORE.get(store, "")  # another request may have got there first
+    if progress is None or progress.record.finished_by is None:
+        raise Unavailable(_TAKEN_OVER)
+    if progress.record.backup != backup.id or (done := progress.record.done) is None:
+        raise backups.in_use()
+    names = [saved.collection.name for saved in backup.collections]
+    lost, again = ([names[at] for at in places] for places in (done.lost, done.purge_again))
+    restored = sorted(set(range(len(names))).difference(done.lost))
+    is_earlier = progress.record.finished_by != request
+    if is_earlier and (
+        options.with_tokens > done.with_tokens or await _is_written(store, progress.revision, len(restored))
+    ):
+        told = {"It left out": lost, "Ask again for the unfinished purges of": again}
+        more = "".join(f". {what} {some_of(some)}" for what, some in told.items() if some)
+        raise Conflict(f"{backups.in_use()}. This backup was restored into it before{more}")
+    await asyncio.sleep(2)  # until every coordinator has read the new clock
+    await data.publish_roll()
+    await data.context.members.refresh()
+    return Restored(
+        created=backup.created,
+        collections=[names[at] for at in restored],
+        lost=lost,
+        purge_again=again,
+        absent_nodes=[node.name for node in data.context.members.nodes.values() if not node.url],
+        earlier=is_earlier,
+    )
+
+
+async def _is_written(store: Etcd, since: int, collections: int) -> bool:
+    """Whether rows or collections have changed since that revision, when there were so many."""
+    found = await COLLECTIONS.scan(store)
+    # Batches before heads, into which they go.
+    writes = [each.created for each in found] + [each.created for each in await BATCHES.scan(store)]
+    writes += [each.record.sealed_through for each in await HEADS.scan(store)]
+    return len(found) != collections or max(writes, default=0) > since
 
 
 class _Restore:
@@ -67,7 +104,7 @@ class _Restore:
         self._holders: set[str] = set()
         """The nodes on which the backup expects its files."""
 
-    async def run(self, options: RestoreOptions) -> Restored:
+    async def run(self, options: RestoreOptions, request: str) -> None:
         backup, clock = self._backup, self._data.clock
         await self._left.find(backup)
         self._writers |= self._left.stand_ins
@@ -82,7 +119,6 @@ class _Restore:
         is_sure = self._left.has_roll and not doubt
         if not options.skip_lost and (causes := "; ".join([*doubt, *self._obstacles(lost, again)])):
             raise Conflict(causes)
-        request = options.request_id or secrets.token_hex(8)
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog, self._plan(whole))
         if progress.record.finished_by is None:
@@ -105,28 +141,19 @@ class _Restore:
             # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
             await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
+            asked = set(again) if is_sure else found.keys() - lost
+            done = Done(
+                lost=[at for at, name in enumerate(found) if not found[name]],
+                purge_again=[at for at, name in enumerate(found) if name in asked],
+                with_tokens=options.with_tokens,
+            )
             finish = [
                 *setting(Time(backup.time.catalog, now, now, now)),
                 ABANDONED.delete(backup.time.catalog),
                 GAPS.put("", [*self._left.gaps, Gap(self._left.known_until, now)]),
-                RESTORE.put("", Progress(backup.id, request)),
+                RESTORE.put("", Progress(backup.id, request, done=done)),
             ]
             await self._etcd.txn([guard], finish)
-        last = await RESTORE.get(self._etcd, "")  # another request may have got there first
-        if last and last.record.finished_by is None:
-            raise Unavailable(_TAKEN_OVER)
-        if not last or last.record.finished_by != request:
-            raise backups.in_use()
-        await asyncio.sleep(2)  # until every coordinator has read the new clock
-        await self._data.publish_roll()
-        restored = [name for name in found if found[name]]
-        return Restored(
-            created=backup.created,
-            collections=restored,
-            lost=lost,
-            purge_again=again if is_sure else restored,
-            absent_nodes=[node.name for node in self._data.context.members.nodes.values() if not node.url],
-        )
 
     def _plan(self, whole: list[_Whole]) -> str:
         """The same for two attempts that would write the same."""
