@@ -3,7 +3,10 @@
 - **Found by** a model testing jobs (`auto-overshoots-at-large-k`, `auto-refuses-target-job`).
 - **Showed** as a threshold that covered nothing at k = 50,000, and one that no candidate reached for a small target.
 - **Cause.** Past 8,000 picks, each doubling shrank the distance as the last two had. Those can hold the one fall from between topics to within them.
-- **Fix.** The sample has a random pick for each pick and given point, up to 256 MiB. Past that the gentler of the last two doublings counts. With a
-  target, the distance is at least the median to a row's own nearest candidate.
-- **Test.** `tests/client/test_auto_measures.py`.
-- **Cost.** The sample, and the memory of its task, grow with k from 8,192 on. So does that of the check of a default.
+- **Fix.** Nothing is extrapolated. The sample has a random pick for each pick and given point, and four with groups, up to 640 MiB. Past that the
+  number is that of fewer picks, which errs on the wide side. A row of a target has its own nearest candidate as often as it would be drawn.
+- **Test.** `tests/client/test_auto_measures.py`. On 300,000 rows in thousands of topics, with and without groups, random picks cover 0.48 to 0.52;
+  with a target 0.44 to 0.68, since the candidates are a sample too.
+- **Cost.** The sample, and the memory of its task, grow with k from 8,192 on: 3.8 GB at k = 200,000 and 768 float32. So does the check of a default.
+- **Tried.** Past the sample, the gentler of the last two doublings: still a guess. Taking out thousands of small piles pass by pass: what is left
+  looks like lone rows, and the threshold merged distinct items.

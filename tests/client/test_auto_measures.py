@@ -5,6 +5,7 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
+from medoid.jobs import parameter
 
 AUTO = {"objective": "coverage", "threshold": "auto"}
 
@@ -21,6 +22,33 @@ def test_random_picks_cover_half_at_a_large_k(given):
     points = medoid.Points(vectors, partitions=4, threads=2)
     result = points.score(range(given, 30_000), **AUTO, **options)
     assert 0.4 < result.value / 30_000 - 1 < 0.6
+
+
+def test_a_sample_that_is_cut_short_never_gives_too_narrow_a_number(monkeypatch):
+    monkeypatch.setattr(parameter, "_SAMPLE_BYTES", 1)
+    points = medoid.Points(unit(np.random.default_rng(0).normal(size=(60_000, 4))), partitions=4, threads=2)
+    assert points.score(range(30_000), **AUTO).value / 30_000 - 1 > 0.7
+
+
+def test_small_groups_are_measured_at_their_own_allotments():
+    row = np.arange(100_000)
+    label = np.where(row < 45_000, 0, 1 + row % 11)
+    points = medoid.Points(topics(len(row), 1000, 0.6), attributes={"g": label}, partitions=4, threads=2)
+    ids = np.concatenate([row[label == group][:1000] for group in range(12)])
+    assert 0.4 < (points.score(ids, balance="g", **AUTO).value - 12_000) / 88_000 < 0.6
+
+
+def test_small_groups_are_no_sign_of_piles():
+    row, vectors = np.arange(12_000), np.random.default_rng(0).normal(size=(12_000, 6))
+    points = medoid.Points(vectors, attributes={"g": np.where(row % 4, 0, row // 4 % 50)}, threads=2)
+    assert not points.select(700, stratify="g", **AUTO).warnings
+
+
+def test_as_many_piles_as_picks_are_told_apart_at_a_large_k():
+    rng, items = np.random.default_rng(0), topics(15_000, 500, 0.6)
+    vectors = items.repeat(8, axis=0) + 0.003 * rng.normal(size=(120_000, 64))
+    ids = rng.choice(120_000, 20_000, replace=False)
+    assert 0.95 < medoid.Points(vectors, partitions=4, threads=2).score(ids, **AUTO).request.threshold < 0.998
 
 
 def test_half_of_a_small_target_stays_in_reach():

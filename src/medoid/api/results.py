@@ -129,11 +129,6 @@ def _warnings(result: Result) -> Iterator[str]:
         )
     if request.avoid and picks < request.k and not request.min_gain:
         yield f"only {picks:,} rows could be picked that are not near a row to avoid"
-    if result.crowded and all(result.gains):
-        yield (
-            "most picks are near copies of another pick, while other rows have none near them. To give each "
-            "pile of copies one pick, use --objective coverage --threshold auto"
-        )
     chosen, name = picks + result.given_points, PARAMETERS.get(request.objective)
     if idle := result.gains.count(0):
         yield (
@@ -146,6 +141,11 @@ def _warnings(result: Result) -> Iterator[str]:
         and result.value < 1.1 * chosen < result.points / 2
     ):
         yield f"each pick covers little but itself, so other rows would do as well; try --{name} auto"
+    if result.crowded and all(result.gains):
+        yield (
+            "most picks are near copies of another pick, while other rows have none near them. To give each "
+            "pile of copies one pick, use --objective coverage --threshold auto"
+        )
 
 
 def with_public_names(table: pa.Table) -> pa.Table:

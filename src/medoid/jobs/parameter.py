@@ -22,10 +22,16 @@ from medoid.kernels.exact import Cover, Groups, cover, cover_bytes
 from medoid.kernels.objectives import Cosine, Objective, Rbf
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
+from medoid.tree.costs import TASK_MEMORY
 
 _PROBES = 1024
 _LEAST_SAMPLE = 9 * _PROBES
-_SAMPLE_BYTES = 1 << 28  # a task holds a dozen times as many
+_SAMPLE_BYTES = 640 << 20  # the largest k, in 768 dimensions
+_HELD = 6  # times its sample is what a task needs
+_GAP_PAIRS = 1 << 29
+_ALL_PILES = (
+    0.9  # of the probes with a copy among the picks have one among half, if the picks find every pile
+)
 _DRAWS = 8  # a few random picks differ a lot from another few, so the probes are shared out among draws
 _ROUNDING = 1e-12  # 1 - cosine, for vectors that point the same way
 _NEAR_COPIES = ((0.9, 32), (0.99, 1e5))
@@ -67,13 +73,15 @@ def with_number(request: Request, report: bytes | None) -> Request:
 def sample_size(job: Job) -> int:
     """Points, and as many candidates: the probes, and a random pick for each pick and given point."""
     chosen = job.attachments.get("ids", job.request.k) + job.attachments.get("given", 0)
-    return max(min(chosen + _PROBES, _SAMPLE_BYTES // share_bytes(job, 1)), _LEAST_SAMPLE)
+    chosen *= 4 if allotted_by(job.request) else 1  # a group may have less of the sample than of the picks
+    most = _SAMPLE_BYTES // share_bytes(job, 1 + has_target(job.request))
+    return max(min(chosen + _PROBES, most), _LEAST_SAMPLE)
 
 
 def memory(job: Job) -> int:
-    """Of the task that takes the sample."""
-    rows = min(sum(job.rows), sample_size(job) + len(job.rows))
-    return 12 * share_bytes(job, rows + min(rows, _LEAST_SAMPLE))
+    """Of the task that takes the sample, unless it is large and piles of copies add to it."""
+    large, least = (min(sum(job.rows), size + len(job.rows)) for size in (sample_size(job), _LEAST_SAMPLE))
+    return _HELD * share_bytes(job, max(large * (1 + has_target(job.request)), 4 * least))
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -101,14 +109,19 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert share is not None
     points, allowed = eligible.weighty(job, inputs), eligible.allowed(job, inputs)
 
+    def part(size: int) -> int:
+        return -(-size * len(share) // max(sum(job.rows), 1))
+
     def first(marks: np.ndarray) -> pa.Table:
         # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
-        count, rows = -(-sample_size(job) * len(marks) // max(sum(job.rows), 1)), np.flatnonzero(marks)
+        count, rows = part(sample_size(job)), np.flatnonzero(marks)
         band = _bands(_metric(job.request), share[VECTOR], rows, count, inputs.threads)
-        places = np.flatnonzero(strata.ranks(band) < count)
-        table = strata.columns(share, HASH, VECTOR).take(rows[places])
-        times = np.maximum(np.bincount(band)[band[places]] / max(count, 1), 1)
-        return table.append_column(_TIMES, [times]).append_column(_IS_EXTRA, [places >= count])
+        sizes, is_extra = np.bincount(band), np.arange(len(band)) >= count
+        each = np.maximum(apportion.allotments(2 * count, sizes > 0, sizes), part(_LEAST_SAMPLE))
+        places = np.flatnonzero(~is_extra | (strata.ranks(band) < each[band]))
+        table, band = strata.columns(share, HASH, VECTOR).take(rows[places]), band[places]
+        times = sizes[band] / np.bincount(band)[band] * (len(rows) / max(len(is_extra), 1))
+        return table.append_column(_TIMES, [times]).append_column(_IS_EXTRA, [is_extra[places]])
 
     counts = pa.table({"allowed": [allowed.sum()], "given": [eligible.given(inputs).sum()]})
     return {
@@ -138,7 +151,7 @@ def _bands(
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     ids = inputs.attachments.get("ids")
     k = job.request.k if ids is None else len(ids.column(0).unique())
-    return Output(pa.table({}), msgspec.msgpack.encode(_auto(job.request, k, replies, inputs.threads)))
+    return Output(pa.table({}), msgspec.msgpack.encode(_auto(job.request, k, replies, inputs)))
 
 
 def covered_points(request: Request, result: Cover) -> float:
@@ -155,6 +168,7 @@ def covered_points(request: Request, result: Cover) -> float:
 def check_default(
     request: Request,
     sample: Parts,
+    inputs: Inputs,
     *,
     points: int,
     chosen: int,
@@ -174,7 +188,7 @@ def check_default(
     else:
         return
     name = PARAMETERS[request.objective]
-    if (number := _auto(request, request.k, sample, 1)) is not None:
+    if (number := _auto(request, request.k, sample, inputs)) is not None:
         raise BadRequest(
             f"the default {name} of {DEFAULTS[name]:g} does not suit these vectors: {fault}. "
             f"Use --{name} auto, which here is {number!r}, or name a number"
@@ -200,19 +214,21 @@ def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
     if len(picks) < 4 or request.weight:  # those points may have none
         return False
     far = 1 - worst if objective.unit else -worst
-    near, place = min(_widest_pile(objective, picks), far / _CROWDED), np.arange(len(picks))
+    ratio = _NEAR_COPIES[0][1] if allotted_by(request) else _CROWDED  # a small group is served worse anyway
+    near, place = min(_widest_pile(objective, picks), far / ratio), np.arange(len(picks))
     # To the nearest other pick: any two differ in some bit of their places.
     halves = [place >> bit & 1 for bit in range((len(picks) - 1).bit_length())]
     apart = np.min([_distances(objective, picks, picks, 1, (half, 1 - half)) for half in halves], axis=0)
     return bool(np.mean(apart < near) > 0.5)
 
 
-def _auto(request: Request, k: int, sample: Parts, threads: int) -> float | None:
+def _auto(request: Request, k: int, sample: Parts, inputs: Inputs) -> float | None:
     """With k random picks, half of the points would be covered, or would score 1/e or more.
 
     None if there is no distance to measure.
     """
-    objective = _metric(request)
+    objective, threads = _metric(request), inputs.threads
+    inputs.require(min(_HELD * (sample["points"].nbytes + sample["candidates"].nbytes), TASK_MEMORY))
     points, candidates = (
         sample[name].sort_by([(_IS_EXTRA, "ascending"), (HASH, "ascending")])
         for name in ("points", "candidates")
@@ -263,15 +279,18 @@ def _widest_pile(objective: Objective, vectors: np.ndarray) -> float:
     return 2 * _PILE * float(np.sort(squares)[len(squares) // 2])
 
 
-def _gap(distance: np.ndarray, times: np.ndarray, widest: float, least: float) -> float:
+def _gap(distance: np.ndarray, times: np.ndarray, widest: float, least: float, has_groups: bool) -> float:
     """The end of the first gap with most points before it, or 0. Each stands for so many `times` itself."""
     order = np.argsort(distance, kind="stable")
     distance, before = distance[order], times[order].cumsum()
     after = before[-1] - before
     for width in _GAP_WIDTHS:
         beyond = after[distance.searchsorted(width * distance, "right") - 1]
-        # Some rows of a loose pile lie further out, so its median decides.
-        is_gap = (before > after) & (distance > 0) & (distance[before.searchsorted(before / 2)] <= widest)
+        # Some rows of a loose pile lie further out, so its median decides. But small groups lie further
+        # from their picks than large ones, and so with groups such a gap must be all but empty.
+        is_pile = distance[before.searchsorted(before / 2)] <= widest
+        is_pile &= beyond >= has_groups * _GAP**3 * (after - beyond)
+        is_gap = (before > after) & (distance > 0) & ((distance <= widest) | is_pile)
         is_gap &= beyond >= np.maximum(_GAP * np.maximum(after - beyond, 1), least)
         if is_gap.any():
             return width * float(distance[is_gap][0])
@@ -303,23 +322,27 @@ def _spacing(
         own = strata.ranks(group[rows]) % np.clip(have // count, 1, _DRAWS)[group[rows]]
         return distances(rows, picks[chosen], (group[rows] * _DRAWS + own, group[chosen] * _DRAWS + draw))
 
+    def apart_from_copies() -> float | None:
+        """If, but for copies, half of the points can be picked, the job should just tell them apart."""
+        usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
+        return max(least, usual / _NEAR_COPIES[0][1]) or None
+
     rows, drawn = np.arange(len(points)), np.flatnonzero(~points[_IS_EXTRA].to_numpy())
     least, widest = 0.0, _widest_pile(objective, vectors)
     while True:
-        probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2)])
+        spare = max(len(drawn) - allotment.sum(), len(drawn) // 8, 1)
+        probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2, spare)])
         have = np.bincount(group[others], minlength=len(allotment))
         probes = probes[have[group[probes]] > 0]
         found = to_random_picks(probes, allotment)
         if not len(found) or (len(rows) < len(points) and total(times[rows]) <= 2 * allotment.sum()):
-            # But for copies, half of the points can be picked. The job should just tell them apart.
-            usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
-            return max(least, usual / _NEAR_COPIES[0][1]) or None
+            return apart_from_copies()
         gap = 0.0
         if np.mean(found <= widest) > 0.5:
             rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(allotment)[0])
-            gap = _gap(
-                to_random_picks(rest, allotment), times[rest], widest, allotment.sum() / _PICKS_FOR_A_ROW
-            )
+            rest = rest[:: (step := len(rest) * len(others) // _GAP_PAIRS + 1)]
+            beyond = allotment.sum() / _PICKS_FOR_A_ROW / step
+            gap = _gap(to_random_picks(rest, allotment), times[rest], widest, beyond, len(allotment) > 1)
         near = max(gap, *(_quantile(found, share) / ratio for share, ratio in _NEAR_COPIES))
         if 2 * np.count_nonzero(found <= near) <= len(found):
             break
@@ -330,21 +353,25 @@ def _spacing(
             ratio = total(times[rows]) / total(times[rows[is_kept]])
             spread = min(spread * ratio, _quantile(apart[is_kept], 0.5))
         least = max(least, spread, gap / 2)
+        if (
+            len(rows) <= 2 * allotment.sum()
+        ):  # what would be left may be piles too, with one row in the sample
+            half = to_random_picks(probes, np.maximum(np.minimum(allotment, have) // 2, 1))
+            if np.count_nonzero(half <= near) < _ALL_PILES * np.count_nonzero(found <= near):
+                return apart_from_copies()
         rows = rows[is_kept]
         drawn = rows[np.argsort(scramble(rows))]  # or the extra rows would all be picks, and none a probe
 
-    # Past the sample's size, each doubling shrinks the distance as the gentler of the last two did: the other
-    # may hold the one fall from between topics to within them. Only + - * / are used, for the same bits.
-    distance = _quantile(found[found > near], 0.5)
-    if (short := _quantile((allotment / np.maximum(have, 1))[group[probes]], 0.5)) > 1:
-        fewer = (to_random_picks(probes, np.maximum(np.minimum(allotment, have) // n, 1)) for n in (2, 4))
-        half, quarter = (_quantile(np.append(each[each > near], distance), 0.5) for each in fewer)
-        shrink = max(distance / half, half / quarter)
-        while short > 1:
-            distance, short = distance * (1 + min(shrink - 1, 0) * min(short - 1, 1)), short / 2
-    # One pick should cover its copies, and no pick comes nearer to a row of a target than its own does.
-    own = distances(probes, picks[probes], (np.arange(len(probes)),) * 2)
-    return max(distance, least, float(np.sort(own)[len(own) // 2]))
+    # A probe may be among the rows that are drawn for picks. With a target it then has its nearest candidate.
+    drawn_too = probes[: int(len(probes) * _chance(allotment.sum() / total(times[rows])))]
+    own = distances(drawn_too, picks[drawn_too], (np.arange(len(drawn_too)),) * 2)
+    found[: len(own)] = np.where(own > near, own, found[: len(own)])
+    return max(_quantile(found[found > near], 0.5), least)  # one pick should cover its copies
+
+
+def _chance(draws: float) -> float:
+    """That a row is drawn, at so many draws for each: about 1 - exp(-draws), in the same bits anywhere."""
+    return 1 - 1 / (1 + draws * (1 + draws * (1 / 2 + draws / 6)))
 
 
 def _quantile(values: np.ndarray, share: float) -> float:

@@ -244,6 +244,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         parameter.check_default(
             request,
             replies,
+            inputs,
             points=drawn.points,
             chosen=drawn.points - drawn.candidates + len(unthinned),
             own=tried["own"],
