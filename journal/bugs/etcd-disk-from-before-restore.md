@@ -8,4 +8,5 @@
   moved aside, and it rejoins as a learner. For catalogs that 0.3.0 founded twice, a roster two or more epochs away counts the same.
 - **Test.** `tests/operations/test_etcd_foundings.py`, `tests/operations/test_etcd_admission.py`.
 - **Cost.** The data that is set aside stays until the operator deletes it.
-- **Tried.** Nothing that failed.
+- **Tried.** At first any two keepers that agreed could outvote a disk, for good. A model testing the operator's tools then had two former members outvote
+  all three sound disks (`former-members-outvote-sound-disks`). Now only the other two seats count, and the verdict is worked out afresh on each turn.

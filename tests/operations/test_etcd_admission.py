@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from medoid.catalog.member.admission import (
     Stance,
     founding_token,
-    is_outvoted,
     latest_roster,
     may_found,
     next_step,
@@ -78,7 +77,12 @@ BEFORE, AFTER = Roster((A, B, C), 7), Roster((A, B, D), 8)
 
 def step_of_a(heard):
     """The disk of A is from before D took the seat of C."""
-    return step_among(A, stance("a", 5), latest_roster(replace(stance("a", 5), roster=BEFORE), heard), heard)
+    return step_among(
+        A,
+        stance("a", 5),
+        latest_roster({A: replace(stance("a", 5), roster=BEFORE), **heard}, (A, B, C, D)),
+        heard,
+    )
 
 
 @pytest.mark.parametrize("phase", ["waiting", "voting"])
@@ -121,35 +125,42 @@ def test_the_disk_is_read_as_etcd_wrote_it_and_a_torn_end_is_left_out(start_clus
     assert Disk(folder / "missing").read() is None
 
 
-def holding(name, roster, phase="waiting"):
-    return Stance(name, phase, Position(2, 5) if phase == "waiting" else NOWHERE, roster)
-
-
+E, F, X, Y = (Address(name, 1) for name in "efxy")
 OURS = Roster((A, B, C), 1000, "1")
 STRANGERS = {
-    "another cluster, founded later": Roster((D, Address("e", 1), Address("f", 1)), 2000, "2"),
+    "another cluster, founded later on these machines": Roster((A, B, C), 2000, "2"),
+    "another cluster, founded later on others": Roster((A, X, Y), 2000, "2"),
     "a lost catalog": Roster((A, B, C), 500, "2"),
     "a lost catalog with the same ID": Roster((A, B, C), 500, "1"),
     "a disk that has no roster": Roster((A, B, C), 0, "2"),
 }
 
 
+def starting(disks):
+    """Who starts, of those that are up. Each has a roster, and the length of its log."""
+    stances = {at: replace(stance(at.host, length), roster=roster) for at, (roster, length) in disks.items()}
+
+    def step(at):
+        heard = {other: each for other, each in stances.items() if other != at}
+        return step_among(at, stances[at], latest_roster(stances, (A, B, C, D, E, F)), heard)
+
+    return {at for at in stances if step(at) == "start"}
+
+
 @pytest.mark.parametrize("stranger", STRANGERS)
-@pytest.mark.parametrize("phase", ["waiting", "voting"])
-def test_two_disks_outvote_one_of_another_catalog(stranger, phase):
-    theirs = STRANGERS[stranger]
-    a, b, c = holding("a", theirs), holding("b", OURS, phase), holding("c", OURS, phase)
-    assert is_outvoted(theirs, {B: b, C: c})
-    assert not is_outvoted(theirs, {B: b})
-    assert not is_outvoted(OURS, {A: a, C: c})
-    assert latest_roster(a, {B: b, C: c}) == latest_roster(b, {A: a, C: c}) == OURS
+@pytest.mark.parametrize("length", [1, 6, 9])
+def test_the_two_sound_disks_start_beside_one_of_another_catalog(stranger, length):
+    disks = {A: (STRANGERS[stranger], length), B: (OURS, 5)}
+    assert not starting(disks)
+    assert starting(disks | {C: (OURS, 7)}) == {B, C}
 
 
-def test_spares_and_a_change_of_seats_outvote_no_one():
-    spare = Stance("d", "waiting", NOWHERE, STRANGERS["a lost catalog"])
-    assert not is_outvoted(OURS, {B: spare, D: spare})
-    later = holding("b", Roster((A, B, D), 1001, "1"))
-    assert not is_outvoted(OURS, {B: later, D: later})
+@pytest.mark.parametrize("cluster", ["1", "lost"])
+def test_former_members_outvote_no_one_in_any_order(cluster):
+    former = {D: (Roster((D, E, F), 997, cluster), 9), E: (Roster((D, E, A), 998, cluster), 9)}
+    current = {A: (OURS, 5), B: (OURS, 6), C: (OURS, 7)}
+    for up in subsets(current):
+        assert starting(former | {at: current[at] for at in up}) == ({B, C} if len(up) == 3 else set())
 
 
 def test_founders_use_the_default_token_beside_an_earlier_release():

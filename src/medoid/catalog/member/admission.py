@@ -12,17 +12,17 @@ An old disk may also be wrong about who the other two are. So the second kind co
 answered, and neither knows a later roster. A newcomer gets no vote until both have its roster on their disks.
 
 A disk may even be of another catalog: a lost one, or another cluster's. Each founding has an ID of its own,
-and a disk on which two others contradict it is of no use.
+and a disk counts for nothing if those in the other two seats agree against it.
 
 This holds as long as only one disk at a time is lost or old.
 """
 
-import itertools
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from medoid.catalog.member.disk import NOWHERE, Position
 from medoid.catalog.member.roster import Roster
@@ -49,31 +49,28 @@ STANCE = Rpc("stance", type(None), Stance)
 Step = Literal["wait", "agree to found", "found", "start"]
 
 
-def _backed(stances: Iterable[Stance]) -> list[Roster]:
-    """The rosters of those that hold a catalog. A spare may remember any."""
-    return [
-        each.roster
-        for each in stances
-        if each.roster and each.roster.cluster and (each.phase == "voting" or each.position != NOWHERE)
-    ]
+def _held(stance: Stance | None) -> Roster | None:
+    """The roster of the catalog that it holds. A spare holds none, whatever it remembers."""
+    if stance and stance.roster and stance.roster.cluster:
+        return stance.roster if stance.phase == "voting" or stance.position != NOWHERE else None
+    return None
 
 
-def latest_roster(mine: Stance, heard: Mapping[Address, Stance]) -> Roster:
-    """Of the cluster that most disks are from, if two are."""
-    stances = [mine, *heard.values()]
-    rosters = [each.roster for each in stances if each.roster]
-    disks = Counter(each.cluster for each in _backed(stances))
-    if (most := max(disks.values(), default=0)) >= 2:
-        rosters = [each for each in rosters if disks[each.cluster] == most]
-    return max(rosters, key=lambda each: each.epoch)
+def latest_roster(stances: Mapping[Address, Stance], listed: Collection[Address]) -> Roster:
+    """The latest that any keeper knows, unless it is plainly another cluster's. `listed` is `--members`."""
+    holding = {member: roster.cluster for member, each in stances.items() if (roster := _held(each))}
+    disks = Counter(holding.values())
 
+    def is_refuted(roster: Roster) -> bool:
+        against = [
+            member
+            for member in roster.members
+            if holding.get(member, roster.cluster if member in listed else "") != roster.cluster
+        ]
+        return len(against) >= 2 and disks[roster.cluster] < 2 <= max(disks.values(), default=0)
 
-def is_outvoted(mine: Roster, heard: Mapping[Address, Stance]) -> bool:
-    """Two disks agree on another catalog than this one's, and none agrees with it."""
-    theirs = _backed(heard.values())
-    return not any(map(mine.is_kin, theirs)) and any(
-        one.is_kin(other) for one, other in itertools.combinations(theirs, 2)
-    )
+    rosters = [each.roster for each in stances.values() if each.roster]
+    return max(rosters, key=lambda each: (not is_refuted(each), each.epoch))
 
 
 def founding_token(founders: Mapping[Address, Stance]) -> str:
@@ -91,7 +88,11 @@ def step_among(address: Address, mine: Stance, roster: Roster, heard: Mapping[Ad
     others = [seated(heard).get(member) for member in roster.others(address)]
     if address not in roster.members or None in others:
         return "wait"
-    return next_step(mine, others)
+    seats = [mine, *filter(None, others)]
+    is_kin = [roster.is_kin(held) if (held := _held(each)) else None for each in seats]
+    if is_kin.count(True) == 2 and False in is_kin:
+        seats[is_kin.index(False)] = replace(seats[is_kin.index(False)], position=NOWHERE)
+    return next_step(seats[0], seats[1:])
 
 
 def may_found(roster: Roster, rest: Sequence[Stance | None]) -> bool:

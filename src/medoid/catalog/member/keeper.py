@@ -19,7 +19,6 @@ from medoid.catalog.member.admission import (
     STANCE,
     Stance,
     founding_token,
-    is_outvoted,
     latest_roster,
     may_found,
     seated,
@@ -41,7 +40,7 @@ from medoid.catalog.member.config import (
     name_of,
     raft_url,
 )
-from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Contents, Disk
+from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
 from medoid.catalog.member.process import common_flags, etcd_process
 from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import Roster
@@ -223,11 +222,9 @@ class _Keeper:
             asked = list({*self._rest, *self._seat.others})
             stances = await asyncio.gather(*map(self._stance_of, asked))
             heard = {member: stance for member, stance in zip(asked, stances, strict=True) if stance}
-            if self._stance.position != NOWHERE and is_outvoted(self._roster_of_contents, heard):
-                log.warning("this disk holds another catalog than the other members' disks")
-                self._wait_with(UNUSABLE)
-            self._seat.believe(roster := latest_roster(self._told(), heard))
-            step = step_among(self._config.address, self._stance, roster, heard)
+            everyone = {self._config.address: self._told(), **heard}
+            self._seat.believe(roster := latest_roster(everyone, self._config.members))
+            step = step_among(self._config.address, self._told(), roster, heard)
             if step == "found":
                 founders = {self._config.address: self._told(), **seated(heard)}
                 self._token = founding_token({member: founders[member] for member in roster.members})
