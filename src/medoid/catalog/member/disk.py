@@ -63,8 +63,12 @@ class Disk:
         except (OSError, LookupError, ValueError):
             return UNUSABLE
         # etcd makes its database before its log, and a founder may have been killed in between.
-        has_lost_log = (self._folder / "member/snap/db").exists() and not (self._folder / _FOUNDING).exists()
-        return UNUSABLE if has_lost_log else None
+        return UNUSABLE if (self._folder / "member/snap/db").exists() and not self._is_founding() else None
+
+    def _is_founding(self) -> bool:
+        with contextlib.suppress(OSError):
+            return (self._folder / _FOUNDING).read_bytes() == b"begun"
+        return False
 
     def read_roster(self) -> Roster | None:
         with contextlib.suppress(OSError, ValueError, Error):
@@ -81,7 +85,7 @@ class Disk:
         make_private_folder(self._folder)
         self.mark(untrusted)
         if not untrusted:
-            (self._folder / _FOUNDING).touch()
+            (self._folder / _FOUNDING).write_bytes(b"begun")
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
 
@@ -94,8 +98,9 @@ class Disk:
         return (self._folder / "member").rename(self._folder / f"foreign-member-{secrets.token_hex(4)}")
 
     def note_founded(self) -> None:
-        with contextlib.suppress(OSError):
-            (self._folder / _FOUNDING).unlink()
+        if self._is_founding():
+            with contextlib.suppress(OSError):
+                (self._folder / _FOUNDING).write_bytes(b"ended")
 
     def mark(self, untrusted: bool) -> None:
         if untrusted:
