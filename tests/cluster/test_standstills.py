@@ -1,8 +1,10 @@
 """Work that stands still for a local or passing cause goes on, here or elsewhere."""
 
 import asyncio
+import time
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -113,3 +115,18 @@ async def test_a_frame_with_no_copy_left_is_made_again(cluster, rows):
         if frame.record.name in path.name:
             path.unlink()
     assert points.select(3, snapshot="v1", recompute=True, timeout=60).ids == expected
+
+
+def test_a_download_turns_from_a_paused_coordinator(cluster):
+    client = cluster.client()
+    points = client.create_collection("download", 1024, partitions=8)
+    points.insert(range(20_000), np.ones((20_000, 1024), np.float32))
+    tables = points.read_rows(points.snapshot("v1").name)
+    count, began = len(next(tables)), time.monotonic()
+    serving = cluster.slots("coordinator")[cluster.urls.index(client._transport._last_to_answer)].name
+    cluster.pause(serving)
+    try:
+        assert count + sum(map(len, tables)) == 20_000
+        assert time.monotonic() - began < 55  # the socket's own time-out is a minute
+    finally:
+        cluster.resume(serving)

@@ -8,9 +8,10 @@ import urllib3
 
 from medoid.api import headers
 from medoid.api.collections import CreateCollection
+from medoid.catalog.data import COLLECTIONS, IMPORTS
 from medoid.catalog.usage import ADMITTED, LEDGER
 from medoid.coordinator.data.quota import COLLECTION_BYTES
-from medoid.errors import TooLarge
+from medoid.errors import NotFound, TooLarge
 from tests.data.helpers import Tracked, coordinator
 
 CHANGES = [
@@ -100,3 +101,17 @@ async def test_a_wide_collection_counts_at_its_size(cluster):
 async def _counted(data):
     ledger = await LEDGER.get(data.context.etcd, "")
     return ledger.record.held.get("catalog", {}) if ledger else {}
+
+
+async def test_an_import_whose_number_is_used_again_has_another_id(cluster):
+    rows = Tracked(cluster)
+    async with cluster.etcd() as store:
+        before = await COLLECTIONS.get(store, rows.name)
+        lost = rows.call("POST", "/imports", {"fingerprint": "lost"})["import_id"]
+        # As a restore of an earlier backup leaves it.
+        await store.txn(
+            (), [COLLECTIONS.put(rows.name, before.record), IMPORTS.delete_under(rows.info["uid"])]
+        )
+    rows.call("POST", "/imports", {"fingerprint": "another"})
+    with pytest.raises(NotFound):
+        rows.call("POST", f"/imports/{lost}/finish")

@@ -124,6 +124,8 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     replaced: int | None = None
     claim: str | None = None
     """Its key in ID_CLAIMS."""
+    tag: str = ""
+    """Part of its ID, since after a restore its number may go to another."""
 
 
 class _FileOfFormat3(File, frozen=True):

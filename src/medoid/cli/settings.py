@@ -7,7 +7,7 @@ import click
 
 from medoid.cli.options import together
 
-_SECONDS = click.FloatRange(min=0, max=1e10, min_open=True)
+_SECONDS = click.FloatRange(min=0, max=1e9, min_open=True)  # etcd grants no lease of ten times that
 _RETENTION = {
     "snapshot_ttl": "Keep automatic snapshots at least this long.  [default: 7 days]",
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",

@@ -32,14 +32,9 @@ def download(
     while failures < _TRIES:
         position = 0
         try:
-            with transport.request(
-                "GET",
-                path,
-                query=query,
-                headers={"Accept": ARROW, **(headers or {})},
-                stream=True,
-                patience=patience,
-            ) as reply:
+            sent = {"Accept": ARROW, **(headers or {})}
+            reply = transport.request("GET", path, query=query, headers=sent, stream=True, patience=patience)
+            with reply, transport.watching(reply, misses=1 + failures):
                 reply.auto_close = False  # type: ignore[attr-defined]
                 reader = pa.ipc.open_stream(reply)
                 if delivered is None:

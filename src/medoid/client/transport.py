@@ -5,6 +5,7 @@ again, and one whose coordinator has gone silent is also sent to the next: the f
 Overload looks like silence, so copies of large requests are rationed: they would add to it.
 """
 
+import contextlib
 import itertools
 import math
 import os
@@ -37,7 +38,7 @@ _LARGE = 1 << 20  # bytes
 _SLICE = 256 << 10  # 4 s at the least speed that a coordinator accepts
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
 _STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=None)  # a whole job may run before the first byte
-_STREAM_SILENCE = 60.0  # after that; nothing else notices a pause in mid-stream
+_STREAM_SILENCE = 60.0  # after that, even if its coordinator answers pings
 # A coordinator that lost power closes nothing, and answers pings once it is back.
 _SOCKET_OPTIONS = [(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)]
 if hasattr(socket, "TCP_KEEPIDLE"):
@@ -180,6 +181,7 @@ class Transport:
             else:
                 if isinstance(outcome, BaseHTTPResponse):
                     self._shunned_until[url], self._last_to_answer = 0.0, url
+                    outcome.url = url
                     return outcome
                 if isinstance(outcome, Cancelled) or not isinstance(outcome, Unavailable | HTTPError):
                     raise outcome
@@ -250,6 +252,29 @@ class Transport:
             self._contacted = True
         outcomes.put((url, outcome))
 
+    @contextlib.contextmanager
+    def watching(self, reply: BaseHTTPResponse, misses: int) -> Iterator[None]:
+        """Break a streamed reply off once it stands still and its coordinator has missed so many pings."""
+        ended, url = threading.Event(), reply.url or ""
+
+        def watch() -> None:
+            missed, position = 0, reply.tell()
+            while missed < misses:
+                if ended.wait(_CHECK_EVERY):
+                    return
+                is_silent = position == reply.tell() and not self._is_alive(url)
+                missed, position = (missed + 1) * (is_silent and position == reply.tell()), reply.tell()
+            self._shun(url)
+            with contextlib.suppress(OSError, RuntimeError, ValueError):  # it has ended meanwhile
+                reply.shutdown()
+
+        if len(self.urls) > 1:
+            threading.Thread(target=watch, daemon=True).start()
+        try:
+            yield
+        finally:
+            ended.set()
+
     def _is_alive(self, url: str) -> bool:
         """Any answer will do, even "not found", but for the coordinator's own word that it cannot serve."""
         try:
@@ -259,10 +284,10 @@ class Transport:
         return reply.status != Unavailable.status
 
 
-def _sliced(body: Any) -> Iterator[Any]:
+def _sliced(body: Any) -> list[Any]:
     """A socket's time-out bounds a whole send. With many sends, it bounds only silence."""
     whole = memoryview(body).cast("B")
-    return (whole[start : start + _SLICE] for start in range(0, len(whole), _SLICE))
+    return [whole[start : start + _SLICE] for start in range(0, len(whole), _SLICE)]
 
 
 def _check_framed(response: BaseHTTPResponse) -> None:

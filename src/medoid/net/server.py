@@ -4,8 +4,10 @@ import asyncio
 import logging
 import signal
 import socket
-from collections.abc import Awaitable, Callable
+import weakref
+from collections.abc import Awaitable, Callable, Container
 from dataclasses import replace
+from typing import Any, NoReturn
 
 import msgspec
 from aiohttp import web
@@ -13,6 +15,7 @@ from aiohttp.typedefs import Handler
 
 from medoid.errors import BadRequest, Error, TooLarge, Unauthorized, Unavailable
 from medoid.net.hangups import is_hangup
+from medoid.net.loops import first_of
 from medoid.net.security import Security
 from medoid.net.wire import SLICE, UNREADABLE, Body, M, R, Rpc, WithBulk, read_body
 
@@ -20,6 +23,7 @@ log = logging.getLogger(__name__)
 
 PING = Rpc("ping", type(None), type(None))
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
+_FIRST_HEADERS = 60.0  # seconds, at the least
 _SECURITY = web.AppKey("security", Security)
 _ROOT = web.AppKey("root", str)
 
@@ -158,9 +162,25 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
     assert runner.server
     # No middleware would do, as aiohttp answers an Expect header before any runs.
     make_request = runner.server.request_factory
-    runner.server.request_factory = lambda *parts: _with_headers_as_text(make_request(*parts))
+    have_asked = weakref.WeakSet[web.RequestHandler]()
+
+    def note_request(*parts: Any) -> web.BaseRequest:
+        request = make_request(*parts)
+        have_asked.add(request.protocol)
+        return _with_headers_as_text(request)
+
+    runner.server.request_factory = note_request
     try:
         await web.SockSite(runner, listener, ssl_context=app[_SECURITY].server_tls, backlog=4096).start()
-        await stop.wait()
+        await first_of(stop.wait(), _close_silent(runner.server, have_asked))
     finally:
         await runner.cleanup()
+
+
+async def _close_silent(server: web.Server, have_asked: Container[web.RequestHandler]) -> NoReturn:
+    """aiohttp waits for ever for a connection's first headers, which need no token."""
+    while True:
+        earlier = weakref.WeakSet(server.connections)
+        await asyncio.sleep(_FIRST_HEADERS)
+        for connection in [each for each in earlier if each not in have_asked]:
+            connection.force_close()

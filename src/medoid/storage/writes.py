@@ -15,7 +15,6 @@ from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, ORIGIN, group_by_id
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
 PART_BITS = 40
-MOST_IMPORTS = (1 << 63 - PART_BITS) - 1
 _HISTORY = [ID, HASH, ORIGIN, DELETED]
 
 

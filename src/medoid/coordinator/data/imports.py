@@ -1,6 +1,7 @@
 """Imports: writes in numbered parts, which can be resumed, and which hold off snapshots until they end."""
 
 import math
+import secrets
 import time
 from collections import defaultdict
 
@@ -24,20 +25,22 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Conflict, NotFound, TooLarge
 
 MAX_UNFINISHED = 100
+MAX_IMPORTS = 999_999
 NAMED = "request:"
 """How the receipt of a part starts, if a request ID names its rows."""
 
 
-def import_id_of(collection: Collection, number: int) -> str:
-    return f"{collection.uid[:6]}-{number}"
+def import_id_of(collection: Collection, record: Import) -> str:
+    return f"{collection.uid[:6]}{record.tag}-{record.number}"
 
 
 def import_number(collection: Collection, import_id: str) -> int:
     prefix, _, number = import_id.partition("-")
-    if prefix != collection.uid[:6] or not number.isdecimal() or len(number) > 6:
+    if not prefix.startswith(collection.uid[:6]) or not number.isdecimal() or len(number) > 6:
         raise no_such_import(collection, import_id)
     return int(number)
 
@@ -55,6 +58,7 @@ def other_rows(import_id: str, part: int | None) -> Conflict:
 
 class Imports:
     def __init__(self, context: Context, sealer: Sealer, quota: Quota) -> None:
+        self._context = context
         self._quota = quota
         self._etcd = context.etcd
         self._window = context.config.request_ttl
@@ -81,6 +85,8 @@ class Imports:
                 return _progress(collection, known.record, parts, with_names=True)
             if len(unfinished) >= MAX_UNFINISHED and not known:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
+            if number > MAX_IMPORTS:
+                raise TooLarge(f"{collection.name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
             await self._quota.reserve(
                 collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files))
             )
@@ -90,12 +96,13 @@ class Imports:
                 source=request.source,
                 started=time.time(),
                 claim=claim,
+                tag="" if await not_upgraded(self._context, RELEASE_0_4) else secrets.token_hex(3),
             )
             ops = [
                 *(_ending(collection, known.key) if known else []),
                 *([ID_CLAIMS.put(claim, files)] if claim else []),
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
-                IMPORTS.put(_key(collection, number), new),
+                IMPORTS.put(_key(collection, import_id_of(collection, new)), new),
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
                 return _info(collection, new)
@@ -140,7 +147,7 @@ class Imports:
 
     async def finish(self, collection: Collection, import_id: str) -> ImportInfo:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
-        key = _key(collection, import_number(collection, import_id))
+        key = _key(collection, import_id)
         while stored := await IMPORTS.get(self._etcd, key):
             parts = await PARTS.scan(self._etcd, key + "/")
             head = (await self._sealer.seal(collection)).record
@@ -166,7 +173,7 @@ class Imports:
         number = import_number(collection, import_id)
         if not 0 < number <= collection.imports:
             raise no_such_import(collection, import_id)
-        key = _key(collection, number)
+        key = _key(collection, import_id)
         if (stored := await IMPORTS.get(self._etcd, key)) and (claim := stored.record.claim):
             unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
             await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
@@ -191,8 +198,9 @@ def _digest(name: str) -> str:
     return xxh3_64_hexdigest(name.encode())
 
 
-def _key(collection: Collection, number: int) -> str:
-    return f"{collection.uid}/{import_id_of(collection, number)}"
+def _key(collection: Collection, import_id: str) -> str:
+    import_number(collection, import_id)  # refuses what is no ID
+    return f"{collection.uid}/{import_id}"
 
 
 def _ending(collection: Collection, key: str) -> list[Op]:
@@ -201,7 +209,7 @@ def _ending(collection: Collection, key: str) -> list[Op]:
 
 def _info(collection: Collection, record: Import) -> ImportInfo:
     return ImportInfo(
-        import_id=import_id_of(collection, record.number),
+        import_id=import_id_of(collection, record),
         collection=collection.name,
         fingerprint=record.fingerprint,
         source=record.source,
