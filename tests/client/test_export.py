@@ -12,6 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.client import exporter
+from medoid.rows.origins import labelled
 from tests.client.helpers import PROGRAM, cli, cli_json, refusal
 
 ROWS = 300
@@ -93,6 +95,41 @@ def test_subsets_and_filters_are_the_same_from_the_files(client, name, tmp_path)
     ]
     assert len({(tuple(r["ids"]), r["value"], r["snapshot_digest"]) for r in results}) == 1
     assert results[0]["points"] == ROWS // 2
+
+
+def test_float32_columns_outlast_a_tool_that_drops_metadata(client, name, tmp_path):
+    collection = filled(client, name, score=np.array([0.1, 0.7] * (ROWS // 2), "f4"))
+    client.export(name, tmp_path)
+    assert client.export(name, tmp_path).resumed == ROWS
+    for path in tmp_path.iterdir():
+        table = pq.read_table(path)
+        pq.write_table(pa.table(table.columns, table.column_names), path)
+    client.import_files(f"{name}-2", tmp_path, partitions=7, placement_key=12345)
+    first, second = (
+        each.select(9, where="score >= 0.7") for each in (collection, client.collection(f"{name}-2"))
+    )
+    assert (first.snapshot_digest, first.ids) == (second.snapshot_digest, second.ids)
+
+
+def test_a_result_says_how_its_filters_read_each_column():
+    scores = np.array([0.1, 0.7] * (ROWS // 2), "f4")
+    narrow, wide = (
+        medoid.Points(X, attributes={"s": scores.astype(kind), "t": scores}).select(3, where="s < 0.7")
+        for kind in ("f4", "f8")
+    )
+    assert narrow.snapshot_digest == wide.snapshot_digest and narrow.points != wide.points
+    assert (narrow.origins, wide.origins) == ({"s": "float32"}, {"s": "float64"})
+
+
+def test_a_column_that_is_wrongly_recorded_as_float32_loses_no_digit(client, name, tmp_path, monkeypatch):
+    monkeypatch.setattr(exporter, "_GROUP_ROWS", 8)
+    scores = np.where(np.arange(ROWS) % 100, 0.5, 0.1)
+    table = pa.table({"id": np.arange(ROWS), "emb": list(X.astype("f4")), "score": scores})
+    pq.write_table(labelled(table, {"score": "float32"}), tmp_path / "edited.parquet")
+    client.import_files(name, tmp_path / "edited.parquet", partitions=7)
+    done = client.export(name, tmp_path / "out")
+    again = imported(client, f"{name}-2", tmp_path / "out")
+    assert (again.digest, again.schema.origins) == (done.digest, {"score": "float32"})
 
 
 @pytest.mark.parametrize("rows", [0, 2])

@@ -57,16 +57,25 @@ def attributes_in(columns: pa.Schema) -> list[str] | None:
         raise BadRequest(f"its record of an export is damaged: {error}") from None
 
 
-class ExportWriter:
-    """One file. It is whole only after `finish`."""
+class TooFine(Exception):
+    """A column that is recorded as float32 has other values, as when a labelled table was edited."""
 
-    def __init__(self, sink: Any, schema: Schema, stamp: Stamp) -> None:
+
+class ExportWriter:
+    """One file. It is whole only after `finish`.
+
+    If it `narrows`, float32 columns are float32 again, so filters read them alike wherever the file goes.
+    """
+
+    def __init__(self, sink: Any, schema: Schema, stamp: Stamp, narrows: bool = False) -> None:
         import pyarrow.parquet as pq  # slow to import
 
         self._names = {ID: stamp.id_column, VECTOR: stamp.vector_column}
         self._own = [ID, VECTOR, *sorted(schema.attributes)]
         empty = pa.Table.from_batches([], schema.arrow()).select(self._own).rename_columns(self._names)
         origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}
+        self._narrow = [name for name, origin in origins.items() if narrows and origin == "float32"]
+        empty = self._narrowed(empty)
         self._columns = labelled(empty, origins).schema.with_metadata(
             {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(sorted(schema.attributes))}
         )
@@ -83,9 +92,16 @@ class ExportWriter:
 
     def write(self, rows: pa.Table) -> None:
         if len(rows):
-            self._writer.write_table(
-                pa.Table.from_arrays(rows.select(self._own).columns, schema=self._columns)
-            )
+            columns = self._narrowed(rows.select(self._own)).columns
+            self._writer.write_table(pa.Table.from_arrays(columns, schema=self._columns))
+
+    def _narrowed(self, rows: pa.Table) -> pa.Table:
+        for name in self._narrow:
+            narrow = rows[name].cast(pa.float32(), safe=False)
+            if not narrow.cast(pa.float64()).equals(rows[name]):
+                raise TooFine(name)
+            rows = rows.set_column(rows.column_names.index(name), name, narrow)
+        return rows
 
     def finish(self) -> None:
         self._writer.close()

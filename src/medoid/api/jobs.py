@@ -125,6 +125,8 @@ class Result(msgspec.Struct, kw_only=True):
     request: Request
     lists: dict[str, str] = {}
     """The size and digest of the request's lists of IDs, such as `given`."""
+    origins: dict[str, str] = {}
+    """What the columns that its filters read were written as. That decides too, and no digest covers it."""
     seed: int
     k: int
     points: int

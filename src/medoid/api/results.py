@@ -15,10 +15,11 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest, Error
-from medoid.jobs.request import PARAMETERS, allotted_by, has_target, with_default_parameter
+from medoid.jobs.request import PARAMETERS, allotted_by, filters, has_target, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import Column, as_list
+from medoid.rows.filters import columns_in
 from medoid.rows.schema import to_matrix
 
 R = TypeVar("R", bound=Result)
@@ -47,6 +48,7 @@ def result_table(
             "the picks score 0, so they would be arbitrary: the rows that count have no weight, or no "
             "candidate was found near enough to one of them, in its own group if there are groups"
         )
+    filtered = sorted({name for each in filters(job.request) for name in columns_in(each)})
     result = Result(
         job=job_id,
         collection=collection,
@@ -56,6 +58,7 @@ def result_table(
         partitions=len(job.rows),
         request=with_default_parameter(job.request),
         lists=dict(lists),
+        origins={name: origin for name in filtered if (origin := job.schema.origin(name))},
         seed=job.request.seed,
         k=job.request.k or picks.num_rows,
         seconds=seconds,

@@ -10,7 +10,7 @@ import re
 import secrets
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from medoid.api.collections import SnapshotInfo
-from medoid.api.export import ExportWriter, Stamp, stamp_in
+from medoid.api.export import ExportWriter, Stamp, TooFine, stamp_in
 from medoid.client.readers.files import PathLike, reading
 from medoid.client.readers.reader import in_batches
 from medoid.client.writers import plain_errors
@@ -159,16 +159,19 @@ class Export:
                 return self._count_again(path)
         # The lock may not reach a run on another machine, whose half-written file must not pass for this one.
         writing = self._drafts / f"{name}.{secrets.token_hex(8)}.tmp"
-        with self._unless_stopped():
-            file = pa.OSFile(str(writing), "wb")
-        with file, ExitStack() as stack:
-            writer = ExportWriter(file, self._schema, self._stamp)
-            stack.callback(writer.finish)  # or Arrow would try, after the file is closed
-            for rows in in_batches(
-                self._read(partition), min(_GROUP_ROWS, _GROUP_VALUES // self._schema.dim)
-            ):
-                writer.write(rows)
-                self._count(rows)
+        size, counted = min(_GROUP_ROWS, _GROUP_VALUES // self._schema.dim), 0
+        for narrows in (True, False):
+            with self._unless_stopped():
+                file = pa.OSFile(str(writing), "wb")
+            with suppress(TooFine), file, ExitStack() as stack:
+                writer = ExportWriter(file, self._schema, self._stamp, narrows)
+                stack.callback(writer.finish)  # or Arrow would try, after the file is closed
+                for number, rows in enumerate(in_batches(self._read(partition), size)):
+                    writer.write(rows)
+                    if number == counted:
+                        self._count(rows)
+                        counted += 1
+                break
         sync_path(writing)  # the collection may be dropped as soon as the export has ended
         with self._unless_stopped():
             writing.replace(self._drafts / name)
@@ -185,7 +188,9 @@ class Export:
         names = {self._stamp.id_column: ID, self._stamp.vector_column: VECTOR}
         with reading(str(path)), pq.ParquetFile(path, pre_buffer=False) as file:
             for group in range(file.num_row_groups):
-                self._count(file.read_row_group(group).rename_columns(names), resumed=True)
+                rows = file.read_row_group(group).rename_columns(names)
+                stored = [each.cast(pa.float64()) if each.type == pa.float32() else each for each in rows]
+                self._count(pa.table(stored, rows.column_names), resumed=True)
 
     def _count(self, rows: pa.Table, resumed: bool = False) -> None:
         hashes = pa.array(hash_ids(rows[ID], self._stamp.placement_key))
