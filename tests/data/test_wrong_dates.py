@@ -4,6 +4,7 @@ import time
 from unittest import mock
 
 from medoid.catalog.jobs import JOBS
+from medoid.coordinator.jobs.run import age
 from medoid.coordinator.steward.steward import Steward
 from tests.data.helpers import Tracked, coordinator
 
@@ -29,3 +30,14 @@ async def test_a_result_goes_by_the_clusters_clock_alone(cluster):
             assert [await is_kept_after(days) for days in (0.1, 3, 3.9)] == [True] * 3
         with mock.patch("time.time", return_value=time.time() - 30 * DAY):
             assert not await is_kept_after(0.2)
+
+
+async def test_an_adopted_job_is_no_older_than_the_clusters_clock_says(cluster):
+    cluster.up()
+    points = Tracked(cluster)
+    points.insert(range(20))
+    job = cluster.client().collection(points.name).select(3).job
+    async with coordinator(cluster) as data:
+        record = (await JOBS.get(data.context.etcd, job)).record
+        with mock.patch("time.time", return_value=time.time() + 30 * DAY):
+            assert 100 <= age(record, record.accepted + 100, sealing=0) < 110

@@ -50,6 +50,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """`info` has only an outline of the request, which is long."""
     paces: dict[str, float] = {}
     """While it runs: the slow boxes of the job before it. Whoever drives it then places its leaves alike."""
+    accepted: float | None = None
+    """The cluster's clock. Release 0.3.0 records none."""
 
     @property
     def least_format(self) -> int:

@@ -33,6 +33,7 @@ from medoid.rows.ipc import decode_table, encode_table
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+_CLOCK_LAG = 5.0  # seconds by which a coordinator's copy of the cluster's clock may trail
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
@@ -61,6 +62,14 @@ async def end_job(
         await catalog.end(replace(record, info=info, paces={}), [*in_time, *when], unpin + useless + named)
 
 
+def age(record: JobRecord, clock: float, sealing: float) -> float:
+    """Seconds since the job was submitted. Another machine's date counts only as far as `clock` agrees."""
+    seconds = time.time() - record.info.submitted
+    if record.accepted is not None:
+        seconds = min(seconds, sealing + clock - record.accepted + _CLOCK_LAG)
+    return max(0, seconds)
+
+
 class Run:
     def __init__(
         self,
@@ -78,6 +87,7 @@ class Run:
         self._record = adopting.under_this_algorithm(record)
         self._may_hide_auto = adopting.may_hide_auto(record)
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
+        self._sealing = sealing
         self._execution: Execution | None = None
         self._obstacle: str | None = None
         self._blocked_since = 0.0
@@ -112,7 +122,7 @@ class Run:
         record = self._record
         error: Error | None = None
         when = []
-        limit = record.timeout and min(record.timeout, record.info.submitted + record.timeout - time.time())
+        limit = record.timeout and record.timeout - age(record, self._data.clock.time.now, self._sealing)
         try:
             async with asyncio.timeout(limit):
                 result = encode_table(await self._patiently(self._compute))

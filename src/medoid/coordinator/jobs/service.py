@@ -253,6 +253,7 @@ class Jobs:
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
             timeout=asked.timeout,
+            accepted=self._data.clock.time.now,
             paces=self._executor.crews.paces,
             request_in_file=long_request is not None,
             digest="-".join(
