@@ -4,8 +4,7 @@ import asyncio
 import logging
 import signal
 import socket
-import weakref
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Any, NoReturn
 
@@ -162,7 +161,7 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
     assert runner.server
     # No middleware would do, as aiohttp answers an Expect header before any runs.
     make_request = runner.server.request_factory
-    have_asked = weakref.WeakSet[web.RequestHandler]()
+    have_asked = set[web.RequestHandler]()
 
     def note_request(*parts: Any) -> web.BaseRequest:
         request = make_request(*parts)
@@ -177,10 +176,11 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
         await runner.cleanup()
 
 
-async def _close_silent(server: web.Server, have_asked: Container[web.RequestHandler]) -> NoReturn:
+async def _close_silent(server: web.Server, have_asked: set[web.RequestHandler]) -> NoReturn:
     """aiohttp waits for ever for a connection's first headers, which need no token."""
     while True:
-        earlier = weakref.WeakSet(server.connections)
+        earlier = set(server.connections)
+        have_asked &= earlier
         await asyncio.sleep(_FIRST_HEADERS)
-        for connection in [each for each in earlier if each not in have_asked]:
+        for connection in earlier.intersection(server.connections) - have_asked:
             connection.force_close()
