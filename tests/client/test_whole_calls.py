@@ -1,8 +1,10 @@
 """A call that is refused has written nothing, two runs share no target, and one that is stopped can go on."""
 
+import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -101,6 +103,16 @@ def test_an_export_has_its_digest_file_by_file(client, name, monkeypatch):
         client.import_files(f"{name}.2", f"out/{file}")
     assert client.collection(f"{name}.2").info.split_at * 2 >= len(X)
     assert digest(client, f"{name}.2") == exported.digest
+
+
+def test_an_infinity_is_not_null_in_json(client, name):
+    collection = client.create_collection(name, 8)
+    collection.insert([2, 3, 4, 5], X[:4], x=[np.inf, -np.inf, None, 0.5])
+    result, expected = collection.score([2, 3, 4, 5], columns=["x"]), ["inf", "-inf", None, 0.5]
+    result.write("a.jsonl")
+    assert [json.loads(line)["x"] for line in Path("a.jsonl").read_text().splitlines()] == expected
+    assert json.loads(result.to_json())["columns"]["x"] == expected
+    assert client._transport.call("GET", f"/v1/jobs/{result.job}/result")["columns"]["x"] == expected
 
 
 def test_a_name_with_a_nul_is_exported(client, name):

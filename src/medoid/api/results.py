@@ -5,6 +5,7 @@ JSON in its schema's metadata.
 """
 
 import hashlib
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -194,7 +195,7 @@ def slices(rows: Sliced) -> Iterator[Sliced]:
 def _json_list(column: Column) -> Iterator[bytes]:
     yield b"["
     for number, piece in enumerate(slices(column)):
-        yield b"," * bool(number) + to_json(_values(piece))[1:-1]
+        yield b"," * bool(number) + to_json(json_values(piece))[1:-1]
     yield b"]"
 
 
@@ -212,6 +213,14 @@ def _values(column: Column) -> Any:
     return (to_matrix if pa.types.is_nested(column.type) else as_list)(column)
 
 
+def json_values(column: Column) -> Any:
+    """JSON has no number for an infinity, and null would say that it is missing."""
+    values = _values(column)
+    if pa.types.is_floating(column.type) and pc.any(pc.is_inf(column)).as_py():
+        return [str(value) if value in (math.inf, -math.inf) else value for value in values]
+    return values
+
+
 def list_size(digest: str) -> int:
     return int(digest.split()[0])
 
@@ -219,7 +228,7 @@ def list_size(digest: str) -> int:
 def json_lines(rows: pa.Table | pa.RecordBatch) -> bytes:
     """One JSON object for each row."""
     fields = {f"f{index}": name for index, name in enumerate(rows.column_names)}
-    columns = map(as_list, rows.columns)
+    columns = (as_list(each) if pa.types.is_nested(each.type) else json_values(each) for each in rows.columns)
     if all(name.isidentifier() for name in fields.values()):  # structs are faster, but take only plain names
         row = msgspec.defstruct("Row", list(fields), rename=fields, gc=False)
         return msgspec.json.Encoder().encode_lines(map(row, *columns))

@@ -11,7 +11,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api import jobs
-from medoid.api.results import read_result, to_json
+from medoid.api.results import json_values, read_result, to_json
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
@@ -77,6 +77,7 @@ class Result(jobs.Result, dict=True):
         """What `--json` prints: everything but the report's map and examples."""
         fields = msgspec.structs.asdict(self)
         del fields["map"], fields["examples"]
+        fields["columns"] = {name: json_values(self.to_arrow()[name]) for name in self.columns}
         return to_json(fields).decode()
 
     def write(self, path: PathLike) -> None:
