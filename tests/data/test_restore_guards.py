@@ -128,3 +128,18 @@ def test_a_restore_whose_answer_was_lost_gives_it_again_until_something_is_writt
     cluster.client().collection(crowd.name).delete(crowd.names[:1])
     said = cluster.run("catalog", "restore", file, code=2).stderr
     assert ("has been used" in said, f"left out {broken.name}" in said) == (True, True)
+
+
+def test_whoever_finds_a_restored_collection_has_the_restored_clock(cluster, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    lose_catalog(cluster)
+
+    async def time_after_a_restore():
+        async with coordinator(cluster) as data:
+            await data.clock.refresh()
+            await asyncio.to_thread(cluster.run, "catalog", "restore", file)
+            await data.collections.get(crowd.name)
+            return data.clock.time.now
+
+    assert asyncio.run(time_after_a_restore()) >= backups.LEAP

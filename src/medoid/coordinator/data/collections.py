@@ -34,6 +34,7 @@ class Collections:
         self._etcd = store
         self._clock = clock
         self._quota = quota
+        self._knows_restore = False
         self.recent: dict[str, Stored[Collection]] = {}
         """As last read, for a transaction that compares the revision anyway."""
 
@@ -41,7 +42,10 @@ class Collections:
         """With `uid`, only that collection, and never a later one of its name."""
         found, restore = (await self._etcd.txn((), [COLLECTIONS.read(name), RESTORE.read("")])).reads
         # Half restored, it may have purged rows, and new files would bear the empty catalog's name.
-        none_unfinished(RESTORE.one(restore))
+        none_unfinished(progress := RESTORE.one(restore))
+        if progress and not self._knows_restore:  # or a caller who has waited for it would get an old ticket
+            await self._clock.refresh()
+            self._knows_restore = True
         if (stored := COLLECTIONS.one(found)) is None:
             self.recent.pop(name, None)
             raise NotFound(f"there is no collection {name[:200]!r}")
