@@ -8,5 +8,6 @@
   and counts those that cross a gap.
 - **Test.** `tests/tree/test_hidden_gains.py`, `test_the_same_content_from_several_sources_is_found`.
 - **Cost.** A search for hubs compares up to 2.7 / k of all pairs more, and all pairs where sources lie within the threshold of each other.
+  For 400,000 x 384 in 20 sources, by region, that is 274 CPU s.
 - **Tried** moving rows to any cell within the radius. Uniform noise then visited every region, and a planted test went from 20 s to over 150.
 - **Left.** By region, a gap is seen only if a fifth of the trial's rows cross it.

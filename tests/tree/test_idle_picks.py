@@ -70,3 +70,11 @@ def test_a_large_job_keeps_its_rows_if_k_may_be_ample(points, monkeypatch):
 
 def test_too_few_picks_all_gain(points):
     assert min(points.select(PILES + LONE // 2, **OPTIONS, **TREE).gains) == 2
+
+
+def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does():
+    vectors = np.random.default_rng(0).normal(size=(ROWS, 32)).astype(np.float32)
+    vectors[1:400:2] = vectors[:400:2]
+    points = medoid.Points(vectors, attributes={"half": ROW % 2}, partitions=6, threads=2)
+    with tuned(TUNING, evidence=0), tuned(GREEDY, rows_per_hub=1e-9):
+        assert points.select(K, represent="half = 0", candidates="@rest", **OPTIONS).value == 200

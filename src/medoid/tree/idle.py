@@ -4,6 +4,7 @@ The search works on samples and on cells, so it cannot know that nothing is left
 every row, exactly. It stops as soon as each pick is seen to gain.
 """
 
+import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
@@ -20,6 +21,7 @@ from medoid.tree.target import Target
 
 _PASSES = 4  # each covers a roomful of rows, and with them all the larger piles
 _SOUGHT = 4096  # on top of 2 k: rows that may not be picked, which are compared with every candidate
+_SPARE_WORK = 1 << 42  # pairs times dimensions, or ten seconds of a core, for more passes and more such rows
 
 
 @dataclass(frozen=True)
@@ -53,27 +55,33 @@ def replaced(
     problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check | None = None
 ) -> Candidates:
     """As many picks, worth no less. It holds `room` uncovered rows at a time."""
-    for _ in range(_PASSES if isinstance(problem.objective, Coverage) and len(picks) else 0):
-        is_idle, left, is_all = _uncovered(problem, picks, pieces, room)
+    if not isinstance(problem.objective, Coverage) or not len(picks):
+        return picks
+    spare, hopeless = _SPARE_WORK // max(problem.numbers, 1), 0
+    for turn in itertools.count(1):
+        is_idle, left, is_all = _uncovered(problem, picks, pieces, hopeless, room)
         if not is_idle.any() or not len(left):
             break
         own, others = left.points[np.flatnonzero(left.allowed)], Urn(left.weight * ~left.allowed)
-        sought = others.draw(2 * problem.k + _SOUGHT)[0]
+        sought = others.draw(max(2 * problem.k + _SOUGHT, spare), turn)[0]
         candidates = _joined(own, _covering(problem, left.points[sought], pieces))
         if passes is not None:
             candidates = candidates[np.flatnonzero(passes(candidates.vectors))]
-        more = _picked(problem, candidates, Target(left.points.vectors, left.weight), int(is_idle.sum()))
+        more, stay = _picked(
+            problem, candidates, Target(left.points.vectors, left.weight), int(is_idle.sum())
+        )
         kept, idle = picks[np.flatnonzero(~is_idle)], picks[np.flatnonzero(is_idle)[len(more) :]]
-        picks = _joined(kept, more, idle)
-        if not len(more) or not len(idle) or (is_all and len(sought) == others.count):
+        picks, hopeless = _joined(kept, more, idle), hopeless + stay
+        spare -= len(sought) + problem.k + _SOUGHT
+        if not len(idle) or is_all or (turn >= _PASSES and spare <= 0):
             break
     return picks
 
 
 def _uncovered(
-    problem: Problem, picks: Candidates, pieces: Pieces, room: int
+    problem: Problem, picks: Candidates, pieces: Pieces, skipped: int, room: int
 ) -> tuple[np.ndarray, Rows, bool]:
-    """A mark on each pick that gains nothing; the first rows that are left; and whether those are all."""
+    """A mark on each pick that gains nothing; the rows left, past the first few; and whether no more are."""
     centres = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
     is_idle, left, count = (
         np.ones(len(picks), bool),
@@ -86,9 +94,9 @@ def _uncovered(
         is_idle &= found.gains[-len(picks) :] == 0
         if not is_idle.any():
             break
-        left.append(piece[rows[: max(room - count, 0)]])
+        left.append(piece[rows[max(skipped - count, 0) : max(skipped + room - count, 0)]])
         count += len(rows)
-    return is_idle, Rows.join(left), count <= room
+    return is_idle, Rows.join(left), count <= skipped + room
 
 
 def _covering(problem: Problem, rows: Candidates, pieces: Pieces) -> Candidates:
@@ -103,8 +111,8 @@ def _covering(problem: Problem, rows: Candidates, pieces: Pieces) -> Candidates:
     return _joined(*found)
 
 
-def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) -> Candidates:
-    """Up to so many that each gain something. With fewer, the candidates can cover no more of the rows."""
+def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) -> tuple[Candidates, int]:
+    """Up to so many that each gain something, or as many as can; and how many rows they leave."""
     found, problem = [candidates[np.arange(0)]], replace(problem, given=None)
     while count and len(rows) and len(candidates):
         picks, problem = candidates, replace(problem, k=count)
@@ -112,10 +120,10 @@ def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) 
             picks = root.of_demand(problem, candidates, *rows.opening(problem, len(candidates)))
         covered, left = _cover(problem, rows.vectors, picks.vectors)
         found.append(picks[np.flatnonzero(covered.gains)])
+        count, rows = count - len(found[-1]), rows.take(left, np.ones(len(left)))
         if picks is candidates or not len(found[-1]):
             break
-        count, rows = count - len(found[-1]), rows.take(left, np.ones(len(left)))
-    return _joined(*found)
+    return _joined(*found), len(rows)
 
 
 def _cover(problem: Problem, points: np.ndarray, picks: np.ndarray) -> tuple[Cover, np.ndarray]:
