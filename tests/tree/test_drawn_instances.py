@@ -28,7 +28,7 @@ ROLES = {
 
 
 def drawn(seed, rows):
-    """Row r is a content plus its source's offset. The first rows share k contents, and the last are a pile."""
+    """Row r is a content plus its source's offset. The first rows share k contents."""
     objective, role = list(itertools.product(OBJECTIVES, ROLES))[seed % 12]
     chance, rng, row = random.Random(seed), np.random.default_rng(seed), np.arange(rows)
     k, size, dim = chance.choice([10, 30, 80]), chance.choice([8, 20]), chance.choice([64, 128, 256])
