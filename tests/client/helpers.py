@@ -70,3 +70,12 @@ def write_parquet(path, vectors, ids=None, **attributes):
 def write_ids(path, ids):
     path.write_text("".join(f"{one}\n" for one in ids), "utf-8")
     return path
+
+
+def assert_only_weak_picks_went(result, whole, least):
+    """Of the `whole` job, unless the result is clearly a better list than that leaves."""
+    stays = np.array(whole.gains) >= least
+    if result.ids != np.array(whole.ids)[stays].tolist():
+        value, length = np.array(whole.gains)[stays].sum(), len(result.ids)
+        is_other_length = abs(stays.sum() - length) > 0.05 * length + 1
+        assert stays.mean() < 0.8 and result.value > (0.99 if is_other_length else 1.02) * value

@@ -11,7 +11,7 @@ from bench.corpus import Corpus
 from bench.planted import plant
 from medoid.jobs import census, plan, sweep
 from medoid.tree import apportion, costs, flat
-from tests.client.helpers import cli, cli_json, refusal, write_parquet
+from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, refusal, write_parquet
 from tests.support import plain
 
 RANDOM = np.random.default_rng(0)
@@ -219,7 +219,7 @@ def test_groups_are_cut_to_the_room_that_a_task_has(monkeypatch, options):
             points.select(100, where=f"two = {n}", **options | {"balance": None}).value for n in (0, 1)
         )
     assert result.value - usual.random_value_estimate >= 0.98 * (value - usual.random_value_estimate)
-    assert result.value - usual.random_value_estimate >= 0.95 * (usual.value - usual.random_value_estimate)
+    assert result.value - usual.random_value_estimate >= 0.97 * (usual.value - usual.random_value_estimate)
 
 
 @pytest.mark.parametrize("options", REQUESTS)
@@ -237,9 +237,7 @@ def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity
     whole = select(60, min_gain=1e-9, **options)
     for least in sorted(whole.gains)[10], sorted(whole.gains)[40], 1e6:
         result = select(60, min_gain=least, **options)
-        assert result.ids == [
-            pick for pick, gain in zip(whole.ids, whole.gains, strict=True) if gain >= least
-        ]
+        assert_only_weak_picks_went(result, whole, least)
         assert max(stage.round for stage in result.trace) == result.rounds == 3
         if result.ids:
             assert min(result.gains) >= least

@@ -15,7 +15,7 @@ from medoid.greedy import settle
 from medoid.jobs import idle_picks
 from medoid.jobs.request import Request, resolve
 from medoid.tree import merge, root
-from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
+from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, clusters, refusal, write_parquet
 from tests.support import plain
 from tests.support.room import with_little_room
 
@@ -116,8 +116,7 @@ def test_the_least_gain_is_exact_within_three_rounds(routing, merge_capacity):
     assert points.select(60, min_gain=min(whole.gains), **options).ids == whole.ids
     for least in np.quantile(whole.gains, [0.1, 0.5, 0.9]):
         result = points.select(60, min_gain=least, **options)
-        enough = np.array(whole.gains) >= least
-        assert result.ids == np.array(whole.ids)[enough].tolist()
+        assert_only_weak_picks_went(result, whole, least)
         assert min(result.gains) >= least
         assert max(stage.round for stage in result.trace) == result.rounds == 3
         assert result.columns == {"n": [row % 3 for row in result.ids]}
@@ -146,7 +145,7 @@ def test_a_tree_with_little_room_stops_about_where_greedy_would(monkeypatch, dat
     assert "the root runs them itself" in " ".join(stage.reason for stage in result.trace)
     assert min(result.gains) >= least and result.rounds == 3 and not result.warnings
     assert len(gains) < 900
-    assert len(result.ids) == pytest.approx(len(gains), rel=0.12 if routing == "hash" else 0.07)
+    assert len(result.ids) == pytest.approx(len(gains), rel=0.07)
     assert result.value >= 0.98 * gains.sum()
 
 

@@ -83,3 +83,17 @@ def test_the_random_estimate_of_two_picks_beside_a_pile_is_within_a_hundredth(mo
     results = (medoid.Points(vectors, placement_key=key).score([0, 1], **options) for key in range(16))
     errors = [result.random_value_estimate / 12_000 - 0.375 for result in results]
     assert np.mean(np.square(errors)) ** 0.5 < 0.01
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_rows_that_are_all_copies_divide_nothing_by_zero():
+    vectors = np.tile(np.random.default_rng(0).normal(size=16).astype(np.float32), (60_000, 1))
+    options = {"objective": "rbf", "gamma": 1.0, "merge_capacity": 14_000, "partitions": 4, "threads": 2}
+    assert medoid.select(vectors, 3000, **options).value == 60_000
+
+
+@pytest.mark.parametrize("options", [{}, {"balance": "g"}, {"candidates": "true"}, {"given": [1]}])
+def test_excluding_every_row_gives_no_pick_and_says_so(options):
+    points = medoid.Points(np.random.default_rng(0).normal(size=(50, 4)), attributes={"g": np.arange(50) % 2})
+    result = points.select(5, exclude=range(50), **options)
+    assert (result.ids, result.points, result.excluded) == ([], 0, 50)

@@ -64,7 +64,7 @@ class Search:
         limit = np.minimum(limit, to_cells.max())
         stretches = _stretches(to_cells, limit[trial])
         ordered = np.sort(stretches, axis=None)
-        share = (pairs - len(points) * len(centres)) / np.count_nonzero(limit) / len(sites)
+        share = (pairs - len(points) * len(centres)) / (np.count_nonzero(limit) or 1) / len(sites)
         stretch = ordered[int(min(max(share, 0), 1) * (len(ordered) - 1))]
         if radius:
 

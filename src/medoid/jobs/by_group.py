@@ -53,7 +53,7 @@ from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import few, idle, root, target, wire
+from medoid.tree import few, idle, relisting, root, target, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
@@ -284,7 +284,9 @@ def _picks(
         elif has_target(job.request):
             points = some[weight[some] > 0]
             demand = target.Target(rows.vectors[points], weight[points])
-            picks = next(iter(target.choose(problem, rows[some[allowed[some]]], demand)[0].values()))
+            pool = rows[some[allowed[some]]]
+            picks = next(iter(target.choose(problem, pool, demand)[0].values()))
+            picks = relisting.chosen(problem, picks, pool, demand)
         else:
             picks = _of_rows(problem, rows[some], weight[some], allowed[some])
         if job.request.objective == "coverage" and (group.is_whole or _reads_pieces(job)):
@@ -370,12 +372,17 @@ def _groups(
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray) -> Candidates:
     picks, judges = root.of_rows(problem, rows, weight, allowed, is_hurried=True)
-    return picks if judges is None else ranked(problem, picks, judges)
+    if judges is None:
+        return picks
+    pool, demand = (
+        rows if allowed.all() else rows[np.flatnonzero(allowed)],
+        target.Target(rows.vectors, weight),
+    )
+    return relisting.chosen(problem, ranked(problem, picks, judges), pool, demand)
 
 
 def _of_coresets(job: Job, inputs: Inputs, problem: Problem, received: pa.Table) -> Candidates:
     sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
-    picks = root.of_coresets(
-        problem, wire.candidates_in(received, job.schema), wire.twins_in(received), sample
-    )
-    return ranked(problem, picks, root.Judges.of(problem, sample))
+    pool = wire.candidates_in(received, job.schema)
+    picks = root.of_coresets(problem, pool, wire.twins_in(received), sample)
+    return relisting.chosen(problem, ranked(problem, picks, root.Judges.of(problem, sample)), pool, sample)

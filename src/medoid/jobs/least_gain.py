@@ -8,7 +8,6 @@ That takes exact gains, and then a round to score what stays.
   reads them in pieces, so it knows the exact gains and hands on only what stays.
 """
 
-import math
 from collections.abc import Iterable
 
 import numpy as np
@@ -21,6 +20,7 @@ from medoid.jobs.sweep import piece_rows, share_bytes
 from medoid.jobs.tasks import Inputs, Job
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
 from medoid.rows.schema import ID, VECTOR
+from medoid.tree import relisting
 
 UNTHINNED = "$unthinned"
 """Not a finalist: the whole list, on which a default gamma or threshold has yet to prove that it suits."""
@@ -62,7 +62,7 @@ def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Tabl
                 objective_of(request), piece, centres, piece["weight"].to_numpy(), inputs.threads
             )
             gains[name] += found.gains[len(centres) - len(gains[name]) :]
-    best = max(gains, key=lambda name: math.fsum(gains[name].tolist()))
+    best = relisting.winner(gains, request.min_gain)
     parts = {UNTHINNED: next(iter(finalists.values()))} if parameter.is_default(request) else {}
     return parts | {best: finalists[best].filter(gains[best] >= request.min_gain * (1 - _ROUNDING))}
 

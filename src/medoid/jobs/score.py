@@ -24,6 +24,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour
 from medoid.rows.attributes import as_list
 from medoid.rows.schema import ID, VECTOR, to_matrix
+from medoid.tree import relisting
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -254,7 +255,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
     gains = {name: replies[f"sums.{name}"]["gain"].to_numpy() for name in finalists}
     values = {name: math.fsum(each.tolist()) for name, each in gains.items()}
-    winner = max(values, key=values.__getitem__)  # the first, in a tie
+    winner = relisting.winner({name: each[1:] for name, each in gains.items()}, request.min_gain or 0)
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
     if not round.thinned and not (enough := gains[winner][1:] >= (request.min_gain or 0)).all():
         picks = least_gain.refilled(job, picks.filter(enough), replies[f"missed.{winner}"], inputs.threads)

@@ -17,7 +17,7 @@ from medoid.jobs.request import has_target
 from medoid.jobs.select.for_target import as_table, check_seen
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.schema import VECTOR, to_matrix
-from medoid.tree import target
+from medoid.tree import relisting, target
 from medoid.tree.coreset import Candidates
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
@@ -44,14 +44,16 @@ def picks(
     for rows in chain([first], offered):
         screen = avoid.screen_of(job, inputs, rows.vectors.__getitem__, np.ones(len(rows), bool))
         count, leaves = -(-sizes.pool * len(rows) // group.candidates), -(-group.candidates // len(rows))
-        found = target.leaf_picks(problem, rows.vectors, shared, stand_ins, count, leaves, evidence, screen)
+        # Pieces are few beside leaves, and the root has no room to make up for a rough search of each.
+        wanted = count, leaves, evidence, screen, GREEDY.least_pairs / 4
+        found = target.leaf_picks(problem, rows.vectors, shared, stand_ins, *wanted)
         found = np.union1d(found, screen.passing(np.arange(len(stand_ins) * (rows is first))))
         kept.append(rows[found].to_table())
     inputs.require(root_memory(job, sum(map(len, kept)), len(demand)))  # hubs come on top of the pool
-    sets, evidence = target.choose(problem, Candidates.of(pa.concat_tables(kept)), demand)
+    sets, evidence = target.choose(problem, pool := Candidates.of(pa.concat_tables(kept)), demand)
     if len(shared) < len(demand) or (has_target(job.request) and group.weighty > sizes.room):
         check_seen(evidence, len(shared))
-    return next(iter(sets.values()))
+    return relisting.chosen(problem, next(iter(sets.values())), pool, demand)
 
 
 def _target_of(rows: pa.Table) -> Target:

@@ -27,7 +27,7 @@ def contenders(problem: Problem, sets: dict[str, Candidates], judges: Judges) ->
     full, rows = next(iter(sets.values())), judges.demand
     distinct: dict[str, Candidates] = {}
     for name, picks in sets.items():
-        picks = _filled(picks, full)
+        picks = filled(picks, full)
         if not any(pc.all(pc.is_in(picks.ids, other.ids)).as_py() for other in distinct.values()):
             distinct[name] = picks
     if len(distinct) == 1 or not len(full):
@@ -52,7 +52,7 @@ def ranked(problem: Problem, picks: Candidates, judges: Judges) -> Candidates:
     ]
 
 
-def _filled(picks: Candidates, full: Candidates) -> Candidates:
+def filled(picks: Candidates, full: Candidates) -> Candidates:
     """As long as `full`, with the best of its picks that are missing."""
     if len(picks) >= len(full):
         return picks

@@ -133,11 +133,11 @@ def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, 
 
 
 def leaf_picks(
-    problem: Problem, candidates: Codes, demand: Demand, count: int, leaves: int
+    problem: Problem, candidates: Codes, demand: Demand, count: int, leaves: int, least_pairs: float = 0
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """`count` picks or all; the best k; and those that greedy chose on merit, best first."""
     k, everything = problem.k, np.arange(len(candidates))
-    effort = problem.effort(_pairs(k, len(candidates), leaves))
+    effort = problem.effort(_pairs(k, len(candidates), leaves)).at_least(least_pairs)
     stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // GREEDY.rows_per_stand_in)
     stand, left = stand_ins(candidates, demand, stand_in_count, 2 * GREEDY.rows_per_entry * count, effort)
     chosen = raced_shortlist(candidates, left, k, count, effort)

@@ -29,6 +29,7 @@ class Problem:
     threads: int
     numbers: int = 0
     """The snapshot's rows times their dimensions."""
+    least_gain: float = 0.0
 
     def salt(self, purpose: int) -> int:
         """For one of the job's random draws."""

@@ -79,6 +79,7 @@ def leaf_picks(
     leaves: int,
     evidence: Evidence,
     screen: Screen,
+    least_pairs: float = 0,
 ) -> np.ndarray:
     """`count` rows by greedy, and any hubs. The `stand_ins` are of all leaves, and the root has them."""
     if len(vectors) <= count or not len(target):
@@ -92,7 +93,7 @@ def leaf_picks(
         demand = opening.capped(
             near(opening.codes, sites, len(opening) * _STAND_IN_PAIRS, problem.threads)[1]
         )
-    picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8))
+    picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8), least_pairs)
     if not evidence.is_safe and opening.left:
         effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
         found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)

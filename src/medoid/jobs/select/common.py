@@ -44,7 +44,9 @@ def given_pulls(job: Job) -> tuple[Pull, ...]:
 def problem_of(job: Job, inputs: Inputs) -> Problem:
     given = lookup.given_of(job, inputs)
     vectors = None if given is None else to_matrix(given[VECTOR])
-    return replace(_problem(job), given=vectors, threads=inputs.threads)
+    return replace(
+        _problem(job), given=vectors, threads=inputs.threads, least_gain=job.request.min_gain or 0.0
+    )
 
 
 def evidence_of(job: Job, trials: Sequence[object]) -> Evidence:

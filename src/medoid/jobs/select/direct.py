@@ -8,6 +8,8 @@ from medoid.jobs.select.leaves import Leaves, Part, check_intake
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage
 from medoid.tree import root, wire
 from medoid.tree.finalists import finalists
+from medoid.tree.relisting import with_relisted
+from medoid.tree.target import Target
 
 
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
@@ -23,14 +25,23 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
             check_intake(self.intake, len(candidates), 0)
             weight = wire.weights_in(received)
             picks, judges = root.of_rows(problem, candidates, np.abs(weight), ~np.signbit(weight))
-            return for_scoring(finalists(problem, {"root": picks}, judges), self.candidates, 2)
+            sets = finalists(problem, {"root": picks}, judges)
+            if judges is not None and problem.least_gain:
+                allowed = (
+                    candidates[np.flatnonzero(~np.signbit(weight))]
+                    if np.signbit(weight).any()
+                    else candidates
+                )
+                sets = with_relisted(problem, sets, allowed, Target(candidates.vectors, np.abs(weight)))
+            return for_scoring(sets, self.candidates, 2)
         sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
         check_intake(self.intake, len(candidates), len(sample))
         sets = {
             "root": root.of_coresets(problem, candidates, wire.twins_in(received), sample),
             "leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),
         }
-        return for_scoring(finalists(problem, sets, root.Judges.of(problem, sample)), self.candidates, 2)
+        sets = finalists(problem, sets, root.Judges.of(problem, sample))
+        return for_scoring(with_relisted(problem, sets, candidates, sample), self.candidates, 2)
 
 
 def takes_rows(job: Job, leaves: Leaves) -> bool:

@@ -38,6 +38,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree import target, wire
 from medoid.tree.coreset import Candidates, Sample
+from medoid.tree.relisting import with_relisted
 from medoid.tree.target import Target
 from medoid.tree.tuning import TUNING
 
@@ -90,6 +91,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
         sets, evidence = target.choose(problem, candidates, demand)
         if self.seen_rows:
             check_seen(evidence, self.seen_rows)
+        sets = with_relisted(problem, sets, candidates, demand)
         if self.has_rows:
             mended = idle_picks.replacing(job, problem, inputs.pulled[2], candidates)
             sets = {name: mended(picks) for name, picks in sets.items()}
