@@ -17,5 +17,5 @@ They came from the list of known bugs, with no script. Tests are in `tests/clien
 | Two models' tables are joined | Unchanged. With one width and column name, and different points, nothing tells them apart; equal row counts get a note |
 | An ID column in an array becomes a dimension | Unchanged. Files are refused; an array that is passed in Python is taken as given, with a warning |
 | A partly misspelled `--exclude` passes | Unchanged. A list may name rows that are gone, and stderr says how many matched |
-| An `--exclude` that removes every row gives an empty success | Unchanged. No pick is the right answer ("as many as can be picked"), the summary says 0 points, and the jobs' property tests expect it |
+| An `--exclude` that removes every row gives an empty success | Fixed: [exclude-everything](exclude-everything.md) |
 | A copied collection has no `--id-from-path` claims | Open; not tried |

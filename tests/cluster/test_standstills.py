@@ -107,14 +107,15 @@ async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
 
 
 async def test_a_frame_with_no_copy_left_is_made_again(cluster, rows):
-    points = cluster.client().collection(rows.name)
-    expected = points.select(3, snapshot="v1").ids
-    async with cluster.etcd() as store:
-        (frame,) = await BLOBS.scan(store, f"shared-frames/{rows.info['uid']}/")
-    for path in copies(cluster, "blob"):
-        if frame.record.name in path.name:
-            path.unlink()
-    assert points.select(3, snapshot="v1", recompute=True, timeout=60).ids == expected
+    cluster.client().collection(rows.name).select(3, snapshot="v1")
+    async with coordinator(cluster) as data:
+        (frame,) = await BLOBS.scan(data.context.etcd, f"shared-frames/{rows.info['uid']}/")
+        expected = bytes(await data.blobs.read(frame.key))
+        for path in copies(cluster, "blob"):
+            if frame.record.name in path.name:
+                path.unlink()
+        cluster.client().collection(rows.name).select(3, snapshot="v1", recompute=True)
+        assert bytes(await data.blobs.read(frame.key)) == expected
 
 
 def test_a_download_turns_from_a_paused_coordinator(cluster):

@@ -8,10 +8,11 @@ import urllib3
 
 from medoid.api import headers
 from medoid.api.collections import CreateCollection
+from medoid.catalog.answers import Answer, Copy
 from medoid.catalog.data import COLLECTIONS, IMPORTS
 from medoid.catalog.usage import ADMITTED, LEDGER
 from medoid.coordinator.data.quota import COLLECTION_BYTES
-from medoid.errors import NotFound, TooLarge
+from medoid.errors import NotFound, Stale, TooLarge
 from tests.data.helpers import Tracked, coordinator
 
 CHANGES = [
@@ -115,3 +116,10 @@ async def test_an_import_whose_number_is_used_again_has_another_id(cluster):
     rows.call("POST", "/imports", {"fingerprint": "another"})
     with pytest.raises(NotFound):
         rows.call("POST", f"/imports/{lost}/finish")
+
+
+async def test_a_copy_that_outlasts_the_window_gives_no_answer_of_its_own(cluster):
+    async with cluster.etcd() as store:
+        late = Copy(store, -1, store.revision, "request")  # the horizon has passed its ticket
+        with pytest.raises(Stale):
+            await late.settle(Answer(404, "there is no such snapshot"))

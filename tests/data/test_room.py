@@ -5,7 +5,8 @@ import pyarrow as pa
 
 from medoid.catalog.data import SnapshotRecord
 from medoid.coordinator.steward.ledger import kept_by_others
-from medoid.rows.schema import Schema
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
+from medoid.storage import writes
 from tests.data.helpers import Tracked
 from tests.support.cluster import eventually
 
@@ -67,6 +68,17 @@ def test_a_lower_part_stays_outranked_whatever_comes_between(cluster):
     rows.call("POST", f"/imports/{import_id}/finish")
     table = rows.export(rows.call("POST", "/snapshots", {})["name"]).sort_by("$id")
     assert table.select(["$id", "by"]).to_pydict() == {"$id": [1, 3, 4], "by": [0, 5, 2]}
+
+
+def test_a_part_that_comes_again_after_a_restore_undoes_no_later_write():
+    def written(origin, epoch, older):
+        rows = pa.table(
+            {ID: [7], HASH: pa.array([7], pa.uint64()), VECTOR: from_matrix(np.ones((1, 2), "f4"))}
+        )
+        return writes.apply(writes.label([(rows, epoch, origin)]), older, epoch).versions.full
+
+    first = written(part := writes.origin_of(1, 5), 1, [])
+    assert not written(part, 3, [first, written(0, 2, [first])])
 
 
 def test_old_rows_count_against_the_team_whose_snapshots_keep_them():

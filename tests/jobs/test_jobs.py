@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from medoid.errors import BadRequest
@@ -51,6 +51,7 @@ def cases(draw):
     rows = st.lists(st.integers(0, min(points - 1, 40)), max_size=12)
     lists = draw(st.fixed_dictionaries({}, optional={"given": rows, "exclude": rows}))
     eligible = [row for row in range(points) if row not in lists.get("exclude", [])]
+    assume(eligible)
     if any(data.labels[row] == "label 1" for row in eligible) and draw(st.booleans()):
         options["where"] = "label = 'label 1'"
         eligible = [row for row in eligible if data.labels[row] == "label 1"]
@@ -218,3 +219,12 @@ def test_describe_adds_up_every_partition():
     description = msgspec.msgpack.decode(data.run(data.job("describe")).report, type=Description)
     label, row = description.attributes["label"], description.attributes["row"]
     assert (description.rows, label.nulls, label.distinct, row.min, row.max) == (300, 60, 3, 0, 299)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "lists"), [("select", {"k": 2}, {}), ("score", {}, {"ids": [1]})]
+)
+def test_a_list_to_exclude_that_leaves_no_row_is_refused(kind, options, lists):
+    data = Snapshot(5, partitions=2)
+    with pytest.raises(BadRequest, match="--exclude leaves no row"):
+        data.run(data.job(kind, **options), exclude=list(range(5)), **lists)

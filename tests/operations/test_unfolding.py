@@ -85,15 +85,18 @@ def test_a_task_loads_only_the_attributes_that_its_job_names(cluster):
 def test_a_small_body_waits_for_the_room_that_it_unfolds_to(cluster):
     cluster.client().create_collection("unfolding", 1)
     text = pa.DictionaryArray.from_arrays(np.zeros(4000, np.int8), ["x" * 50_000])
-    body = encode_table(pa.table({"id": np.zeros(4000, int), "vector": [[1.0]] * 4000, "text": text}))
+    body = encode_table(pa.table({"id": np.arange(4000), "vector": [[1.0]] * 4000, "text": text}))
 
     def send(_):
         options = {"body": body.to_pybytes(), "headers": {"Content-Type": ARROW}}
         return plain(cluster, "POST", "collections/unfolding/rows", **options).status
 
-    with growth(cluster, "coordinator", 2000), ThreadPoolExecutor(24) as pool:  # each unfolds to 200 MB
-        statuses = list(pool.map(send, range(24)))
-    assert 200 in statuses and set(statuses) <= {200, 429}
+    with growth(cluster, "coordinator", 2500), ThreadPoolExecutor(20) as pool:  # each unfolds to 200 MB
+        cluster.pause("node")  # so that each is held for a while, and none is stored
+        try:
+            assert set(pool.map(send, range(20))) <= {429, 503}
+        finally:
+            cluster.resume("node")
 
 
 def test_many_empty_json_rows_beside_a_wide_one_are_refused(cluster):

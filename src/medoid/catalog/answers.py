@@ -13,6 +13,7 @@ from medoid.catalog.clock import horizon_allows, sortable
 from medoid.catalog.data import RECEIPTS
 from medoid.catalog.etcd import Etcd, Fence
 from medoid.catalog.tables import Table
+from medoid.errors import Stale
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -32,8 +33,9 @@ class Copy:
         self._key = f"{sortable(ticket)}/answers/{request}"
         self._acted = f"{_ANSWERS.prefix}{self._key}/acted"
         self._began = store.revision
+        self._in_time = horizon_allows(ticket)
         self.fence = Fence(
-            when=[_ANSWERS.absent(self._key), horizon_allows(ticket)],
+            when=[_ANSWERS.absent(self._key), self._in_time],
             also=[etcd.put(self._acted, b"")] if marks else [],
             as_of=revision,
         )
@@ -46,10 +48,15 @@ class Copy:
         when = [_ANSWERS.absent(self._key)]
         if answer.status != 200:
             when.append(etcd.none_written_after(self._acted, max(self._began, self.fence.last_write)))
+            when.append(self._in_time)  # or the first answer may be gone, and have been another
         outcome = await self._etcd.txn(
             when, [_ANSWERS.put(self._key, answer), etcd.delete(self._acted)], [_ANSWERS.read(self._key)]
         )
         if outcome.succeeded:
             return answer
         first = _ANSWERS.one(outcome.reads[0])
+        if not first and not (await self._etcd.txn([self._in_time], ())).succeeded:
+            raise Stale(
+                "the request is older than the request window, so its first answer is no longer known"
+            )
         return first.record if first else None

@@ -65,6 +65,8 @@ def check_matched(job: Job, points: int, allowed: int | None = None) -> None:
         if count == 0 and causes:
             besides = " that is not excluded" if job.attachments.get("exclude") else ""
             raise BadRequest(f"{' together with '.join(causes)} matches no row{besides}")
+    if not points and job.attachments.get("exclude") and any(job.rows):
+        raise BadRequest("the list --exclude leaves no row")
 
 
 def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> None:

@@ -93,9 +93,10 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int) 
 
 
 def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """For each write: whether a higher part of its import wrote its ID before, and whether none did at all.
+    """For each write: whether its part or a higher one wrote its ID before, and whether it is the highest.
 
-    Both are False outside an import. Whatever else wrote the ID in between makes no difference.
+    Both are False outside an import. Whatever else wrote the ID in between makes no difference. A part comes
+    twice after a restore, which forgets its receipt.
     """
     outranked, highest = np.zeros(len(origins), bool), origins > 0
     rewritten = np.flatnonzero(highest & (np.bincount(which_id)[which_id] > 1))
@@ -107,6 +108,6 @@ def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, 
         # These rise from each ID's import to the next, so that one running maximum serves them all.
         runs = np.cumsum(starts) - 1
         ranks = runs * len(rows) + np.unique(origins[rows], return_inverse=True)[1]
-        outranked[rows] = ranks < np.maximum.accumulate(ranks)
+        outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]
         highest[rows] = ranks == np.maximum.reduceat(ranks, np.flatnonzero(starts))[runs]
     return outranked, highest
