@@ -190,3 +190,14 @@ threading.Thread(target=load).start()
 def test_calls_work_in_a_thread_that_outlives_the_main_one(client, name):
     done = subprocess.run([sys.executable, "-c", UNJOINED, name], capture_output=True, text=True)
     assert done.stdout == "2000 2000\n", done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a copy does not know from which files its IDs were made")
+def test_a_copy_keeps_other_files_off_the_ids_that_were_made_from_paths(client, name):
+    for folder, vectors in ("first", X), ("second", -X):
+        os.mkdir(folder)
+        np.save(f"{folder}/a.npy", vectors)
+    client.import_files(name, "first/a.npy", id_from_path="p")
+    client.copy_collection(name, f"{name}-copy")
+    with pytest.raises(Conflict, match="--replace"):
+        client.import_files(f"{name}-copy", "second/a.npy", id_from_path="p")

@@ -9,6 +9,8 @@ import medoid
 from bench.corpus import Corpus
 from bench.sharing import repeated
 from medoid.errors import TooLarge
+from tests.data.helpers import Tracked
+from tests.support.cluster import eventually
 
 
 def load(cluster, rows, partitions):
@@ -46,3 +48,16 @@ def test_a_leaf_that_searches_for_hubs_asks_for_the_memory(start_cluster):
         small.select(200, **options)
     alone = medoid.select(Corpus(200_000)[:], 200, partitions=2, threads=2, **options)
     assert large.select(200, **options).ids == alone.ids
+
+
+@pytest.mark.xfail(reason="a merge holds its whole partition several times")
+def test_a_merge_stays_within_the_memory_of_its_box(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
+    nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
+    rows = Tracked(cluster, partitions=1, dim=4096)
+    for first in range(0, 8000, 500):  # 130 MB, in seals that fit
+        rows.send(range(first, first + 500), rows.vectors(500))
+        rows.call("POST", "/snapshots", {})
+    with repeated(lambda: sum(node.memory_full_info().uss for node in nodes)) as held:
+        eventually(lambda: len(rows.layout().partitions[0].segments) == 1, 180, "the merge")
+    assert max(held) <= 1.1 * (256 << 20)

@@ -302,3 +302,13 @@ def test_a_result_whose_idle_picks_were_removed_or_moved_is_refused(edit):
     pq.write_table(edit(pq.read_table("a.parquet")), "a.parquet")
     with pytest.raises(BadRequest, match="was changed after medoid wrote it"):
         medoid.Result.read("a.parquet")
+
+
+@pytest.mark.xfail(strict=True, reason="only a file that is larger than its last footer's rows is searched")
+def test_appended_parquet_files_are_refused_however_well_they_compress():
+    for first in 10, 20:
+        rows = {"id": range(first, first + 6), "emb": ROWS[:6], "text": ["x" * 100_000] * 6}
+        with open("a.parquet", "ab") as file:
+            pq.write_table(pa.table(rows), file, compression="zstd")
+    with pytest.raises(BadRequest):
+        read("a.parquet")
