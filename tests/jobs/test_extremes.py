@@ -51,6 +51,23 @@ def test_rbf_at_any_scale_is_right_or_refused(scale):
             medoid.select(vectors, 30, objective="rbf", gamma=scale**-2)
 
 
+def test_a_very_light_row_of_a_target_does_not_hide_the_faint_ones():
+    vectors = np.random.default_rng(0).normal(size=(600, 64)).astype(np.float32)
+    vectors[0] = vectors[-1]
+    options = {
+        "objective": "rbf",
+        "gamma": 0.5,
+        "represent": "id < 100",
+        "candidates": "@rest",
+        "weight": "w",
+    }
+    light, absent = (
+        medoid.Points(vectors, attributes={"w": np.r_[weight, np.ones(599)]}).select(20, **options).value
+        for weight in (1e-30, 0)
+    )
+    assert light >= 0.99 * absent
+
+
 def test_an_urn_draws_from_weights_whose_quotient_underflows():
     rows, _ = Urn(np.repeat([1e90, 1e-250], [100, 1000])).draw(512)
     assert set(range(100)) <= set(rows) and len(rows) <= 512
@@ -93,7 +110,7 @@ def test_rows_that_are_all_copies_divide_nothing_by_zero():
 
 
 @pytest.mark.parametrize("options", [{}, {"balance": "g"}, {"candidates": "true"}, {"given": [1]}])
-def test_excluding_every_row_gives_no_pick_and_says_so(options):
+def test_excluding_every_row_is_refused_on_every_route(options):
     points = medoid.Points(np.random.default_rng(0).normal(size=(50, 4)), attributes={"g": np.arange(50) % 2})
-    result = points.select(5, exclude=range(50), **options)
-    assert (result.ids, result.points, result.excluded) == ([], 0, 50)
+    with pytest.raises(medoid.BadRequest, match="leaves no row"):
+        points.select(5, exclude=range(50), **options)

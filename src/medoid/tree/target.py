@@ -26,6 +26,7 @@ from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
 _STAND_IN_PAIRS = 4096  # for each row
+_LOG_2, _TOO_LIGHT = 0.693, 4
 
 
 @dataclass(frozen=True)
@@ -107,11 +108,12 @@ def _magnified(problem: Problem, vectors: np.ndarray, target: Target) -> Problem
     if not isinstance(objective, Rbf) or objective.offset:
         return problem
     opening, space = target.opening(problem, len(vectors))
-    rows = opening.codes[np.flatnonzero(opening.at_stake * (opening.loss > 1 - FAINT))]
-    distance = near(
-        rows, space.encode(vectors, problem.threads), len(rows) * _STAND_IN_PAIRS, problem.threads
-    )[1]
-    least = float(distance.min(initial=np.inf))
+    rows = opening.take(np.flatnonzero(opening.at_stake * (opening.loss > 1 - FAINT)))
+    sites = space.encode(vectors, problem.threads)
+    distance = near(rows.codes, sites, len(rows) * _STAND_IN_PAIRS, problem.threads)[1]
+    # A row that is too light to matter sets no scale, however near its candidate. This is about log(gain).
+    gain = np.frexp(rows.weight)[1] * _LOG_2 - distance.astype(np.float64) * objective.rate
+    least = float(distance[gain > gain.max(initial=-np.inf) - _TOO_LIGHT].min(initial=np.inf))
     return (
         replace(problem, objective=Rbf(objective.gamma, least))
         if 4 < least * objective.rate < 750
