@@ -138,6 +138,13 @@ def test_a_purge_that_only_a_late_machine_knows_of_is_made_again(cluster, stewar
     assert crowd.ids() == set(crowd.names[3:])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running disk has heard of the purge")
+def test_purged_rows_stay_out_before_the_late_machine_joins(cluster, steward, tmp_path):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names[3:])
+
+
 def test_a_missed_purge_whose_ids_were_written_since_is_named_until_it_is_asked_for(
     cluster, steward, tmp_path
 ):
