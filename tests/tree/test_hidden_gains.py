@@ -9,6 +9,7 @@ from medoid.greedy import greedy
 from medoid.greedy.demand import Demand
 from medoid.greedy.graph import Graph
 from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs.select import common
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
 from medoid.tree.tuning import TUNING as TREE
@@ -110,3 +111,26 @@ def test_a_small_capacity_loses_no_hub_to_lone_rows_or_to_piles(tree):
     vectors[1000 : 1000 + 60 * piles] = vectors[first].repeat(60, axis=0)
     best = np.append(np.arange(stars), first)
     assert share(vectors, best, None, 16, objective="coverage", threshold=0.885, **tree) >= 0.9
+
+
+def stars_among_served_rows():
+    vectors = unit(normal(3, 100_000, 32))
+    plant_stars(vectors, 30, 60, 0.75)
+    return vectors, {"given": range(90_000, 100_000), "merge_capacity": 30_000}
+
+
+@pytest.mark.parametrize(
+    "room", [1 << 32, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="not searched for"))]
+)
+def test_hubs_among_served_rows(monkeypatch, room):
+    monkeypatch.setattr(common, "_MOST_NUMBERS", room)
+    vectors, options = stars_among_served_rows()
+    with tuned(TREE, least_candidates=2048):
+        assert share(vectors, np.arange(30), None, 100, **options) >= 0.55
+
+
+def test_given_points_do_not_make_a_large_group_send_every_row():
+    vectors, options = stars_among_served_rows()
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=20, threads=2)
+    (root,) = (stage for stage in points.select(30, balance="one", **options).trace if stage.name == "root")
+    assert root.picks < 40_000

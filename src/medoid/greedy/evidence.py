@@ -15,7 +15,6 @@ from medoid.kernels.objectives import Objective
 
 _SAFE_SHARE = 0.56  # half, and a margin for a trial's noise
 _LEAST_SCORE = 0.02  # pairs that score less are not searched for beyond the usual
-_MOST_NUMBERS = 1 << 32  # past them, a second batch would send the mergers more than they can take
 
 
 class Hubs(NamedTuple):
@@ -37,8 +36,8 @@ class Evidence:
     """The share of what is left to gain that k picks are known to earn."""
     given: float = 0.0
     """The mean score that the given points give the rows, each counted by what it has left to gain."""
-    numbers: int = 0
-    """The job's rows times their dimensions."""
+    has_room: bool = True
+    """Whether the next level could take every row. If not, well served rows get no search for hubs."""
 
     @property
     def is_served(self) -> bool:
@@ -49,7 +48,7 @@ class Evidence:
     def is_safe(self) -> bool:
         """Only what the picks add counts, since that is what was asked for."""
         best = (self.objective.best_possible(self._score) - self.given) / max(1 - self.given, 1e-12)
-        return self.earned > _SAFE_SHARE * best or (self.is_served and self.numbers > _MOST_NUMBERS)
+        return self.earned > _SAFE_SHARE * best or (self.is_served and not self.has_room)
 
     @property
     def _score(self) -> float:
@@ -82,6 +81,6 @@ class Evidence:
         known = f"a set in hand earns {self.earned:.2g} of what is left to gain"
         if not self.is_safe:
             return f"{known}, so hubs are searched for"
-        if replace(self, numbers=0).is_safe:
+        if replace(self, has_room=True).is_safe:
             return f"{known}, so half of greedy is safe"
         return f"{known}; the given points serve most rows, which are too many to search for hubs"

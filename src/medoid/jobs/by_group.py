@@ -183,7 +183,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             len(job.rows),
             avoid.screen(job, inputs, number == place),
         )
-        core = coreset(problem, candidates.vectors, own_weight, budget, *leaf)
+        # A group is large because its one task has no room for all of it.
+        core = coreset(replace(problem, has_room=False), candidates.vectors, own_weight, budget, *leaf)
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)

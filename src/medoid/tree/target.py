@@ -98,7 +98,7 @@ def leaf_picks(
     if not evidence.is_safe and opening.left:
         effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
         found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
-        picks = np.union1d(picks, found[: max(count, 2 * problem.k)])
+        picks = np.union1d(picks, found[: max(count, 2 * evidence.places)])
     return screen.mended(codes, problem.threads, picks)[0]
 
 
