@@ -140,6 +140,43 @@ def replace_node(rig, seats, rng):
 
 
 @contextlib.contextmanager
+def relabel(rig, seats, rng):
+    """A machine's nodes come back under another label."""
+    with kill(rig, seats, rng):
+        rack = f"-rack{rng.randrange(1000)}"
+        for seat in rig.all_seats:
+            if (seat.role, seat.machine) == ("node", seats[0].machine):
+                seat.rack = rack
+        yield
+
+
+@contextlib.contextmanager
+def twin(rig, seats, rng):
+    """Another host runs a node of the same name, also while the first restarts."""
+    (first,) = seats
+    second = next(seat for seat in rig.all_seats if seat.machine == first.machine and not seat.name)
+    second.name = first.name
+    rig.start([second])
+    with kill(rig, seats, rng):
+        yield
+    rig.kill([second])
+    shutil.rmtree(second.data, ignore_errors=True)
+    second.name = None
+
+
+@contextlib.contextmanager
+def retire_machine(rig, seats, rng):
+    """All its nodes are drained, and destroyed as soon as `drain` returns. New ones take their ports."""
+    names = [f"{seat.name}-0" for seat in seats]
+    rig.run("nodes", "drain", *names)
+    with wipe(rig, seats, rng):
+        for seat in seats:
+            seat.name = rig.new_name(seat.machine)
+    yield
+    rig.run("nodes", "remove", *names)
+
+
+@contextlib.contextmanager
 def unseat(rig, seats, rng):
     """An etcd machine stays away until the spare has its seat. Other faults may rightly prevent that."""
     (seat,) = seats
@@ -174,6 +211,8 @@ FAULTS = CUTS | {
         unseat,
     )
 }
+RENAMINGS = {fault.__name__: fault for fault in (relabel, twin, retire_machine)}
+"""These are run only if they are asked for, and do not overlap with others."""
 NEED_ISOLATION = {*CUTS, "full_disk"}
 LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat"}
 NEED_A_DISK = LOSE_DATA | {"full_disk"}

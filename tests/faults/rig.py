@@ -42,6 +42,8 @@ class Seat:
     port: int = 7400
     enter: tuple = ()
     process: subprocess.Popen | None = None
+    rack: str = ""
+    """Added to its machine's label."""
 
     @property
     def data(self):
@@ -134,7 +136,7 @@ class Rig:
         members, coordinators = (
             ",".join(each.address for each in self.seats(role)) for role in ("etcd", "coordinator")
         )
-        labels = ["--machine", seat.machine, "--name", seat.name]
+        labels = ["--machine", seat.machine + seat.rack, "--name", seat.name]
         own = {
             "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
             "coordinator": ["--etcd", members, *labels],

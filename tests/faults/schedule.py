@@ -23,6 +23,8 @@ class Strike:
         return f"{self.kind} {self.target} {self.machine}"
 
     def seats(self, rig):
+        if self.target == "nodes":
+            return rig.seats("node", self.machine)
         seats = rig.seats(None if self.target == "machine" else self.target, self.machine)
         if self.kind in NEED_A_DISK:
             seats = [seat for seat in seats if seat.role != "coordinator"]
@@ -68,8 +70,10 @@ def draw_schedule(seed, count, kinds, overlap=False, hold=0):
 
 
 def _targets(kind):
-    if kind == "replace_node":
+    if kind in ("replace_node", "twin"):
         return ["node"]
+    if kind in ("relabel", "retire_machine"):
+        return ["nodes"]
     if kind == "unseat":
         return ["etcd"]
     if kind == "late":  # etcd sends no requests of medoid's
