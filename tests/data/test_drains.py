@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from medoid.catalog.etcd import put
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.coordinator.steward import repair
+from medoid.coordinator.steward import garbage, repair
 from medoid.net.peers import Unreachable
 from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies
-from tests.support.cluster import eventually
 
 
 @pytest.fixture
@@ -67,12 +66,15 @@ def test_repair_gives_nothing_to_a_node_that_began_to_drain_after_the_survey(clu
             listing = await acting._survey.take()
             listing.files = [replace(each, homes=("node-1", "node-2", "node-3")) for each in listing.files]
             await data.context.members.set_draining(["node-1"], True)
-            before = set(copies(cluster, "segment", ["node-1"]))
             with mock.patch.object(data.replicas, "open_nodes", list):  # so no homes are dealt first
                 await acting._repair.run(listing)
-            assert set(copies(cluster, "segment", ["node-1"])) == before
 
+    def given():
+        return {each.file.name for each, _ in points.layout().stored() if "node-1" in each.file.holders}
+
+    before = given()
     asyncio.run(scene())
+    assert given() == before
     points.check()
 
 
@@ -103,18 +105,12 @@ def test_a_spare_is_tried_when_a_node_fails_to_copy(cluster, steward):
 
 
 def test_files_with_no_copy_take_none_of_repairs_time(cluster, steward):
-    points = stored(cluster)
-    lost = points.layout().partitions[0].segments[0].file
-    eventually(lambda: len([path for path in copies(cluster) if path.stem == lost.name]) == 3)
-    for path in copies(cluster):
-        if path.stem == lost.name:
-            path.unlink()
+    stored(cluster)
 
     async def scene():
-        async with steward.steward() as (_, acting), asyncio.timeout(60):
-            while acting._survey.copies(lost) or not acting._survey.nodes:
-                listing = await acting._survey.take()
-            listing.files = [each for each in listing.files if each.file.name == lost.name]
+        async with steward.steward() as (_, acting):
+            listing = await acting._survey.take()
+            listing.files = [replace(each, file=replace(each.file, name="lost")) for each in listing.files]
             with mock.patch.object(repair, "in_waves") as waves:
                 await acting._repair.run(listing)
             waves.assert_not_called()
@@ -139,7 +135,8 @@ def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
             ):
                 await tick(data, 60)
                 before = set(copies(cluster, "segment", ["node-0"]))
-                await acting._garbage.collect(await acting._survey.take(), ())
+                with mock.patch.object(garbage, "grace", lambda _: 0):
+                    await acting._garbage.collect(await acting._survey.take(), ())
                 assert before and set(copies(cluster, "segment", ["node-0"])) >= before
             assert "passes for alias, node-0" in (await data.health()).problems[0]
 

@@ -11,6 +11,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.survey import Holdings, Listing
 from tests.data.helpers import Tracked, copies
+from tests.data.stepping import Stepper
 from tests.support.cluster import eventually
 
 
@@ -32,7 +33,8 @@ def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
     points = Tracked(cluster, partitions=1)
     points.insert(range(10))
     points.snapshot("v1")
-    (path,) = eventually(lambda: copies(cluster, "segment", ["node-0"]))
+    name = points.layout().partitions[0].segments[0].file.name
+    (path,) = eventually(lambda: [each for each in copies(cluster, nodes=["node-0"]) if each.stem == name])
     os.mkfifo(pipe := path.with_name("pipe"))
     pipe.rename(path)  # it has changed, so the node opens it
     eventually(
@@ -44,15 +46,19 @@ def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
 
 def test_a_segment_of_the_second_format_is_copied_as_it_is(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1)
+    (steward := Stepper(cluster)).take_over()  # or a merge would replace it
     points = Tracked(cluster, partitions=1)
     points.insert(range(100))
     points.snapshot("v1")
     points.delete(range(50))
     points.snapshot("v2")
-    cluster.wait_healthy()
-    listed = {segment.file.name for segment, _ in points.layout().stored()}
-    segments = [path for path in copies(cluster, "segment") if path.stem in listed]
-    assert any(path.read_bytes()[6] == 2 for path in segments)
+    name = points.layout().partitions[0].segments[-1].file.name
+
+    def contents():
+        return [path.read_bytes() for path in copies(cluster, "segment") if path.stem == name]
+
+    sound = contents()[0]
+    assert sound.startswith(b"medoid\x02")
     cluster.wipe("node-0")
-    cluster.up().wait_healthy()
-    points.check()
+    cluster.up()
+    eventually(lambda: steward.do("mend") or contents() == [sound] * 3, what="the third copy")
