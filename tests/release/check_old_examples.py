@@ -20,7 +20,6 @@ from tests.support.cluster import Cluster
 
 DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
-GONE = {"PurgeInfo": {"broken_backups"}}  # as the changelog says
 
 pytestmark = pytest.mark.usefixtures("old")
 
@@ -110,6 +109,23 @@ def test_imports(run, tmp_path):
     assert [each["rows"] for each in described] == [3000, 1500]
 
 
+def test_curating_reports_exports_and_purges(run, tmp_path):
+    rows = {"id": range(3000), "vector": list(vectors(3000)), "split": ["train", "train", "test"] * 1000}
+    pd.DataFrame(rows | {"url": [f"{number}.png" for number in range(3000)]}).to_parquet(tmp_path / "rows.pq")
+    (tmp_path / "takedown.txt").write_text("7\n")
+    run("medoid import pages rows.pq; medoid import images rows.pq; medoid snapshot create images v1")
+    job = json.loads(run("medoid select images@v1 -k 20 --columns url --out picks.parquet --json"))["job"]
+    assert len(run(*indented_commands(DOCS / "curating.md")).split()) == 1000
+    run("\n".join(indented_commands(DOCS / "report.md")).replace("JOB", job))
+    run("\n".join([*indented_commands(DOCS / "export.md"), "medoid snapshot create copy v1"]))
+    (original,), (copy,) = (
+        json.loads(run(f"medoid snapshot list {name} --json")) for name in ("images", "copy")
+    )
+    assert original["digest"] == copy["digest"]
+    run(*blocks(DOCS / "purge.md", "sh"))
+    assert json.loads(run("medoid describe images --json"))["rows"] == 2999
+
+
 def test_filters_pass_the_same_rows(old, tmp_path):
     rng, page = np.random.default_rng(0), (DOCS / "filters.md").read_text()
     choices = {
@@ -163,9 +179,7 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
     )
     for name, schema in then["components"]["schemas"].items():
         found = now["components"]["schemas"][name]
-        assert set(schema.get("properties", ())) - set(found.get("properties", ())) == GONE.get(
-            name, set()
-        ), name
+        assert set(schema.get("properties", ())) <= set(found.get("properties", ())), name
         if f'/{name}"' in bodies:
             assert set(found.get("required", ())) <= set(schema.get("required", ())), name
 

@@ -1,19 +1,25 @@
 """Upgrade a cluster of an earlier release under load, and hold the history against every promise."""
 
 import asyncio
+import random
 import shutil
 import signal
+import time
 from functools import partial
 
 import pytest
 
 import medoid
 from medoid.catalog.data import BATCHES
+from tests.faults.faults import FAULTS
 from tests.faults.rig import MACHINES, Rig
-from tests.release.earlier import FIRST, LAST
+from tests.faults.schedule import draw_schedule
+from tests.release.earlier import FIRST, LAST, SECOND
 from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
+
+FAULTS_A_STEP = 3
 
 
 def begin(load, keepsakes):
@@ -22,6 +28,8 @@ def begin(load, keepsakes):
     load.start()
     load.go_on()
     keepsakes.back_up(keepsakes.old, load.named_snapshots())
+    if load.earlier is LAST:
+        keepsakes.purge_a_note(keepsakes.old)
 
 
 def end(load, keepsakes, lose_catalog, single_faults):
@@ -41,7 +49,7 @@ def end(load, keepsakes, lose_catalog, single_faults):
     load.check_history(single_faults)
 
 
-@pytest.mark.parametrize("release", [FIRST, LAST], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [LAST, SECOND, FIRST], ids=lambda release: release.version)
 def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
     async def unsealed():
         async with cluster.etcd() as etcd:
@@ -69,11 +77,11 @@ def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
 
 
 class Upgrading(Rig):
-    """Each process runs the last release until it is upgraded."""
+    """Each process runs the earlier release until it is upgraded."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, release):
         super().__init__(folder, isolated=False)
-        self.upgraded = set()
+        self.release, self.upgraded = release, set()
 
     def upgrade(self, seats):
         """As a service manager restarts them."""
@@ -86,7 +94,7 @@ class Upgrading(Rig):
 
     def _command(self, seat):
         command = super()._command(seat)
-        return command if seat in self.upgraded else LAST.command + command[len(MEDOID) :]
+        return command if seat in self.upgraded else self.release.command + command[len(MEDOID) :]
 
 
 def check_an_old_coordinator_adopts(rig, new_url, old_url):
@@ -95,13 +103,13 @@ def check_an_old_coordinator_adopts(rig, new_url, old_url):
     upgraded = [seat for seat in rig.seats("coordinator") if seat in rig.upgraded]
     rig.kill(upgraded)
     result = old.job(job.id).wait()
-    assert (result.algorithm, len(result.ids)) == (LAST.algorithm, 2000)
+    assert (result.algorithm, len(result.ids)) == (rig.release.algorithm, 2000)
     rig.start(upgraded)
     rig.wait_healthy()
 
 
 def check_a_new_coordinator_adopts(rig, old, new_url, old_url):
-    """The last release records `auto` as a number, as if its sender had given that."""
+    """Release 0.2.0 records `auto` as a number, as if its sender had given that."""
     files = SAMPLE / "january"
     points = medoid.Points.read(files / "img_emb", metadata=files / "metadata", id_column="key", partitions=3)
     options = {"objective": "rbf", "given": points.select(20).ids, "where": "label != 'bag'"}
@@ -127,8 +135,20 @@ def roles_apart(rig):
     return [*nodes[:2], *([seat] for seat in rig.seats("coordinator") + rig.seats("etcd")), *nodes[2:]]
 
 
+def strike(rig, load, seed):
+    """Each fault strikes alone, whichever release its processes run."""
+    for step in draw_schedule(seed, FAULTS_A_STEP, ["kill", "pause", "restart"]):
+        (fault,) = step.strikes
+        with load.recorder.operation("fault", (), fault=str(fault), held=step.seconds):
+            with FAULTS[fault.kind](rig, fault.seats(rig), random.Random(seed)):
+                time.sleep(step.seconds)
+            rig.wait_healthy(only_up=True)
+    rig.wait_healthy()
+
+
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
-def test_a_machine_at_a_time(order, old, tmp_path):
+@pytest.mark.parametrize("release", [LAST, SECOND], ids=lambda release: release.version)
+def test_a_machine_at_a_time(order, release, old, tmp_path):
     def lose_catalog():
         rig.kill(rig.seats())
         for seat in rig.seats("etcd"):
@@ -136,17 +156,19 @@ def test_a_machine_at_a_time(order, old, tmp_path):
         rig.start(rig.seats())
         eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
 
-    with Upgrading(tmp_path) as rig:
+    with Upgrading(tmp_path, release) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
-        keepsakes = Keepsakes(tmp_path, LAST, reaching(rig.urls, rig.token, rig.ca_file))
-        load = Load(tmp_path, LAST, old, rig.urls, rig.token, rig.ca_file)
+        keepsakes = Keepsakes(tmp_path, release, reaching(rig.urls, rig.token, rig.ca_file))
+        load = Load(tmp_path, release, old, rig.urls, rig.token, rig.ca_file)
         begin(load, keepsakes)
         for step, seats in enumerate(order(rig)):
             with load.recorder.operation("fault", (), fault=f"upgrade {[seat.name for seat in seats]}"):
                 rig.upgrade(seats)
                 keepsakes.wait_healthy()
             load.go_on()
+            if release is LAST:
+                strike(rig, load, step)
             if step == 2:
                 new_url, _, old_url = rig.urls
                 keepsakes.check_while_mixed(new_url, old_url)

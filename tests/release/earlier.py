@@ -61,6 +61,6 @@ class Release:
 
 
 FIRST = Release("0.1.0", "05bc88b", 1)
-"""Its processes cannot run beside ours, but what they stored must open."""
-LAST = Release("0.2.0", "8bbf326", 2)
-"""The one that a cluster rolls from."""
+"""Its processes cannot run beside ours, but what they stored must open. 010660f has the same `src/`."""
+SECOND = Release("0.2.0", "8bbf326", 2)
+LAST = Release("0.3.0", "89454ff", 3)

@@ -6,11 +6,12 @@ import subprocess
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tests.release.earlier import ROOT
+from tests.release.earlier import LAST, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
 _REQUEST = ["--where", "label != 'bag'", "--exclude", SAMPLE / "evaluation.txt"]
+_TAKEDOWN = ["delete", "notes", "--ids", "takedown.txt", "--purge"]
 _PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
 
 
@@ -55,6 +56,15 @@ class Keepsakes:
         select = ["select", "images@january", "-k", 200, *_REQUEST, *outputs, "--json"]
         self._result = json.loads(self.old(*select, token=self._token).stdout)
         self._import("february")
+        self._notes = set(range(50))
+        rows = {"id": range(50), "vector": [[1.0, number] for number in range(50)]}
+        pq.write_table(pa.table(rows), self._folder / "notes.pq")
+        self.old("import", "notes", "notes.pq")
+
+    def purge_a_note(self, run, **options):
+        """No restore may bring it back, whichever release made the backup."""
+        (self._folder / "takedown.txt").write_text(f"{self._notes.pop()}\n")
+        run(*_TAKEDOWN, **options)
 
     def _import(self, month):
         files = [
@@ -71,8 +81,12 @@ class Keepsakes:
         run("catalog", "backup", self.backups[-1][0], "--keep", 20)
 
     def check_while_mixed(self, new_url, old_url):
-        """What the last release could not follow is refused, and the rest goes on."""
-        assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        """What the earlier release could not follow is refused, and the rest goes on."""
+        if self._release is LAST:
+            self.purge_a_note(self.new, url=new_url)
+            self.purge_a_note(self.old, url=old_url)
+        else:
+            assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(
@@ -121,4 +135,5 @@ class Keepsakes:
         found = json.loads(self.new(*score, token=self._token).stdout)
         assert all(found[name] == self._result[name] for name in ("gains", "value", "snapshot_digest"))
         assert self._rows() == 8000
+        assert set(map(int, self.new("select", "notes", "-k", 50).stdout.split())) == self._notes
         assert "revoked" in self.new("collection", "list", token=self._revoked, code=2).stderr

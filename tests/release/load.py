@@ -16,16 +16,16 @@ from tests.faults.history import Recorder, read_history, succeeded
 from tests.faults.tenant import Tenant
 from tests.faults.user import Access, User, until_done
 from tests.faults.workload import Workload
-from tests.release.earlier import FIRST
+from tests.release.earlier import FIRST, SECOND
 from tests.support.cluster import eventually
 
-_SINCE_LAST = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
+_SINCE_SECOND = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
 _SINCE_FIRST = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
 _FOR_AUTO = {"gamma": 0.3, "threshold": 0.7}
 
 
-def _as_in_last_release(request):
-    plain = {name: value for name, value in request.items() if name not in _SINCE_LAST}
+def _as_in_second_release(request):
+    plain = {name: value for name, value in request.items() if name not in _SINCE_SECOND}
     if plain.get("candidates") == "@rest" or ("represent" in plain and "candidates" not in plain):
         plain["candidates"] = "true"
     if "columns" in plain:
@@ -47,8 +47,9 @@ class _User(User):
 
     def job(self, request, snapshot=None, recompute=False):
         if self._is_old or not self._load.upgraded:
-            request = _as_in_last_release(request)
-            if self._load.earlier is FIRST:
+            if self._load.earlier.algorithm <= SECOND.algorithm:
+                request = _as_in_second_release(request)
+            if self._load.earlier.algorithm == FIRST.algorithm:
                 request = _as_in_first_release(request)
         if recompute and "#" in self.shape.name:  # a tenant's only job: of three runs, two share a version
             super().job(request, snapshot, recompute)
@@ -58,8 +59,9 @@ class _User(User):
     def _job_operation(self, request, *arguments, **options):
         with super()._job_operation(request, *arguments, **options) as reply:
             yield reply
-            # The result has this figure, and the old client no field for it.
-            if self._is_old and "represent" in request and reply.get("algorithm") == ALGORITHM_VERSION:
+            # The result has this figure, and a client before 0.3.0 no field for it.
+            lacks = self._is_old and self._load.earlier.algorithm <= SECOND.algorithm
+            if lacks and "represent" in request and reply.get("algorithm") == ALGORITHM_VERSION:
                 reply["near_copies"] = self._load.admin.job(reply["job"]).wait().near_copies
 
     def export_files(self, snapshot):
@@ -103,7 +105,8 @@ class Load(Workload):
         return Tenant(self, self._possible(shape), patience)
 
     def _possible(self, shape):
-        return dataclasses.replace(shape, split_at=None) if self.earlier is FIRST else shape
+        splits = self.earlier.algorithm > FIRST.algorithm
+        return shape if splits else dataclasses.replace(shape, split_at=None)
 
     def start(self):
         def act(number, release, role):
