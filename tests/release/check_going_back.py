@@ -15,12 +15,13 @@ BACKUP = sparse.FOLDER / "backup.json"
 
 
 def await_garbage_collection(cluster, run, scratch):
-    before = set(copies(cluster))
     np.save(scratch / "garbage.npy", np.ones((3, 2), "float32"))
-    run("import", "garbage", "garbage.npy", "--id-from-path", "any")
-    batches = set(copies(cluster, "batch")) - before
-    assert batches
-    eventually(lambda: not any(path.exists() for path in batches), 180, "garbage collection")
+    run("import", "garbage", "garbage.npy", "--id-from-path", "to-be-collected")
+    run("snapshot", "create", "garbage", "sealed")
+    garbage = [path for path in copies(cluster, "segment") if b"to-be-collected" in path.read_bytes()]
+    assert garbage
+    run("collection", "drop", "garbage")
+    eventually(lambda: not any(path.exists() for path in garbage), 180, "garbage collection")
 
 
 @pytest.mark.parametrize("meets", ["catalog", "backup"])
