@@ -3,6 +3,9 @@
 One file for each decision: the problem, the options with their numbers, and what failed. A figure here is of the commit that it names.
 [docs/](../docs) describes the product as it is.
 
+[bugs/](bugs/) has one file for each bug of 0.3.0 and of its fixes: who found it, how it showed, its cause, the fix, its test and its cost.
+Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+
 | Choosing the subset | |
 |---|---|
 | [one-search.md](one-search.md) | today's tree, algorithm 3: one search at every level, judged by its worst job |
@@ -46,5 +49,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [faults-found.md](faults-found.md) | every fault, its cause, and why the tests had missed it |
 | [checking-promises.md](checking-promises.md), [golden-data.md](golden-data.md), [sanitizers.md](sanitizers.md) | the fault runs; recorded data and answers; the native loops |
+| [promises-settled.md](promises-settled.md) | where the documents disagreed, and which hedges still excuse a loss or a leak |
 | [benchmarks.md](benchmarks.md), [judging-the-tree.md](judging-the-tree.md) | data on which a method can look bad |
 | [design-review.md](design-review.md), [library-review.md](library-review.md) | the system as a newcomer finds it; the code against its libraries |

@@ -24,8 +24,17 @@ the time of recording cannot become the reference. Digests and job results can o
 ## Time
 
 Snapshots, receipts and files expire by the cluster's clock, which stands still while the folder lies in the repository.
-Only jobs expire by the time of day. So one test keeps jobs for 300 years and reads their results. Another cuts every
+Up to 0.3.0, jobs expired by the time of day. So one test keeps jobs for 300 years and reads their results. Another cuts every
 retention time to seconds, waits until garbage collection has deleted old segments, and then reads every row.
+
+## Format 4
+
+`format-4-sparse/` has segments in file format 2 and the records that 0.4.0 added. All were written by ordinary use but the `purge-again/` mark, which takes a
+purge that a restore has missed, and is put through its table.
+
+No record needs version 4, so 0.3.0 starts on this data, and its `status` says Healthy. It refuses each file of format 2 by name, with exit 1. After its garbage collection has run,
+every row and the backup are whole in 0.4.0 (`tests/release/check_going_back.py`). Raising the clock's record to version 4 would stop 0.3.0 at once. That was not
+done: its coordinator takes the steward's seat before it reads any record, so one stray old process could halt the upkeep of an upgraded cluster.
 
 ## Subsets
 

@@ -171,6 +171,9 @@ def test_options_of_other_commands_are_refused_or_named(collection, name, rows, 
     assert "cannot change" in refusal("import", name, rows, "--expected-rows", 10**9)
     ids = listing(tmp_path, "ids.txt", [1])
     assert "--seed steers only the picking" in cli("score", name, "--ids", ids, "--seed", 3).err
+    target = ["--represent-ids", ids, "--candidates", "true"]
+    assert "--routing changes nothing" in cli("select", name, "-k", 1, *target, "--routing", "hash").err
+    assert "--routing" not in cli("select", name, "-k", 1, "--routing", "hash").err
 
 
 def test_python_takes_no_argument_that_it_would_pass_over(collection):

@@ -43,5 +43,7 @@ def test_the_last_release_refuses_format_4_and_harms_nothing(meets, start_cluste
 
     assert_whole(cluster.up(), *[sparse.UNSEALED] * (meets == "catalog"))
     lose_catalog(cluster)
-    cluster.run("catalog", "restore", BACKUP)
+    if meets == "catalog":  # which has a collection in doubt, and must not forget that
+        assert "arriving" in cluster.run("catalog", "restore", BACKUP, code=2).stderr
+    cluster.run("catalog", "restore", BACKUP, *["--skip-lost"] * (meets == "catalog"))
     assert_whole(cluster)

@@ -20,6 +20,8 @@ from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
 
 FAULTS_A_STEP = 3
+# Faults and purges make its history, which is replayed, several times as long.
+WITH_FAULTS = pytest.param(LAST, marks=pytest.mark.timeout(3600))
 
 
 def begin(load, keepsakes):
@@ -147,7 +149,7 @@ def strike(rig, load, seed):
 
 
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
-@pytest.mark.parametrize("release", [LAST, SECOND], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [WITH_FAULTS, SECOND], ids=lambda release: release.version)
 def test_a_machine_at_a_time(order, release, old, tmp_path):
     def lose_catalog():
         rig.kill(rig.seats())

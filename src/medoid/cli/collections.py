@@ -152,7 +152,7 @@ def _short(value: object) -> str | None:
 @click.option(
     "--purge",
     is_flag=True,
-    help="Erase them from every file too. Snapshots that hold them are retired.",
+    help="Erase them from the nodes' files and the backups too. Snapshots that hold them are retired.",
 )
 @click.option("--dry-run", is_flag=True, help="With --purge: change nothing, and say what it would touch.")
 @options.as_json

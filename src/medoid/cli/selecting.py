@@ -24,6 +24,7 @@ _FILE_OPTIONS = (
     "threads",
 )
 _PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain", "avoid")
+_WITHOUT_MERGERS = ("balance", "stratify", "represent", "represent_ids")
 _TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
 _FROM = options.together(
     click.option(
@@ -107,6 +108,8 @@ def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
     for name in _PICKING_OPTIONS:
         if name in request and not selecting:  # accepted, so that a script can pass select's options on
             note(f"--{name.replace('_', '-')} steers only the picking, so a score does not depend on it")
+    if selecting and "routing" in request and any(map(request.get, _WITHOUT_MERGERS)):
+        note("--routing changes nothing, since a job with groups or a target has no mergers")
 
 
 def _run_here(
