@@ -43,7 +43,7 @@ No fix was tried for these. None loses a row or gives a wrong figure.
 ## Hedges
 
 These are gone, since their bugs are fixed: a restore that deletes the files of late machines (H3), or cannot notice an old disk
-once a current one joins (H6); 0.09 of what is left beside given points (H11). Upgrades from 0.3.0 now meet random faults (H16).
+once a current one joins (H6); 0.09 of what is left beside given points (H11), but for the sizes in the README's known issues. Upgrades from 0.3.0 now meet random faults (H16).
 
 These stay, and excuse a loss, a wrong answer or a leak under default settings:
 

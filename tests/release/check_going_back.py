@@ -42,6 +42,7 @@ def test_the_last_release_refuses_format_4_and_harms_nothing(meets, start_cluste
     old("down")
 
     assert_whole(cluster.up(), *[sparse.UNSEALED] * (meets == "catalog"))
+    cluster.run("catalog", "backup", tmp_path / "later.json")  # so that the last roll is this release's
     lose_catalog(cluster)
     if meets == "catalog":  # which has a collection in doubt, and must not forget that
         assert "arriving" in cluster.run("catalog", "restore", BACKUP, code=2).stderr

@@ -32,17 +32,20 @@ def begin(load, keepsakes):
     keepsakes.back_up(keepsakes.old, load.named_snapshots())
     if load.earlier is LAST:
         keepsakes.purge_a_note(keepsakes.old)
+        keepsakes.await_purges()
 
 
 def end(load, keepsakes, lose_catalog, single_faults):
     load.upgraded = True
     load.go_on()
     load.finish()
+    keepsakes.await_purges()
     load.read_again(load.named_snapshots())
     load.check_stored_results()
     keepsakes.check_results()
     keepsakes.check_rows_and_tokens()
     keepsakes.check_new_requests()
+    keepsakes.check_a_name_used_again()
     for file, snapshots in keepsakes.backups:
         lose_catalog()
         keepsakes.new("catalog", "restore", file, "--with-tokens")

@@ -2,22 +2,23 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tests.release.earlier import LAST, ROOT
+from tests.release.earlier import FIRST, LAST, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
 _REQUEST = ["--where", "label != 'bag'", "--exclude", SAMPLE / "evaluation.txt"]
-_TAKEDOWN = ["delete", "notes", "--ids", "takedown.txt", "--purge"]
 _PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
 
 
 class Keepsakes:
     def __init__(self, folder, release, env):
         self._folder, self._release, self._env = folder, release, env
+        self._purges = []
         self.backups = []
         """Each backup's file, and the workload's snapshots that it must hold."""
 
@@ -27,11 +28,13 @@ class Keepsakes:
     def new(self, *args, **options):
         return self._run(MEDOID, args, **options)
 
-    def _run(self, program, args, code=0, token=None, url=None):
+    def _run(self, program, args, code=0, token=None, url=None, timeout=300):
         own = {"MEDOID_TOKEN": token, "MEDOID_URL": url}
         env = self._env | {name: value for name, value in own.items() if value}
         command = [*program, *map(str, args)]
-        done = subprocess.run(command, env=env, cwd=self._folder, capture_output=True, text=True, timeout=300)
+        done = subprocess.run(
+            command, env=env, cwd=self._folder, capture_output=True, text=True, timeout=timeout
+        )
         assert code in (None, done.returncode), (
             f"{args} exited {done.returncode}:\n{done.stdout}{done.stderr}"
         )
@@ -62,9 +65,15 @@ class Keepsakes:
         self.old("import", "notes", "notes.pq")
 
     def purge_a_note(self, run, **options):
-        """No restore may bring it back, whichever release made the backup."""
-        (self._folder / "takedown.txt").write_text(f"{self._notes.pop()}\n")
-        run(*_TAKEDOWN, **options)
+        """It goes on through whatever follows. No restore may bring the row back."""
+        note = self._notes.pop()
+        (file := self._folder / f"takedown-{note}.txt").write_text(f"{note}\n")
+        command = ["delete", "notes", "--ids", file, "--purge"]
+        self._purges.append(ThreadPoolExecutor(1).submit(run, *command, timeout=900, **options))
+
+    def await_purges(self):
+        for purge in self._purges:
+            purge.result()
 
     def _import(self, month):
         files = [
@@ -83,8 +92,8 @@ class Keepsakes:
     def check_while_mixed(self, new_url, old_url):
         """What the earlier release could not follow is refused, and the rest goes on."""
         if self._release is LAST:
-            self.purge_a_note(self.new, url=new_url)
-            self.purge_a_note(self.old, url=old_url)
+            self.purge_a_note(self.new, url=f"{new_url},{old_url}")
+            self.purge_a_note(self.old, url=f"{old_url},{new_url}")
         else:
             assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
         self.new("jobs", "keep", self._result["job"], url=new_url)
@@ -99,6 +108,17 @@ class Keepsakes:
     def check_new_requests(self):
         for args in self._new_requests():
             self.new(*args)
+
+    def check_a_name_used_again(self):
+        """The first release's client does not say which collection it means."""
+        self.new("import", "again", "notes.pq")
+        self.new("collection", "drop", "again")
+        self.new("import", "again", "notes.pq")
+        if self._release is FIRST:
+            assert "an earlier collection" in self.old("collection", "drop", "again", code=1).stderr
+            assert json.loads(self.new("describe", "again", "--json").stdout)["rows"] == 50
+        else:
+            self.old("collection", "drop", "again")
 
     def _new_requests(self):
         yield "select", "images@january", "-k", 20, "--balance", "label"

@@ -110,7 +110,8 @@ class Load(Workload):
 
     def start(self):
         def act(number, release, role):
-            self._own.release = release
+            # The first release's client must be upgraded before it uses a name again, as the changelog says.
+            self._own.release = medoid if role is None and self.earlier is FIRST else release
             self._act(number, *role) if role else self._reuse(number, None)
 
         roles = [(self.write, None, None)] * 2 + [(self.write, None, 0.3)]
