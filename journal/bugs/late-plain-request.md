@@ -8,5 +8,5 @@
   65,536 buckets.
 - **Test.** `tests/data/test_meant.py`.
 - **Cost.** A plain change reads etcd once more. Plain HTTP programs that use a name again must send `Medoid-Collection`. Once two dropped names share
-  a bucket, so must those of any other name in it.
+  a bucket, so must those of any other name in it. The client of 0.1.0 sends neither header, so it cannot change a collection under such a name; the check of the upgrade from that release showed this.
 - **Tried.** Requiring the header on every call was not built: it would break every plain program, where only names that are used again are in doubt.
