@@ -201,3 +201,11 @@ def test_a_copy_keeps_other_files_off_the_ids_that_were_made_from_paths(client, 
     client.copy_collection(name, f"{name}-copy")
     with pytest.raises(Conflict, match="--replace"):
         client.import_files(f"{name}-copy", "second/a.npy", id_from_path="p")
+
+
+@pytest.mark.parametrize("values", [["01", "1", "", None], [1.0, 2.0], np.float32([0.7, 0.1])])
+def test_an_export_that_was_split_keeps_the_type_of_that_column(client, name, values):
+    filled(client, name, key=np.resize(np.array(values), len(IDS)))
+    exported = client.export(name, "whole")
+    pq.write_to_dataset(pq.read_table("whole"), "split", partition_cols=["key"])
+    assert medoid.Points.read("split").select(1).snapshot_digest == exported.digest

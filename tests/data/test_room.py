@@ -37,6 +37,15 @@ def test_one_wide_row_does_not_widen_the_others(cluster):
     assert found.to_pydict() == {"$id": [-2, -1], "f7x": [1.5, 0.5], "f8x": [None, 0.5]}
 
 
+def test_a_few_small_tombstones_free_the_large_rows_that_they_hide(cluster):
+    rows = Tracked(cluster, partitions=1, dim=768)
+    rows.insert(range(1000))
+    eventually(lambda: rows.call("GET")["rows"] == 1000, 60, "the seal")
+    rows.delete(range(950))
+    eventually(lambda: stored(rows) < 60 * 4 * 768, 120, "the room")
+    rows.check()
+
+
 def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster):
     rows = Tracked(cluster, partitions=1, dim=256)
     for number in 1, 2:

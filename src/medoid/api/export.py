@@ -7,12 +7,14 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest
 from medoid.rows.origins import labelled
-from medoid.rows.schema import ID, VECTOR, Schema
+from medoid.rows.schema import ID, VECTOR, AttributeType, Origin, Schema
 
 PARQUET = "application/vnd.apache.parquet"
 
 _KEY = b"medoid.export"
 _ATTRIBUTES = b"medoid.export.attributes"
+
+Kinds = dict[str, tuple[AttributeType, Origin | None]]
 
 
 class Stamp(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,10 +51,10 @@ def stamp_in(columns: pa.Schema) -> Stamp | None:
     return stamp if {stamp.id_column, stamp.vector_column} <= set(columns.names) else None
 
 
-def attributes_in(columns: pa.Schema) -> list[str] | None:
+def attributes_in(columns: pa.Schema) -> Kinds | None:
     """Those that the export had, of which a table that was made from it may lack some."""
     try:
-        return msgspec.json.decode((columns.metadata or {}).get(_ATTRIBUTES, b"null"), type=list[str] | None)
+        return msgspec.json.decode((columns.metadata or {}).get(_ATTRIBUTES, b"null"), type=Kinds | None)
     except msgspec.DecodeError as error:
         raise BadRequest(f"its record of an export is damaged: {error}") from None
 
@@ -76,8 +78,9 @@ class ExportWriter:
         origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}
         self._narrow = [name for name, origin in origins.items() if narrows and origin == "float32"]
         empty = self._narrowed(empty)
+        kinds = {name: (kind, origins.get(name)) for name, kind in sorted(schema.attributes.items())}
         self._columns = labelled(empty, origins).schema.with_metadata(
-            {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(sorted(schema.attributes))}
+            {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(kinds)}
         )
         scalars = [stamp.id_column, *schema.attributes]
         self._writer = pq.ParquetWriter(

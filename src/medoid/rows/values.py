@@ -40,9 +40,9 @@ def column_of(values: Any) -> Column:
         return values
     check_ordered(type(values))
     is_pandas = hasattr(type(values), "isna")
+    if (is_pandas or isinstance(values, np.ndarray)) and values.ndim != 1:
+        raise ValueError(f"an array of shape {values.shape} is no column")
     if isinstance(values, np.ndarray):
-        if values.ndim != 1:
-            raise ValueError(f"an array of shape {values.shape} is no column")
         if values.dtype.kind not in "OSTU":  # Arrow would end text at its first NUL
             return pa.array(values.astype(values.dtype.newbyteorder("="), copy=False))
         values = values.tolist()

@@ -59,7 +59,9 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
         sign = "its columns have length 1 and its rows do not, so"
     elif len(first) and (is_a_width or bare_rows < dim) and first.mean(1, np.float64).var() > 10 * usual:
         sign = "its shape and its means say that"
-    if sign and is_a_width and not is_named:
+    # Features of tables, and those that are never negative, show both signs by nature.
+    is_usual = bare_rows > dim and (dim < 64 or dim % 32 == 0 if not has_unit_columns else first.min() >= 0)
+    if sign and is_a_width and not is_usual and not is_named:
         raise BadRequest(f"{sign} it is transposed; {advice}, or {way_out}")
     if sign or is_odd:
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"

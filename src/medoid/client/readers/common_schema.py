@@ -62,6 +62,10 @@ def common_attributes(
     attributes = {}
     for name in names:
         readers = [shard.columns[name] for shard in shards if name in shard.columns]
+        # Where a column of lists is empty, its writer has only guessed a type.
+        holds_lists = name not in required and any(name in each.unusable for each in readers)
+        if holds_lists and all(each.is_empty(name) for each in readers if name in each.kinds):
+            continue
         if any(name in each.kinds or (name in required and name in each.untyped) for each in readers):
             attributes[name] = _common_kind(name, readers, required.get(name))
     return attributes

@@ -28,7 +28,7 @@ class FirstLine(NamedTuple):
     skipped: int  # empty lines and comments before it
     lines: int  # up to its end
     gaps: int = 0  # of the skipped lines, the last that are rows of empty cells
-    has_empty_rows: bool = False  # an empty line is a row, as under the header of a lone column
+    has_empty_rows: bool = False  # an empty line is a row, as in a lone column
     texts: frozenset[int] = frozenset()  # in a result as medoid wrote it, the columns of text
 
     @property
@@ -52,7 +52,7 @@ def read_first_line(file: File) -> FirstLine:
             first = next(reader)
             end = skipped + reader.line_num
             # Python on Windows may double the line ends.
-            is_lone = len(first) == 1 and "\r\r\n" not in top and not vector_text.are_vectors(pa.array(first))
+            is_lone = len(first) == 1 and "\r\r\n" not in top
             empty = [delimiter * (len(first) - 1) or '""']
             gaps = len(
                 list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))

@@ -141,7 +141,9 @@ class JsonReader(Reader):
     def _has_batches(self) -> bool:
         """Whether its lines are lists of rows. If not, an empty list is a vector that is missing."""
         lists = (value for value, _, _ in self._values() if value and isinstance(value, list | dict))
-        return isinstance(first := next(lists, None), list) and holds_rows(first)
+        if not (isinstance(first := next(lists, None), list) and holds_rows(first)):
+            return False
+        return len(first) > 1 or not isinstance(first[0], list)  # or it is one vector with a batch axis
 
     def _values(self) -> Iterator[tuple[Any, int, bool]]:
         """Each value or the reason that it is none, its line, and whether it is the whole file."""

@@ -14,7 +14,6 @@ Row = dict[str, Any]
 BARE = "$value"  # the column of a list whose entries are no objects
 UNEVEN = "$uneven"  # says which list was left out, which does no harm if only the IDs are wanted
 _DEEPEST = 8
-_ABOUT_THE_BATCH = ("included", "shape")  # Chroma lists the keys that it has filled
 
 
 def rows_in(value: Any, place: str, alone: bool, has_vectors: bool) -> Iterable[Row]:
@@ -52,7 +51,11 @@ def _batch_size(columns: Row, has_vectors: bool) -> int | None:
     count, others = len(lists[0]), [each for each in columns.values() if isinstance(each, list)]
     nests = [each for each in others if any(map(_is_vector, each))]
     if len(lists) < len(ids):  # it has an ID of its own
-        return count if has_vectors and count > 1 and count in map(len, nests) else None
+        says_batch = any(name.lower() == "ids" and each is lists[0] for name, each in columns.items())
+        has_own_vector = any(_is_vector(each) for each in others if each is not lists[0])
+        if says_batch and count and not (has_vectors or has_own_vector):
+            raise BadRequest("an object has both an ID and a list of 'ids', so either may be meant; keep one")
+        return count if has_vectors and (count > 1 or says_batch) and count in map(len, nests) else None
     is_row = has_vectors and not nests and any(_is_vector(each) and len(each) != count for each in others)
     return None if is_row else count
 
@@ -84,7 +87,7 @@ def _from_columns(columns: Row, count: int, has_vectors: bool) -> Iterable[Row]:
     for name, each in columns.items():
         if not isinstance(each, list):
             shared |= {} if name.lower() in ID_NAMES else {name: each}
-        elif name in _ABOUT_THE_BATCH or (count and not each):
+        elif _is_about_the_batch(name, each, columns, count) or (count and not each):
             continue
         elif len(each) != count:
             shared[UNEVEN] = f"it is one object of lists with {count:,} rows, but {name!r} has {len(each):,}"
@@ -94,6 +97,13 @@ def _from_columns(columns: Row, count: int, has_vectors: bool) -> Iterable[Row]:
             lists[name] = each
     rows = zip(*lists.values(), strict=True)
     return (_flattened(dict(zip(lists, row, strict=True))) | shared for row in rows)
+
+
+def _is_about_the_batch(name: str, values: list[Any], columns: Row, count: int) -> bool:
+    """And no attribute of that name. Chroma lists the keys that it has filled."""
+    if name == "included":
+        return len(values) != count or all(isinstance(each, str) and each in columns for each in values)
+    return name == "shape" and (len(values) != count or (count == 2 and values[0] == count))
 
 
 def _row(value: Any, place: str, has_vectors: bool) -> Row:

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.api.export import Kinds
 from medoid.client.readers import cells
 from medoid.client.readers.arrays import as_column, read_npy
 from medoid.client.readers.datacomp import SUBSET, from_subset
@@ -15,6 +16,8 @@ from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.ids import as_id_column, integers_in_text
 from medoid.rows.schema import AttributeType
+
+_NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
 
 
 class ListReader(Reader):
@@ -44,12 +47,16 @@ class PartitionReader(Reader):
 
     is_text = True
 
-    def __init__(self, file: File, rows: int, names: Iterable[str]) -> None:
+    def __init__(self, file: File, rows: int, names: Iterable[str], known: Kinds) -> None:
+        """The types that are `known`, from an export's record, are not guessed."""
         super().__init__(file)
-        self._values = {
-            name: file.partition[name].replace("__HIVE_DEFAULT_PARTITION__", "") for name in names
+        self._known = known
+        self._values = {name: file.partition[name].replace(_NULL_FOLDER, "") for name in names}
+        kinds = {
+            name: known[name][0] if name in known else cells.kind_of(self._cell(name, "int64"))
+            for name in self._values
         }
-        kinds = {name: cells.kind_of(self._cell(name, "int64")) for name in self._values}
+        self.origins = {name: origin for name in self._values if name in known and (origin := known[name][1])}
         self.rows, self.names = rows, list(self._values)
         self.kinds = {name: kind or "string" for name, kind in kinds.items()}
         self.all_null = {name for name, kind in kinds.items() if kind is None}
@@ -59,10 +66,14 @@ class PartitionReader(Reader):
         value = self._values[name]
         return pa.array([value if kind == "string" else re.sub(r"^0+(?=[0-9]+$)", "", value)])
 
+    def _value(self, name: str, kind: AttributeType) -> pa.Array:
+        if name in self._known and kind == "string" and self.file.partition[name] != _NULL_FOLDER:
+            return pa.array([self._values[name]], pa.large_string())  # even "" or "NA"
+        value = cells.convert(name, self._cell(name, kind), kind)
+        return value.cast(pa.float32(), safe=False) if self.origins.get(name) == "float32" else value
+
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        row = pa.table(
-            {name: cells.convert(name, self._cell(name, kind), kind) for name, kind in columns.items()}
-        )
+        row = pa.table({name: self._value(name, kind) for name, kind in columns.items()})
         for start in range(0, self.rows, rows):
             yield row.take(np.zeros(min(rows, self.rows - start), int))
 

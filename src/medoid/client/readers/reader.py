@@ -7,7 +7,7 @@ from itertools import islice
 
 import pyarrow as pa
 
-from medoid.api.export import Stamp
+from medoid.api.export import Kinds, Stamp
 from medoid.client.readers.files import File
 from medoid.errors import BadRequest
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
@@ -21,7 +21,7 @@ class Reader(ABC):
     is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
     has_gaps = False  # rows of empty cells lie before or among the others
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
-    exported: list[str] | None = None  # the attributes that it had then
+    exported: Kinds | None = None  # the attributes that it had then
     uneven: str | None = None  # why a list of IDs cannot be metadata: another column has another length
 
     def __init__(self, file: File) -> None:

@@ -27,7 +27,7 @@ class Shard:
             self.readers.append(self.metadata)
         self.columns = {name: reader for reader in self.readers for name in reader.names}
         if folders := self._folders():
-            self.readers.append(PartitionReader(file, self.rows, folders))
+            self.readers.append(PartitionReader(file, self.rows, folders, vectors.exported or {}))
             self.columns |= dict.fromkeys(self.readers[-1].names, self.readers[-1])
 
     @property
@@ -69,7 +69,7 @@ class Shard:
         names = [name for name in file.partition if name not in self.columns]
         if not vectors.stamp:
             return names
-        had = vectors.exported
+        had = None if vectors.exported is None else list(vectors.exported)
         if had is None:  # release 0.3.0 kept no list, but no other writer names its files so
             had = [] if re.fullmatch(r"part-[0-9]+-of-[0-9]+", file.stem) else names
         if others := [name for name in names if name not in had]:

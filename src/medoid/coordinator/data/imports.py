@@ -139,7 +139,10 @@ class Imports:
         return files, are_taken
 
     async def unfinished(self, collection: Collection) -> list[ImportInfo]:
-        found = await IMPORTS.scan(self._etcd, collection.uid + "/")
+        """Oldest first."""
+        found = sorted(
+            await IMPORTS.scan(self._etcd, collection.uid + "/"), key=lambda each: each.record.number
+        )
         parts = defaultdict(list)
         for part in await PARTS.scan(self._etcd, collection.uid + "/") if found else ():
             parts[part.key.rpartition("/")[0]].append(part)

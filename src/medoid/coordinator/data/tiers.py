@@ -36,22 +36,30 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
         return range(max(shared, stop))
     if not stop:
         return range(0)
-    worthwhile = quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]
-    if not importing and (worthwhile or _may_shrink(partition, epochs, quiet)):
+    if not importing and quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]:
         return range(stop)
+    # The small ones are left to the seals if that frees enough. But a few tombstones may hide most rows.
+    for end in () if importing else (stop, len(sizes)):
+        if _may_shrink(partition, dead_before(partition, end), epochs, quiet):
+            return range(end)
     start = stop - 1
     while start and sizes[start - 1] <= 2 * sum(sizes[start:stop]):
         start -= 1
     return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
 
 
-def _may_shrink(partition: Partition, epochs: Sequence[int], quiet: bool) -> bool:
+def dead_before(partition: Partition, stop: int) -> int:
+    """The least that a pruning of the first segments can judge. A later version may be dead, and hide one."""
+    return partition.dead - 2 * sum(segment.versions for segment in partition.segments[stop:])
+
+
+def _may_shrink(partition: Partition, dead: int, epochs: Sequence[int], quiet: bool) -> bool:
     """Whether many versions have died since the last pruning, or snapshots that it spared have gone.
 
     Any one of those may have kept them all. While the collection is being written, half must have gone.
     """
-    dead, last = partition.dead, partition.pruned
-    many = max(1, (partition.rows + dead) // _WORTHWHILE)
+    last = partition.pruned
+    many = max(1, (partition.rows + partition.dead) // _WORTHWHILE)
     left = bisect_left(epochs, last.epoch)
     freed = left < last.snapshots and (quiet or 2 * left <= last.snapshots)
     return dead - last.dead >= many or (freed and dead >= many)

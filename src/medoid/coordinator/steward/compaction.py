@@ -17,7 +17,7 @@ from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.snapshots import Snapshots
-from medoid.coordinator.data.tiers import to_merge
+from medoid.coordinator.data.tiers import dead_before, to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.coordinator.upgrade import RELEASE_0_4, Finished
@@ -120,7 +120,8 @@ class Compaction:
                 self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
                 self._failures[uid] = failures + 1
                 return
-            dead = partition.dead - sum(segment.versions for segment in inputs) + built.versions
+            dropped = sum(segment.versions for segment in inputs) - built.versions
+            dead = max(dead_before(partition, run.stop) - dropped, 0)
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
             output = Segment(file, built.versions, inputs[0].first_epoch, tombstones=built.tombstones)
             merged.append(Merged(index, inputs, (output,) if built.versions else (), pruned))

@@ -1,0 +1,9 @@
+# A JSON batch lost its attributes named `shape` or `included`
+
+- **Found by** a model testing the fixes to files (`json-shape-column-dropped`). The fix of json-batch-loses-values caused it.
+- **Showed** as columns that were dropped without a word.
+- **Cause.** They were passed over by name.
+- **Fix.** With an entry for each row they are attributes, unless they list the batch's keys or its size.
+- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Cost.** None.
+- **Tried.** Nothing that failed.
