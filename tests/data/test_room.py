@@ -1,13 +1,16 @@
 """Segments take room for the cells that were written, and give it back once nobody can see them."""
 
+import asyncio
+
 import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.data import SnapshotRecord
+from medoid.coordinator.steward import compaction
 from medoid.coordinator.steward.ledger import kept_by_others
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes
-from tests.data.helpers import Tracked
+from tests.data.helpers import Tracked, coordinator
 from tests.support.cluster import eventually
 
 
@@ -61,7 +64,7 @@ def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster):
     rows.check("small1", "small2", "emptied")
 
 
-def test_a_lower_part_stays_outranked_whatever_comes_between(cluster):
+def test_a_lower_part_stays_outranked_whatever_comes_between(cluster, monkeypatch):
     rows = Tracked(cluster, partitions=1)
     import_id = rows.call("POST", "/imports", {"fingerprint": "files"})["import_id"]
 
@@ -69,10 +72,17 @@ def test_a_lower_part_stays_outranked_whatever_comes_between(cluster):
         query = {"import_id": import_id, "part": part} if part else {}
         rows.send(ids, rows.vectors(len(ids)), {"by": pa.array(np.full(len(ids), part or 0))}, **query)
 
+    async def merge():
+        async with coordinator(cluster) as data:
+            parts = data.context, data.clock, data.replicas, data.layouts, data.snapshots
+            assert await compaction.Compaction(*parts).run()
+
     write([1, 2, 3], 5)
     write([1])
     rows.delete([2])
     rows.call("POST", "/snapshots", {"partial": True})
+    monkeypatch.setattr(compaction, "to_merge", lambda partition, *_: range(len(partition.segments)))
+    asyncio.run(merge())
     write([1, 2, 3, 4], 2)
     rows.call("POST", f"/imports/{import_id}/finish")
     table = rows.export(rows.call("POST", "/snapshots", {})["name"]).sort_by("$id")
@@ -98,5 +108,8 @@ def test_old_rows_count_against_the_team_whose_snapshots_keep_them():
     owners = [snapshot("owner", epoch, epoch) for epoch in range(30)]  # they differ by a row each
     readers = [snapshot("reader", 30 + turn, 1029 + 1000 * turn) for turn in range(9)]  # all is rewritten
     assert kept_by_others("owner", readers + owners, 10_029) == {"reader": 9000}
+    # The same tenth of the rows is rewritten each time.
+    turns = [snapshot("reader" if turn else "owner", turn, 100 * turn) for turn in range(5)]
+    assert kept_by_others("owner", turns, 500) == {"reader": 400}
     # The owner's snapshot keeps those rows anyway.
     assert not kept_by_others("owner", [snapshot("owner", 1, 0), snapshot("reader", 2, 0)], 1000)

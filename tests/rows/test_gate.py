@@ -2,6 +2,7 @@
 
 import io
 import json
+import tracemalloc
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,7 @@ from medoid.api.jobs import Submit
 from medoid.api.results import list_digest
 from medoid.coordinator.http import json_text, messages
 from medoid.errors import BadRequest, Error, TooLarge
-from medoid.rows.batches import from_ipc, from_table
+from medoid.rows.batches import from_ipc, from_json_rows, from_table
 from medoid.rows.ipc import encode_table
 from tests.support.memory import memory_cap
 
@@ -114,3 +115,15 @@ def test_a_list_that_is_read_in_slices_has_the_same_ids(ids, size, indent):
         read = messages.read_json(body, Submit)
     assert (read.exclude.to_pylist(), read.k) == (ids, 1)
     assert list_digest(read.exclude).startswith(f"{len(set(ids))} IDs")
+
+
+def test_sparse_json_rows_cost_python_only_the_values_that_they_have():
+    rows = [{"id": number, "vector": [1.0], f"a{number % 250}": number} for number in range(20_000)]
+    tracemalloc.start()
+    try:
+        table = from_json_rows(rows)
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak < 10 << 20  # a list for each name takes 40 MB
+    assert table["a7"].to_pylist() == [number if number % 250 == 7 else None for number in range(20_000)]

@@ -3,6 +3,7 @@
 A batch keeps the user's types and is not checked yet; `checks` does that.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -25,6 +26,7 @@ from medoid.rows.ids import as_id_column, id_array
 from medoid.rows.ipc import decode_table
 from medoid.rows.ipc_limits import unfolded_size
 from medoid.rows.origins import labelled, origins_in
+from medoid.rows.ragged import positions_among
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.rows.values import CONVERSION_ERRORS, check_ordered, column_of, table_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
@@ -126,10 +128,20 @@ def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = N
 
 def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
     """Objects such as {"id": 7, "vector": [0.5, 1], "source": "web"}. A key that is left out is null."""
-    names = dict.fromkeys(name for row in rows for name in row if name not in ("id", "vector"))
-    if len(names) > MAX_ATTRIBUTES:
-        raise TooLarge(f"{len(names):,} attributes is more than the limit of {MAX_ATTRIBUTES}")
-    attributes = {name: [row.get(name) for row in rows] for name in names}
+    having = defaultdict[str, list[int]](list)
+    for number, row in enumerate(rows):
+        for name in row:
+            if name not in ("id", "vector"):
+                having[name].append(number)
+    if len(having) > MAX_ATTRIBUTES:
+        raise TooLarge(f"{len(having):,} attributes is more than the limit of {MAX_ATTRIBUTES}")
+    attributes = {}
+    for name, places in having.items():
+        try:
+            values = column_of([rows[number][name] for number in places])
+        except CONVERSION_ERRORS as error:
+            raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
+        attributes[name] = values.take(positions_among(np.array(places), len(rows)))
     return from_arrays([row.get("id") for row in rows], [row.get("vector") for row in rows], attributes)
 
 

@@ -30,7 +30,7 @@ class Cells(NamedTuple):
             matrix = np.zeros((rows, kind.list_size), own.dtype)
             matrix[self.places] = own
             return from_matrix(matrix)
-        return self.values.combine_chunks().take(_inverse(self.places, rows))
+        return self.values.combine_chunks().take(positions_among(self.places, rows))
 
 
 @dataclass(frozen=True)
@@ -166,7 +166,7 @@ def _one_chunk(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 
 
-def _inverse(places: np.ndarray, rows: int) -> pa.Array:
+def positions_among(places: np.ndarray, rows: int) -> pa.Array:
     """For each row its position among the places, or null."""
     positions = np.full(rows, -1, np.int32)
     positions[places] = np.arange(len(places))

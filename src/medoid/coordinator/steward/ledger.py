@@ -155,20 +155,22 @@ def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: tuple[str, ...]) -> 
 
 
 def kept_by_others(owner: str, earlier: list[tuple[str, SnapshotRecord]], died: int) -> Counter[str]:
-    """At most how many old rows each team's snapshots keep, beyond those that the owner's may keep.
+    """At most how many old rows only each other team's snapshots keep. Doubt never costs the owner.
 
     A snapshot is the last to hold the rows that die before the next one, or before the head, at `died`.
+    The owner's last snapshot before it holds those too, unless they were written in between.
     """
     earlier = sorted(earlier, key=lambda each: each[1].epoch)
     nexts = [*(snapshot.died for _, snapshot in earlier), died][1:]
-    kept, owners = Counter[str](), 0
+    kept, owners = Counter[str](), None
     for (team, snapshot), until in zip(earlier, nexts, strict=True):
-        count = snapshot.rows
-        if snapshot.died is not None and until is not None and until >= snapshot.died:
-            count = min(count, until - snapshot.died)
         if team == owner:
-            owners = snapshot.rows - count  # those of its rows that may die later
-        else:
-            kept[team] += max(count - owners, 0)
-            owners = max(owners - count, 0)
+            owners = snapshot
+            continue
+        bounds = [snapshot.rows]
+        if snapshot.died is not None and until is not None:
+            bounds.append(until - snapshot.died)
+        if snapshot.died is not None and owners and owners.died is not None:
+            bounds.append(snapshot.rows + snapshot.died - owners.rows - owners.died)
+        kept[team] += min(bound for bound in bounds if bound >= 0)  # release 0.3.0 sets the count back
     return +kept
