@@ -110,15 +110,16 @@ class Keepsakes:
             self.new(*args)
 
     def check_a_name_used_again(self):
-        """The first release's client does not say which collection it means."""
+        """The first release's client says which collection it means only when it drops one."""
         self.new("import", "again", "notes.pq")
         self.new("collection", "drop", "again")
         self.new("import", "again", "notes.pq")
+        change = "snapshot", "create", "again", "v1"
         if self._release is FIRST:
-            assert "an earlier collection" in self.old("collection", "drop", "again", code=1).stderr
-            assert json.loads(self.new("describe", "again", "--json").stdout)["rows"] == 50
+            assert "an earlier collection" in self.old(*change, code=1).stderr
+            self.new("describe", "again@v1", code=2)
         else:
-            self.old("collection", "drop", "again")
+            self.old(*change)
 
     def _new_requests(self):
         yield "select", "images@january", "-k", 20, "--balance", "label"
