@@ -105,6 +105,65 @@ def test_a_collection_that_was_left_out_for_its_purged_rows_is_left_out_again(cl
         restoring(cluster, file)
 
 
+def restore_with_no_roll(cluster, crowd, steward, file, is_followed):
+    """The rolls and the segments are late, and come back after `--skip-lost` has left the collection out."""
+    cluster.down()
+    late = {path: path.read_bytes() for path in copies(cluster, "roll") + copies(cluster, "segment")}
+    for path in late:
+        path.unlink()
+    lose_catalog_without(cluster)
+    assert f"Left out: {crowd.name}" in cluster.run("catalog", "restore", file, "--skip-lost").stdout
+    cluster.down()
+    for path, content in late.items():
+        path.write_bytes(content)
+    if is_followed:
+        come_back(cluster)
+        collect_garbage(steward)
+    lose_catalog_without(cluster)
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_mended_collection_that_a_restore_with_no_roll_left_out_is_restored_by_the_next(
+    cluster, steward, tmp_path, is_followed
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    steward.do("purge")
+    restore_with_no_roll(cluster, crowd, steward, file, is_followed)
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_missed_roll_does_not_vouch_for_a_collection_that_its_hold_left_out(
+    cluster, steward, tmp_path, is_followed
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.run("catalog", "release")
+    cluster.kill("node-0")  # it keeps the rows
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    steward.do("purge")
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", file, "--skip-lost")  # holds it again, without the collection
+    restore_with_no_roll(cluster, crowd, steward, file, is_followed)
+    assert f"may have rows of {crowd.name} that" in cluster.run("catalog", "restore", file, code=2).stderr
+
+
+def test_a_missed_purge_of_a_collection_that_was_left_out_is_known_to_the_next_restore(
+    cluster, steward, tmp_path
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1])
+    restore_with_no_roll(cluster, crowd, steward, file, is_followed=True)
+    assert f"a purge of {crowd.name}" in cluster.run("catalog", "restore", file, code=2).stderr
+
+
 def miss_a_purge(cluster, steward, file):
     """Afterwards the catalog is new, and only node-1, which is down, knows of the purge of three rows."""
     crowd, image = Crowd(cluster), file.with_name("image")

@@ -45,7 +45,7 @@ class Label(msgspec.Struct, frozen=True):
     disks: list[str] = []
     """Those whose files are among the UNKNOWN ones. Any other must be looked at before it loses a file."""
     others: dict[str, int] = {}
-    """Backups that only the UNKNOWN files keep, each with the clock before which purges had mended it."""
+    """Backups, or parts, that only the UNKNOWN files keep, with the clock before which purges mended each."""
 
     @property
     def is_given(self) -> bool:
@@ -75,6 +75,16 @@ def decode_hold(hold: bytes | memoryview) -> Hold:
         files[UNKNOWN] = set().union(*files.values())
     label = msgspec.json.decode(next((uid for uid in files if uid.startswith("{")), "{}"), type=Label)
     return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names or not uid})
+
+
+def part_of(backup: str, uid: str) -> str:
+    """Stands for one collection of a backup."""
+    return f"{backup}/{uid}"
+
+
+def latest(*others: Mapping[str, int]) -> dict[str, int]:
+    """Several labels' `others` as one."""
+    return {key: max(each.get(key, 0) for each in others) for some in others for key in some}
 
 
 def backup_id(revision: int, suffix: str) -> str:

@@ -16,10 +16,11 @@ from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import File
 from medoid.catalog.foreign import writer
 from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
-from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold
+from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold, latest, part_of
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
 from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name
+from medoid.coordinator.data.missed_holds import missed_holds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.data.roll import Roll
@@ -69,6 +70,8 @@ class Leftovers:
         """One that is no older than the backup. Without it, nothing is known of other backups or purges."""
         self.lost_holds: list[str] = []
         """The backups whose holds are out of reach."""
+        self.others: dict[str, int] = {}
+        """What only rolls that earlier restores have missed hold, as a label has it."""
         self.lost_purges: list[str] = []
         """The collections, by uid, of the unfinished purges that cannot be carried on."""
         self.has_stray_list = False
@@ -90,10 +93,11 @@ class Leftovers:
         if not own or own[-1].at < self.known_until:
             self.has_stray_list = not backup.nodes and await self._has_list_of_release_2(backup)
             return
-        roll = own.pop()
+        roll, missed = own.pop(), []
         for earlier in reversed(own):
             if since := unknown_since(roll.gaps, earlier.at, earlier.gaps):
                 roll = _joined(roll, earlier, since, backup)
+                missed.append(earlier)
         self.has_roll, self.erased_by, self._nodes = True, roll.erased_by, roll.nodes
         self.gaps, self.known_until, self.lost_purges = roll.gaps, roll.at, list(roll.ask_again)
         for key, file in roll.under(ids_name("")).items():
@@ -108,7 +112,13 @@ class Leftovers:
             if HOLDS + of in roll.blobs and name not in self._places:
                 self.unread.add(name)
                 self.lost_purges.append(uid)
-        if backup.id in self.lost_holds:  # only that says whether a purge has passed a collection over
+        held = {part_of(name, uid) for name, each in self.holds.items() for uid in each.hold.files}
+        unread_holds = list(self.lost_holds)
+        for earlier in missed:
+            others, unread = await missed_holds(earlier, held, self._data.replicas, self._places)
+            self.others = latest(self.others, others)
+            unread_holds += unread
+        if backup.id in unread_holds:  # only that says whether a purge has passed a collection over
             self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, _begun(backup))]
 
     async def _has_list_of_release_2(self, backup: Backup) -> bool:
@@ -150,8 +160,9 @@ class Leftovers:
         found = self.holds.get(backup.id)  # a restore holds a backup again, less what it left out
         if found and (uid in found.hold.files or not found.hold.label.is_given):
             return False
-        mended = [each.hold.label.others.get(backup.id, 0) for each in self.holds.values()]
-        return backup.id not in self.lost_holds and mark >= max(mended, default=0)
+        others = latest(self.others, *(each.hold.label.others for each in self.holds.values()))
+        mended = max(others.get(key, 0) for key in (backup.id, part_of(backup.id, uid)))
+        return backup.id not in self.lost_holds and mark >= mended
 
     async def mends(self, backup: str, uid: str) -> list[tuple[Mend, File | None]]:
         """Those that may be the last to have been committed, the latest first. Number 0 stands for none.

@@ -18,7 +18,7 @@ from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File
 from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap
-from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold
+from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
@@ -128,7 +128,7 @@ class _Restore:
             now = max(int(self._left.known_until[0]), self._places.latest_stamp) + LEAP
             for each in whole:
                 await self._write(each.saved, guard, now - int(backup.time.now))
-            await self._hold(whole, guard, is_sure and not self._left.lost_holds, now)
+            await self._hold(whole, guard, is_sure and not (self._left.lost_holds or self._left.others), now)
             await self._resume_purges(whole, guard, now)
             await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
             await self._etcd.in_batches(
@@ -159,7 +159,7 @@ class _Restore:
         """The same for two attempts that would write the same."""
         left, mends = self._left, {each.mend.uid: each.mend_file and each.mend_file.name for each in whole}
         others = {name: sorted(hold.needed) for name, hold in left.holds.items()}
-        return digest_of(mends, others, sorted(left.purges), sorted(left.lost_purges))
+        return digest_of(mends, others, sorted(left.purges), sorted(left.lost_purges), sorted(left.others))
 
     def _doubt(self, missing: list[NodeInfo]) -> list[str]:
         """Why the roll and the mends that were found may not be the last, if that is so."""
@@ -275,7 +275,7 @@ class _Restore:
             lists = {each.file.name for each in left.purges.values()}
             files[UNKNOWN] = frozenset(rest - lists).union(files.get(UNKNOWN, ()))
             disks, others = list(map(disk_of, self._places.answered)), dict.fromkeys(left.lost_holds, now)
-            label = replace(backup.label, disks=disks, others=label.others | others)
+            label = replace(backup.label, disks=disks, others=latest(label.others, left.others, others))
         return Hold(label, files)
 
     async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:

@@ -14,8 +14,9 @@ from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap, Moment, after_following, read_gaps, unknown_since
-from medoid.catalog.holds import HOLDS, UNKNOWN, decode_hold, encode_hold
+from medoid.catalog.holds import HOLDS, UNKNOWN, decode_hold, encode_hold, latest, part_of
 from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, ids_name
+from medoid.coordinator.data.missed_holds import missed_holds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.roll import Roll, is_roll
 from medoid.coordinator.data.whereabouts import disk_of, read_named, whereabouts
@@ -121,13 +122,22 @@ class Latecomers:
         await context.members.refresh()
         answered = {node.name for node in places.answered}
         late = {node.name for node in absent} - answered
-        if purged and any(name in context.members.nodes for name in late):
+        held = {part_of(each.backup, each.uid) for each in holds}
+        others, unread = await missed_holds(roll, held, self._data.replicas, places)
+        if (purged or unread) and any(name in context.members.nodes for name in late):
             return False
         has_every_mend = len({node.machine for node in absent}) < QUORUM
         for uid, keys in purged.items():
             own = [each for each in holds if each.uid == uid]
             if not (has_every_mend and await purge_again(self._data, uid, roll, keys, own, places)):
                 await self._etcd.txn((), [ASK_AGAIN.put(uid, True)])
+        # No purge goes on in a collection that the restore left out, but the next restore may bring it back.
+        in_doubt = {key.partition("/")[0] for key in roll.under(ids_name(""))}
+        for each in (each for each in holds if each.backup in unread):
+            in_doubt.update(uid for uid in each.label.epochs if roll.has_erased(uid, since))
+        await self._etcd.in_batches(
+            ASK_AGAIN.put(uid, True) for uid in (in_doubt - uids).union(roll.ask_again)
+        )
         await self._etcd.in_batches(ABANDONED.put(name, True) for name in writers - {roll.catalog})
         listing.abandoned |= writers - {roll.catalog}
         marks = {each.key: each for each in await ERASED_BY.scan(self._etcd)}
@@ -138,9 +148,6 @@ class Latecomers:
             if not (await self._etcd.txn([same], [ERASED_BY.put(key, at)])).succeeded:
                 return False
         # Backups that the restore never heard of, and what they need, stay as long as the one it knew.
-        others = dict.fromkeys(
-            roll.under(HOLDS).keys() - {each.backup for each in holds}, int(roll.at[0]) + 1
-        )
         keeper = max(holds, key=lambda each: each.is_guess, default=None)
         if keeper and (others or keeper.is_guess):
             await self._widen(keeper, listing, others, afresh=True)
@@ -160,7 +167,7 @@ class Latecomers:
             names.difference_update(each.file.name for each in listing.files)
             disks = sorted(seen.union(disk_of(survey.nodes[name]) for name in shown))
             wider = encode_hold(
-                replace(label, disks=disks, others=label.others | (others or {})),
+                replace(label, disks=disks, others=latest(label.others, others or {})),
                 files | {UNKNOWN: names.union(files.get(UNKNOWN, ()))},
             )
             async with self._data.blobs.staged({stored.key: wider}) as (in_time, named):
