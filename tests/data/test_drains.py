@@ -1,6 +1,7 @@
 """Drains beside writes that are under way, and repair beside what it cannot mend."""
 
 import asyncio
+import dataclasses
 from unittest import mock
 
 import pytest
@@ -12,6 +13,8 @@ from medoid.coordinator.steward import garbage, repair
 from medoid.net.peers import Unreachable
 from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies
+from tests.data.test_restore_nodes import lose_catalog_without
+from tests.operations.test_backups import back_up
 
 
 @pytest.fixture
@@ -102,6 +105,44 @@ def test_a_spare_is_tried_when_a_node_fails_to_copy(cluster, steward):
 
     asyncio.run(scene())
     points.check()
+
+
+def test_a_silent_node_is_drained_only_once_the_backups_files_have_their_copies(cluster, steward, tmp_path):
+    points = stored(cluster, partitions=16)
+    back_up(cluster, tmp_path / "backup.json")
+    cluster.client().collection(points.name).drop()
+    cluster.kill("node-0")
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            await data.context.members.set_draining(["node-0"], True)
+            for _ in range(8):
+                await tick(data, 4)
+                await acting._repair.run(dataclasses.replace(await acting._survey.take(), exposed=[]))
+                assert await left_on(acting, "node-0")
+            for _ in range(30):
+                await tick(data, 4)
+                await acting._mend()
+                if not await left_on(acting, "node-0"):
+                    return
+            raise AssertionError("the drain never ends")
+
+    asyncio.run(scene())
+
+
+def test_a_silent_node_is_not_drained_of_a_lost_catalogs_files(cluster, steward):
+    stored(cluster)
+    lose_catalog_without(cluster)
+    cluster.kill("node-0")
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            await data.context.members.set_draining(["node-0"], True)
+            for _ in range(8):
+                await tick(data, 4)
+                assert await left_on(acting, "node-0")
+
+    asyncio.run(scene())
 
 
 def test_files_with_no_copy_take_none_of_repairs_time(cluster, steward):

@@ -371,17 +371,39 @@ def test_a_purge_names_what_keeps_it_from_knowing_that_the_rows_are_gone(cluster
     restore(cluster, crowd, file)
     cluster.run("catalog", "release")
     stop_without(cluster, lambda path: path.name.startswith(layout_of(file, broken.name)))
+    catalog = segment.name.partition("-")[0]
+    shutil.copy(
+        segment, nameless := segment.with_name(f"{catalog}-segment-{'0' * 20}.1")
+    )  # as 0.3.0 named them
     cluster.up()
     state = crowd.purge(crowd.names)
     steward.until("collecting")
+    collect_garbage(steward)
     steward.do("purge")
-    assert state()["waits_for_collections"] == [broken.name]
+    assert (state()["waits_for_collections"], nameless.exists()) == ([broken.name], True)
     cluster.client().collection(broken.name).drop()
     steward.until("waiting")
     assert (state()["waits_for_backups"], state()["waits_for_collections"]) == (["catalog abcdef"], [])
     cluster.run("catalog", "abandon", "abcdef")
     steward.until()
     assert not crowd.left_of(crowd.names)
+
+
+def test_an_unreadable_list_of_files_does_not_stall_the_purge_of_another_collection(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot()
+    before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)
+    broken.points.snapshot()
+    bring_back = stop_without(cluster, lambda path: "-layout-" in path.name and path.name not in before)
+    cluster.up()
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    assert not crowd.left_of(crowd.names[:1])
+
+    collect_garbage(steward)
+    bring_back()
+    cluster.up()
+    assert broken.ids() == set(broken.names)
 
 
 def layout_of(file, name):

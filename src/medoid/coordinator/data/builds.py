@@ -8,6 +8,7 @@ from functools import partial
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.catalog.layout import Partition
+from medoid.catalog.segment_names import segment_kind
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
 from medoid.net.peers import Peers
@@ -24,11 +25,12 @@ _MOST_DOUBLINGS = 5
 
 
 class Builds:
-    """The builds of one seal or one round of compaction."""
+    """The builds of one seal or one round of compaction, in one collection."""
 
-    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas, failures: int = 0) -> None:
+    def __init__(self, peers: Peers, clock: Clock, replicas: Replicas, uid: str, failures: int = 0) -> None:
         """Each of the `failures` of the same work doubles its time, or a slow box would never end it."""
         self._slack = 3 << min(failures, _MOST_DOUBLINGS)
+        self._kind = segment_kind(uid)
         self._peers = peers
         self._clock = clock
         self._replicas = replicas
@@ -55,7 +57,7 @@ class Builds:
         """
 
         async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
-            name = self._clock.new_name("segment")
+            name = self._clock.new_name(self._kind)
             timeout = self._slack * deadline(size)
             built = await self._peers.call(builder.url, rpc, order(name, targets), bulk, timeout)
             return File(name, built.size, built.digest, built.holders), built

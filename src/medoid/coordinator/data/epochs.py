@@ -115,7 +115,7 @@ class Epochs:
         ragged = await self._upgraded()
         inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk], ragged)
         failed, failures = self._failed.pop(collection.uid, (-1, 0))
-        builds = Builds(self._peers, self._clock, self._replicas, failures)
+        builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
 
         async def build(index: int) -> _Sealed:
             partition, tables = layout.partitions[index], inline.get(index, [])

@@ -91,7 +91,7 @@ class Compaction:
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
         failures, ragged = self._failures.get(uid, 0), await self._upgraded()
-        builds = Builds(self._context.peers, self._clock, self._replicas, failures)
+        builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
         rpc = COMPACT_SPAN if head.splits else COMPACT
 

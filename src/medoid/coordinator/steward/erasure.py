@@ -99,7 +99,7 @@ class Erasure:
     async def _rewrite(self, stamp: int) -> Rewritten:
         """A wave of whole partitions. A file is written once, however many layouts list it."""
         data, rewritten, turns = self._data, Rewritten(), defaultdict[str, asyncio.Lock](asyncio.Lock)
-        builds = Builds(data.context.peers, data.clock, data.replicas)
+        builds = Builds(data.context.peers, data.clock, data.replicas, self._stored.record.uid)
 
         async def rewrite(found: Findings, index: int, old: Segment) -> None:
             def order(name: str, targets: list[Target]) -> Erase:

@@ -45,10 +45,9 @@ class Garbage:
                 weak.add(name)  # a stray copy may be the one that saves it
             for holder in item.file.holders:
                 expected[holder].add(name)
-        # Another catalog's files are not ours to judge, and nor are segments while a layout is unread.
+        # Another catalog's files are not ours to judge, and nor is what an unread layout may list.
         ours = self._clock.time.catalog + "-"
         abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
-        unknown = tuple(prefix + "segment" for prefix in (ours, *abandoned)) if listing.unreadable else ()
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
         for node, held in survey.holdings.items():
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
@@ -57,7 +56,7 @@ class Garbage:
             since = self._unlisted_since[node] = {
                 name: before.get(node, {}).get(name, now)
                 for name in stray
-                if name.startswith((ours, *abandoned)) and not name.startswith(unknown)
+                if name.startswith((ours, *abandoned)) and not listing.may_have_missed(name)
             }
             names = [name for name, first in since.items() if now - first >= wait]
             if names and held.answers and node not in spared_nodes:

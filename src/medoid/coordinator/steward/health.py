@@ -96,8 +96,8 @@ async def check_health(
             f"These backups need files that have no copy within reach: {_some(broken)}. If the files are "
             "lost for good, make new backups until those are released, or run `medoid catalog release`."
         )
-    if listing.unreadable:
-        health.problems.append(f"The list of files cannot be read for {_some(listing.unreadable)}.")
+    if unread := [collection.name for collection in listing.unreadable]:
+        health.problems.append(f"The list of files cannot be read for {_some(unread)}.")
     if lag > _LAGGING:
         health.problems.append(
             f"Sealing lags: {len(listing.unsealed):,} batches wait, the oldest for {lag} s."
@@ -118,7 +118,10 @@ async def check_health(
     for name, node in survey.nodes.items():
         if node.draining:
             left = len(listing.unreadable) + sum(each.left_on(node) for each in counts)
-            left += len(foreign.catalogs_with_rows(survey.holdings[name].names).intersection(others))
+            held = survey.holdings[name]
+            left += len(
+                foreign.catalogs_with_rows(held.names).intersection(others) if held.answers else others
+            )
             health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
     return health
 
@@ -130,6 +133,7 @@ async def _count(
     uncounted, size, broken = int(listing.holds_unreadable), 0, set()
     on_draining = {name: uncounted for name, node in survey.nodes.items() if node.draining}
     by_copies = Counter(short.values())
+    silent = {name for name in on_draining if not survey.holdings[name].answers}
     async for listed in breathing(chain(files, listing.exposed)):
         size += listed.file.size
         if isinstance(listed.record, Held) and short.get(listed.file.name) == 0:
@@ -140,6 +144,8 @@ async def _count(
         keeping = on_draining.keys() & listed.file.holders if on_draining else set()
         if listed.file.name in short:  # then a copy that is not on record may be the one that saves it
             keeping.update(name for name in on_draining if listed.file.name in survey.holdings[name].names)
+            if isinstance(listed.record, Held):  # none is on record, so a node that has not said may have one
+                keeping |= silent
         for name in keeping:
             on_draining[name] += 1
     return _Count(

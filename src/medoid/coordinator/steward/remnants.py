@@ -16,6 +16,7 @@ from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, Purge, ids_name, mark_of, marked
+from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.held import Held
@@ -53,10 +54,6 @@ class Remnants:
         `others` are lost catalogs whose files may hold the rows.
         """
         key, purge = stored.key, stored.record
-        unread = sorted(listing.unreadable)[:MOST_NAMED]
-        purge = replace(purge, info=replace(purge.info, waits_for_collections=unread))
-        if unread:  # any segment may be in use
-            return await self._record(stored, purge, [], [])
         if listing.floor <= purge.at:  # a file may yet be committed
             return
         ids = await BLOBS.get(self._etcd, ids_name(key))
@@ -79,10 +76,12 @@ class Remnants:
         elif ids:
             left.discard(ids_file)
         kept_by = [LOST_CATALOG + name for name in others] + sorted({each.backup for each in keeping})
+        unread = {collection for name in left for collection in listing.may_have_missed(name)}
         info = replace(
             purge.info,
             state="collecting" if left else "waiting" if kept_by or away else "done",
             waits_for_backups=kept_by[:MOST_NAMED],
+            waits_for_collections=sorted(unread)[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],
         )
         await self._record(stored, replace(purge, info=info), when, ops)
@@ -103,7 +102,11 @@ class Remnants:
             if held.answers:
                 there = held.names.union(held.damaged)
                 if node not in watch.suspects:
-                    watch.suspects[node] = {name for name in there if name.startswith(kinds)}
+                    watch.suspects[node] = {
+                        name
+                        for name in there
+                        if name.startswith(kinds) and not is_anothers_segment(name, stored.record.uid)
+                    }
                 watch.suspects[node] = ((watch.suspects[node] | watch.lasting) & there) - innocent
                 suspects |= watch.suspects[node].difference(held.stuck)
                 if not watch.suspects[node].isdisjoint(held.stuck):

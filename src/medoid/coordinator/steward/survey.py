@@ -13,6 +13,7 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
+from medoid.catalog.segment_names import is_anothers_segment, is_segment
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
@@ -46,7 +47,7 @@ class Listing:
     blobs: list[Listed] = field(default_factory=list)
     """Those of the files that have logical names."""
     layouts: list[tuple[Collection, Layout]] = field(default_factory=list)
-    unreadable: list[str] = field(default_factory=list)
+    unreadable: list[Collection] = field(default_factory=list)
     """Collections whose layout could not be read: their segments are missing here."""
     unsealed: list[Batch] = field(default_factory=list)
     exposed: list[Listed] = field(default_factory=list)
@@ -54,6 +55,14 @@ class Listing:
     so they have no size or digest here, and their holders are the nodes that last showed them."""
     holds_unreadable: bool = False
     """So some may be missing from `exposed`."""
+
+    def may_have_missed(self, name: str) -> list[str]:
+        """The unreadable collections that may need this file."""
+        return [
+            each.name
+            for each in self.unreadable
+            if is_segment(name) and not is_anothers_segment(name, each.uid)
+        ]
 
 
 @dataclass
@@ -191,7 +200,7 @@ class Survey:
                 try:
                     layout = await self._layouts.load(collection.uid, head.record)
                 except Unavailable:
-                    listing.unreadable.append(collection.name)
+                    listing.unreadable.append(collection)
                     continue
                 listing.layouts.append((collection, layout))
                 async for segment, homes in breathing(layout.stored()):

@@ -1,0 +1,21 @@
+"""A segment's name tells its collection, so one whose layout is out of reach casts no doubt on the others."""
+
+_KIND = "segment"
+_DIGITS = 8  # of the uid. Two collections that share them only wait for each other
+
+
+def segment_kind(uid: str) -> str:
+    """The middle of its file's name."""
+    return f"{_KIND}-{uid[:_DIGITS]}"
+
+
+def is_segment(name: str) -> bool:
+    return f"-{_KIND}-" in name
+
+
+def is_anothers_segment(name: str, uid: str) -> bool:
+    """Up to release 0.3.0 the name did not say, so such a one may be any collection's."""
+    match name.split("-"):
+        case [_, kind, digits, _] if kind == _KIND:
+            return not uid.startswith(digits)
+    return False
