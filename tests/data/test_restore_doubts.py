@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog import backups, etcd, records
+from medoid.catalog import backups, coordinators, etcd, records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.gaps import Gap, after_following, unknown_since
 from medoid.catalog.purges import erased_by, marked
@@ -164,7 +164,7 @@ def test_a_missed_purge_of_a_collection_that_was_left_out_is_known_to_the_next_r
     assert f"a purge of {crowd.name}" in cluster.run("catalog", "restore", file, code=2).stderr
 
 
-def miss_a_purge(cluster, steward, file):
+def miss_a_purge(cluster, steward, file, then=lambda crowd: None):
     """Afterwards the catalog is new, and only node-1, which is down, knows of the purge of three rows."""
     crowd, image = Crowd(cluster), file.with_name("image")
     crowd.points.snapshot("v1")
@@ -175,6 +175,7 @@ def miss_a_purge(cluster, steward, file):
     crowd.purge(crowd.names[:3])
     steward.until("waiting")
     steward.do("purge")
+    then(crowd)
     cluster.down()
     cluster.wipe("node-0")
     shutil.copytree(image, cluster.data_dir("node-0"))
@@ -195,6 +196,47 @@ def test_a_purge_that_only_a_late_machine_knows_of_is_made_again(cluster, stewar
     assert "purge" not in problems(cluster)
     crowd.restore(file)
     assert crowd.ids() == set(crowd.names[3:])
+
+
+def test_a_purge_that_is_made_again_spares_what_a_later_backup_has_from_after_it(cluster, steward, tmp_path):
+    older, newer = tmp_path / "older.json", tmp_path / "newer.json"
+
+    def write_again(crowd):
+        crowd.write(crowd.names[:1])
+        crowd.points.snapshot("v2")
+        cluster.run("catalog", "backup", newer)
+
+    crowd = miss_a_purge(cluster, steward, older, write_again)
+    restore(cluster, crowd, older)
+    come_back(cluster)
+    steward.do("mend")
+    assert crowd.ids() == set(crowd.names[3:])
+    steward.until("waiting")
+
+    for file, again in (newer, crowd.names[:1]), (older, []), (newer, crowd.names[:1]):
+        lose_catalog_without(cluster)
+        restore(cluster, crowd, file)
+        steward.until("waiting")
+        assert crowd.ids() == {*again, *crowd.names[3:]}
+    assert crowd.ids("v2") == crowd.ids()
+
+
+def test_a_restore_is_refused_beside_a_coordinator_that_would_delete_a_missed_roll(
+    cluster, steward, tmp_path
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    lose_catalog_without(cluster)
+
+    async def join():
+        async with cluster.etcd() as store:
+            await coordinators.announce(store, coordinators.CoordinatorInfo("old", "old", "", algorithm=3))
+
+    asyncio.run(join())
+    assert "earlier release still runs on old" in cluster.run("catalog", "restore", file, code=2).stderr
+    cluster.run("nodes", "remove", "old")
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running disk has heard of the purge")
@@ -235,6 +277,20 @@ def test_the_next_restore_sees_the_roll_that_one_has_missed(cluster, steward, tm
     else:
         restore(cluster, crowd, file)
         assert (crowd.ids(), "purge" in problems(cluster)) == (set(crowd.names[3:]), False)
+
+
+def test_a_missed_purge_is_remembered_by_the_restore_of_a_backup_without_its_collection(
+    cluster, steward, tmp_path
+):
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json")
+    restore(cluster, crowd, file)
+    cluster.run("catalog", "backup", with_rows := tmp_path / "with-the-rows.json")
+    crowd.points.drop()
+    cluster.run("catalog", "backup", without := tmp_path / "without.json")
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", without)
+    lose_catalog_without(cluster)
+    assert "an earlier restore missed it" in cluster.run("catalog", "restore", with_rows, code=2).stderr
 
 
 def test_a_restore_that_is_run_again_with_more_machines_keeps_nothing_of_the_first(

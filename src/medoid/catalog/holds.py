@@ -83,7 +83,7 @@ def part_of(backup: str, uid: str) -> str:
 
 
 def latest(*others: Mapping[str, int]) -> dict[str, int]:
-    """Several labels' `others` as one."""
+    """Several labels' `others`, or rolls' marks, as one."""
     return {key: max(each.get(key, 0) for each in others) for some in others for key in some}
 
 

@@ -13,6 +13,15 @@ RECORD_KEY = b"medoid.purge"
 _ANYONES = "*"  # after a shared key: its last value by release 0.3.0
 
 
+class Remade(msgspec.Struct, frozen=True):
+    """Of a purge that stands for finished ones which a restore had missed."""
+
+    through: int
+    """An epoch from before those, and since which none of its IDs has been written here."""
+    spared: list[str]
+    """Backups that the restore missed too. They were mended, and may have rows that were written later."""
+
+
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
     info: PurgeInfo
     uid: str
@@ -29,6 +38,7 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier backups that were found to hold none of the rows, or none any more."""
     ids_file: str = ""
     """The file of its IDs, once that is no longer needed or listed."""
+    remade: Remade | None = None
 
     @property
     def key(self) -> str:
@@ -37,6 +47,9 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_uncounted(self) -> bool:
         return self.info.state == "erasing" and self.info.matched is None
+
+    def spares(self, backup: str) -> bool:
+        return self.remade is not None and backup in self.remade.spared
 
     def is_sealed_by(self, epoch: int) -> bool:
         return self.bounded and self.through < epoch
@@ -59,6 +72,11 @@ def erased_by(marks: Mapping[str, int], uid: str) -> int:
     if shared >= 0 and any(at == shared and key != short == mark_of(key) for key, at in marks.items()):
         shared = -1
     return max(marks.get(uid, -1), marks.get(short + _ANYONES, -1), shared)
+
+
+def marked_uids(marks: Mapping[str, int]) -> set[str]:
+    """The collections that have marks of their own, which release 0.3.0 did not write."""
+    return {key for key in marks if key.removesuffix(_ANYONES) != mark_of(key)}
 
 
 def marked(marks: Mapping[str, int], uid: str, at: int) -> dict[str, int]:

@@ -19,7 +19,7 @@ from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
 from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold, latest, part_of
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
-from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name
+from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, marked_uids
 from medoid.coordinator.data.missed_holds import missed_holds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas import ROLL_KIND
@@ -96,8 +96,8 @@ class Leftovers:
         roll, missed = own.pop(), []
         for earlier in reversed(own):
             if since := unknown_since(roll.gaps, earlier.at, earlier.gaps):
-                roll = _joined(roll, earlier, since, backup)
-                missed.append(earlier)
+                missed.append((earlier, since, is_untouched := _is_untouched(roll, earlier, backup)))
+                roll = _joined(roll, earlier, is_untouched)
         self.has_roll, self.erased_by, self._nodes = True, roll.erased_by, roll.nodes
         self.gaps, self.known_until, self.lost_purges = roll.gaps, roll.at, list(roll.ask_again)
         for key, file in roll.under(ids_name("")).items():
@@ -114,7 +114,12 @@ class Leftovers:
                 self.lost_purges.append(uid)
         held = {part_of(name, uid) for name, each in self.holds.items() for uid in each.hold.files}
         unread_holds = list(self.lost_holds)
-        for earlier in missed:
+        # Of every backup, and not just this one: no later restore looks at these rolls again.
+        uids = set(backup.label.epochs).union(*(each.epochs for each in self.holds.values()))
+        for earlier, since, is_untouched in missed:
+            if not is_untouched:
+                purged = uids | marked_uids(earlier.erased_by)
+                self.lost_purges += [uid for uid in purged if earlier.has_erased(uid, since)]
             others, unread = await missed_holds(earlier, held, self._data.replicas, self._places)
             self.others = latest(self.others, others)
             unread_holds += unread
@@ -205,31 +210,29 @@ def _begun(backup: Backup) -> Moment:
     return backup.time.now, begun_at(backup.id)
 
 
-def _joined(later: Roll, missed: Roll, since: Moment, backup: Backup) -> Roll:
-    """The roll that a restore would have led to, had it not `missed` one.
+def _is_untouched(later: Roll, missed: Roll, backup: Backup) -> bool:
+    """The purges on the roll that a restore `missed` mended the backups that it holds.
 
-    The purges on that one mended the backups that it holds. Whatever was made, held again or mended after
-    that restore has their rows.
+    Whatever was made, held again or mended after that restore has their rows.
     """
-    holds, lists = later.under(HOLDS).keys(), ids_name("")
-    marks, again = dict(later.erased_by), {*later.ask_again, *missed.ask_again}
-    for key, at in missed.erased_by.items():
-        marks[key] = max(at, marks.get(key, at))
-    is_untouched = (
+    return (
         _begun(backup) <= missed.at
-        and holds <= missed.under(HOLDS).keys()
-        and later.under(lists).keys() <= missed.under(lists).keys()
-        and marks == missed.erased_by
+        and all(later.under(prefix).keys() <= missed.under(prefix).keys() for prefix in (HOLDS, ids_name("")))
+        and latest(later.erased_by, missed.erased_by) == missed.erased_by
     )
+
+
+def _joined(later: Roll, missed: Roll, is_untouched: bool) -> Roll:
+    """The roll that a restore would have led to, had it not `missed` one."""
+    again, lists = {*later.ask_again, *missed.ask_again}, ids_name("")
     if not is_untouched:
-        again.update(uid for uid in backup.label.epochs if missed.has_erased(uid, since))
         again.update(key.partition("/")[0] for key in missed.under(lists).keys() - later.under(lists).keys())
     names = {node.name for node in later.nodes}
     return replace(
         later,
         blobs=missed.blobs | later.blobs if is_untouched else later.blobs,
         mends=missed.mends if is_untouched else later.mends,
-        erased_by=marks,
+        erased_by=latest(later.erased_by, missed.erased_by),
         nodes=[*later.nodes, *(node for node in missed.nodes if node.name not in names)],
         gaps=after_following(later.gaps, missed.at, missed.gaps),
         ask_again=sorted(again),

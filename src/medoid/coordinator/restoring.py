@@ -27,6 +27,7 @@ from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.leftovers import Leftovers
+from medoid.coordinator.upgrade import RELEASE_0_4, require_upgraded
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
@@ -54,6 +55,8 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
     request, progress = options.request_id or secrets.token_hex(8), await RESTORE.get(store, "")
     if progress is None or progress.record.finished_by is None:
+        # Its steward would delete what late disks have, unread.
+        await require_upgraded(data.context, "a restore", RELEASE_0_4)
         await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
         progress = await RESTORE.get(store, "")  # another request may have got there first
     if progress is None or progress.record.finished_by is None:
@@ -282,6 +285,15 @@ class _Restore:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
         sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
         restored, found = {each.mend.uid for each in whole}, self._left.purges
+        epochs = self._backup.label.epochs
+        for key, (purge, *_) in found.items():
+            # With no later epoch, it has nothing from after the purges that this one stands for.
+            if (
+                purge.remade
+                and purge.spares(self._backup.id)
+                and epochs.get(purge.uid, 0) > purge.remade.through
+            ):
+                sealed[key] = replace(purge, through=purge.remade.through, bounded=True)
 
         async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
             # Revisions start again in a new etcd, and every backup is searched again.

@@ -6,6 +6,7 @@ import secrets
 from collections.abc import AsyncIterator
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.collections import Write
 from medoid.api.purges import PurgeInfo
@@ -14,7 +15,7 @@ from medoid.catalog.data import HEADS, Collection
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.gaps import ASK_AGAIN
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, ids_name
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, Remade, ids_name
 from medoid.catalog.tables import Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
@@ -53,7 +54,7 @@ class Purges:
 
     @contextlib.asynccontextmanager
     async def starting(
-        self, collection: Collection, purge: str, ids: pa.Array
+        self, collection: Collection, purge: str, ids: pa.Array, remade: Remade | None = None
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
         await require_upgraded(self._context, "a purge", RELEASE_0_3, nodes=True)
@@ -63,6 +64,7 @@ class Purges:
             self._quota.tally(collection.owner, RECORD_BYTES)
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
+            record = replace(record, remade=remade)
             file = encode_table(wanted.replace_schema_metadata({RECORD_KEY: records.encode(record)}))
             async with self._blobs.staged({ids_name(key): file}) as (in_time, named):
                 yield (

@@ -127,9 +127,10 @@ class Latecomers:
         if (purged or unread) and any(name in context.members.nodes for name in late):
             return False
         has_every_mend = len({node.machine for node in absent}) < QUORUM
+        unknown = {key.partition("/")[0] for key in others} - {each.backup for each in holds}
         for uid, keys in purged.items():
             own = [each for each in holds if each.uid == uid]
-            if not (has_every_mend and await purge_again(self._data, uid, roll, keys, own, places)):
+            if not (has_every_mend and await purge_again(self._data, uid, roll, keys, own, places, unknown)):
                 await self._etcd.txn((), [ASK_AGAIN.put(uid, True)])
         # No purge goes on in a collection that the restore left out, but the next restore may bring it back.
         in_doubt = {key.partition("/")[0] for key in roll.under(ids_name(""))}

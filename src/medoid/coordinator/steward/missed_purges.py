@@ -22,6 +22,7 @@ from medoid.catalog.purges import (
     EVERY_EPOCH,
     FINISHED_PURGES,
     PURGES,
+    Remade,
     erased_by,
     ids_name,
     mark_of,
@@ -42,9 +43,18 @@ log = logging.getLogger(__name__)
 
 
 async def purge_again(
-    data: Data, uid: str, roll: Roll, unfinished: list[str], holds: list[Held], places: Whereabouts
+    data: Data,
+    uid: str,
+    roll: Roll,
+    unfinished: list[str],
+    holds: list[Held],
+    places: Whereabouts,
+    unknown: set[str],
 ) -> bool:
-    """The collection's purges on a missed roll, as one. False if only those who asked can know its IDs."""
+    """The collection's purges on a missed roll, as one. False if only those who asked can know its IDs.
+
+    `unknown` are the backups that only that roll tells of.
+    """
     store, purge = data.context.etcd, digest_of(uid, roll.at)[:16]
     if any((await store.txn((), [t.read(f"{uid}/{purge}") for t in (PURGES, FINISHED_PURGES)])).reads):
         return True
@@ -58,7 +68,8 @@ async def purge_again(
         return False
     if any(HOLDS + each.backup not in roll.blobs for each in earlier) or await ASK_AGAIN.get(store, uid):
         return False
-    if await _has_purged_since(data, uid, roll):
+    # One purge cannot spare them for its finished part, and reach them for the rest.
+    if (unknown and unfinished) or await _has_purged_since(data, uid, roll):
         return False
     try:
         lists = [places.moved(roll.blobs[ids_name(key)]) for key in unfinished]
@@ -72,7 +83,7 @@ async def purge_again(
         ids = pc.unique(pa.concat_arrays(found))
         if any(len(_without(each, [ids])) for each in others):
             return False
-        await _begin(data, stored, purge, ids, source.label.epochs.get(uid, 0))
+        await _begin(data, stored, purge, ids, Remade(source.label.epochs.get(uid, 0), sorted(unknown)))
     except (Error, ValueError, pa.ArrowException) as error:
         log.warning("a purge of %s that the restore missed cannot be made again: %s", stored.key, error)
         return False
@@ -115,16 +126,16 @@ def _without(ids: pa.Array, others: list[pa.Array]) -> pa.Array:
     return ids.filter(pc.invert(pc.is_in(ids, pa.chunked_array(others, ids.type)))) if others else ids
 
 
-async def _begin(data: Data, stored: Stored[Collection], purge: str, ids: pa.Array, restored: int) -> None:
-    """Only if none of the IDs has been written since the epoch `restored`: those are new rows, which stay."""
+async def _begin(data: Data, stored: Stored[Collection], purge: str, ids: pa.Array, remade: Remade) -> None:
+    """Only if none of the IDs has been written since the restored epoch: those are new rows, which stay."""
     collection = stored.record
     head = await data.sealer.seal(collection)
     _, wanted = await new_purge(collection, purge, ids, EVERY_EPOCH)
     layout = await data.layouts.load(collection.uid, head.record, collection.partitions)
     found = await data.search.trace(layout, wanted, EVERY_EPOCH, set())
-    if any(epoch > restored for each in found.traces.values() for epoch in each.changes):
+    if any(epoch > remade.through for each in found.traces.values() for epoch in each.changes):
         raise Conflict("some of its IDs have been written since")
     unwritten = [HEADS.unchanged(head), BATCHES.none_under(collection.uid + "/", head.record.sealed_through)]
-    async with data.purges.starting(collection, purge, ids) as (when, ops):
+    async with data.purges.starting(collection, purge, ids, remade) as (when, ops):
         along = [*when, *unwritten], ops
         await data.intake.write(stored, Write(), lambda _: pa.table({ID: ids}), 0, "", along=along)

@@ -99,6 +99,7 @@ def uncleared(purge: Purge, holds: list[Held]) -> list[Held]:
         for each in holds
         if each.uid == purge.uid
         and each.backup not in purge.cleared
+        and not purge.spares(each.backup)
         and (not purge.erased or each.since <= purge.erased)
     ]
 
