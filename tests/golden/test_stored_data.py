@@ -18,7 +18,7 @@ from tests.golden import folder, history
 from tests.support.cluster import eventually
 
 # Jobs alone expire by the time of day, which is ever further from that of the recording.
-FOR_EVER = 1e10
+FOR_EVER = 1e9  # the most that a lifetime may be
 
 
 @pytest.fixture(scope="module", params=["format-1"])
