@@ -4,6 +4,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 [docs/](../docs) describes the product as it is.
 
 [bugs/](bugs/) has one file for each bug of 0.3.0 and of its fixes: who found it, how it showed, its cause, the fix, its test and its cost.
+[cost-of-the-fixes.md](cost-of-the-fixes.md) times them together.
 Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
 
 | Choosing the subset | |

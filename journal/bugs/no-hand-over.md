@@ -8,3 +8,4 @@
 - **Test.** `tests/cluster/test_standstills.py`.
 - **Cost.** With two machines down, such a query fails and is retried, where it waited.
 - **Tried.** Nothing that failed.
+- **Later.** A job that waited for its frame said "its turn", which `test_promises.py` caught. It now names the frame's partition.

@@ -7,3 +7,5 @@
 - **Test.** `tests/data/test_meant.py`.
 - **Cost.** A request at the edge of a quota waits a few seconds for its answer.
 - **Tried.** Nothing that failed.
+- **Tests that rested on it.** Two cases of `test_quotas.py` were refused only by such claims: cancelled jobs keep no list, and dropped collections
+  had room left. The first now keeps its lists, and the second first uses up the rest of its quota. `test_at_once.py` stores nothing, and expects the 429.

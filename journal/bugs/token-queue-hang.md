@@ -9,3 +9,4 @@
 - **Test.** `tests/catalog/test_queues.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed. Failing every call at once while etcd is away was rejected: each loop would log several times a second.
+- **Later.** Since such a coordinator fails its pings, `status` gave up before its answer, and did not name the catalog. It now waits; `test_launcher.py` shows it.

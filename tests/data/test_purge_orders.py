@@ -253,6 +253,10 @@ def test_a_purge_waits_for_a_merge_that_began_before_it(cluster, steward):
     async def floor_after_a_slow_look():
         async with steward.steward() as (data, acting):
             began, floors = await data.clock.now(), []
+            # A real steward renews its lease, which holds its mark. This one's would end after 2 s.
+            lease = data.context.lease.id = int(
+                (await data.context.etcd.call("lease/grant", {"TTL": 600}))["ID"]
+            )
 
             async def slowly(*_):  # as behind other collections' merges
                 for _ in range(8):
@@ -263,6 +267,7 @@ def test_a_purge_waits_for_a_merge_that_began_before_it(cluster, steward):
 
             with patch.object(acting._compaction, "_compact", slowly):
                 await acting._compaction.run()
+            await data.context.etcd.call("lease/revoke", {"ID": lease})
             return max(floors) - began
 
     assert asyncio.run(floor_after_a_slow_look()) <= 0

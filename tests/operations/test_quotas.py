@@ -106,7 +106,7 @@ def empty_writes(client, points, turn):
 
 
 def lists(client, points, turn):
-    points.submit(1, exclude=np.arange(turn + 1, 500_000)).cancel()
+    points.select(1, exclude=np.arange(turn + 1, 500_000))  # a cancelled job would not keep its list
 
 
 def results(client, points, turn):
@@ -150,9 +150,10 @@ def test_a_team_that_fills_the_catalog_is_refused_alone(small, greed):
         while True:
             spare.append(client.create_collection(f"c{secrets.token_hex(8)}", DIM))
     if greed is dropped_collections:
-        eventually(lambda: held(small, points.info.owner, "catalog") >= (len(spare) + 1) * 2**18)
+        until_refused(empty_writes, client, points, 3_000)  # so that only the room of one collection is freed
+        full = held(small, points.info.owner, "catalog")
         spare.pop().drop()
-        eventually(lambda: held(small, points.info.owner, "catalog") < (len(spare) + 2) * 2**18)
+        eventually(lambda: held(small, points.info.owner, "catalog") < full - 2**17)
     assert "in the catalog" in until_refused(greed, client, points, 3_000)
     others_can_work(small)
     assert sum(record_sizes(small).values()) < CATALOG_ROOM

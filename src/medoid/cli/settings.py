@@ -7,7 +7,8 @@ import click
 
 from medoid.cli.options import together
 
-_SECONDS = click.FloatRange(min=0, max=1e9, min_open=True)  # etcd grants no lease of ten times that
+_SECONDS = click.FloatRange(min=0, max=1e10, min_open=True)
+_LEASED = {"request_ttl": click.FloatRange(min=0, max=9e9, min_open=True)}  # etcd grants no longer lease
 _RETENTION = {
     "snapshot_ttl": "Keep automatic snapshots at least this long.  [default: 7 days]",
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",
@@ -38,7 +39,9 @@ box_options = together(
 
 retention_options = together(
     *(
-        click.option(f"--{name.replace('_', '-')}", type=_SECONDS, metavar="SECONDS", help=text)
+        click.option(
+            f"--{name.replace('_', '-')}", type=_LEASED.get(name, _SECONDS), metavar="SECONDS", help=text
+        )
         for name, text in _RETENTION.items()
     ),
     *(click.option(f"--{name.replace('_', '-')}", type=Size(), help=text) for name, text in _ROOM.items()),

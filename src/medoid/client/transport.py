@@ -169,14 +169,16 @@ class Transport:
                 url, outcome = outcomes.get(timeout=_CHECK_EVERY)
             except queue.Empty:
                 url, since = next(reversed(running.items()))
-                alive = self._is_alive(url)
+                status = self._ping(url)
+                alive = status not in (None, Unavailable.status)
                 if not outcomes.empty():
                     ask_another = False
                     continue
                 ask_another = not alive or time.monotonic() - since > expect
                 if ask_another:
                     self._shun(url)
-                if alive and not failures:
+                # One that cannot serve still answers a call with a limit, such as `status`, and says why.
+                if (alive or (status and limit < math.inf)) and not failures:
                     working_at = time.monotonic()
             else:
                 if isinstance(outcome, BaseHTTPResponse):
@@ -277,11 +279,15 @@ class Transport:
 
     def _is_alive(self, url: str) -> bool:
         """Any answer will do, even "not found", but for the coordinator's own word that it cannot serve."""
+        return self._ping(url) not in (None, Unavailable.status)
+
+    def _ping(self, url: str) -> int | None:
         try:
-            reply = self._pool.urlopen("GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT))
+            return self._pool.urlopen(
+                "GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT)
+            ).status
         except HTTPError:
-            return False
-        return reply.status != Unavailable.status
+            return None
 
 
 def _sliced(body: Any) -> list[Any]:

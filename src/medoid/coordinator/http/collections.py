@@ -43,7 +43,7 @@ from medoid.storage.preparing import ArrowRows, Check
 log = logging.getLogger(__name__)
 
 _MEASURED_INLINE = 16 << 10
-_COPIES = 4  # of the rows while they become a batch: decoded, sorted, serialized and packed
+_COPIES = 6  # of the rows while they become a batch: decoded, cast, sorted, serialized, packed and sent
 _SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
 

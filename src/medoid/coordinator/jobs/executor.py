@@ -18,6 +18,7 @@ from medoid.coordinator.jobs.admission import Admission
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
+from medoid.jobs import framing
 from medoid.jobs.request import Request, resolve
 from medoid.jobs.tasks import Job, Kind, Output
 from medoid.rows.describe import Description
@@ -30,6 +31,7 @@ class Executor:
         self._context = context
         self._data = data
         self._admission = Admission()
+        self._framing: dict[Execution, Snapshot] = {}
         self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM)).of
 
@@ -40,7 +42,17 @@ class Executor:
             self._admission.place(work.team, len(work.job.rows), work.big),
             Execution(self._context, self._data, self.crews, work) as execution,
         ):
-            yield execution
+            if work.job.kind in framing.KINDS:
+                self._framing[execution] = work.snapshot
+            try:
+                yield execution
+            finally:
+                self._framing.pop(execution, None)
+
+    def frame_waits_for(self, uid: str, snapshot: str) -> str | None:
+        """What holds up the making of that snapshot's frame, if anything."""
+        own = (each for each, of in self._framing.items() if (of.uid, of.name) == (uid, snapshot))
+        return next((each.driver.waiting_for for each in own), None)
 
     async def describe(self, team: str, snapshot: Snapshot) -> Description:
         (output,) = await self._all(team, "describe", snapshot)

@@ -101,9 +101,15 @@ class Run:
             seconds=max(0, time.time() - self._record.info.submitted),
             step=sum(stage.done + 1 for stage in trace),
             trace=trace,
-            waiting_for=self._obstacle
-            or (self._execution.driver.waiting_for if self._execution else "its turn"),
+            waiting_for=self._obstacle or self._waiting_for,
         )
+
+    @property
+    def _waiting_for(self) -> str | None:
+        if self._execution:
+            return self._execution.driver.waiting_for
+        record = self._record
+        return self._executor.frame_waits_for(record.collection_uid, record.info.snapshot) or "its turn"
 
     @property
     def stalled_for(self) -> float:
