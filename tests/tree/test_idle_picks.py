@@ -1,16 +1,26 @@
 """Under `coverage` no pick is idle while a row is left that a candidate could cover."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import medoid
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import idle_picks, sweep
+from medoid.jobs import idle_picks, parameter, sweep
+from medoid.jobs.select.common import problem_of
+from medoid.jobs.tasks import Inputs
+from medoid.protocol.memory import fits
+from medoid.tree import idle
+from medoid.tree.coreset import Candidates
+from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
 from tests.support.tuning import tuned
+from tests.tree.test_tree_plan import job_of
 
 ROWS, PILES, LONE, K = 60_000, 100, 300, 500
 ROW = np.arange(ROWS)
+USUAL_BOX = int(3.2 * 2**30)
+PIECE_BYTES = sweep.PIECE_BYTES
 OPTIONS = {"objective": "coverage", "threshold": 0.95}
 TREE = {"merge_capacity": 10_000}
 ROUTES = {
@@ -78,3 +88,27 @@ def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does():
     points = medoid.Points(vectors, attributes={"half": ROW % 2}, partitions=6, threads=2)
     with tuned(TUNING, evidence=0), tuned(GREEDY, rows_per_hub=1e-9):
         assert points.select(K, represent="half = 0", candidates="@rest", **OPTIONS).value == 200
+
+
+@pytest.mark.parametrize("rows", [(170_000,), (200_000,) * 5], ids=["direct", "by-region"])
+@pytest.mark.parametrize("k", [30_000, 50_000])
+def test_a_root_that_had_the_usual_memory_still_fits_its_box(monkeypatch, rows, k):
+    monkeypatch.setattr(sweep, "PIECE_BYTES", PIECE_BYTES)
+    job = job_of(rows, 768, k=k, **OPTIONS)
+    assert fits(idle_picks.cost(job, (USUAL_MEMORY, 0), sum(rows), max(rows))[0], USUAL_BOX)
+
+
+@pytest.mark.parametrize("options", [{}, {"stratify": "day"}, {"candidates": "true"}], ids=str)
+def test_the_sample_for_auto_fits_the_usual_box(options):
+    job = job_of((200_000,) * 5, 768, k=200_000, objective="coverage", threshold="auto", **options)
+    assert fits(parameter.memory(job), USUAL_BOX)
+
+
+def test_a_small_room_takes_more_passes(monkeypatch):
+    vectors = np.random.default_rng(0).normal(size=(300, 32)).astype(np.float32)
+    vectors[:200] = vectors[0]
+    rows = idle.Rows(Candidates(pa.array(range(300)), vectors), np.ones(300), np.ones(300, bool))
+    problem = problem_of(job_of((300,), 32, k=120, **OPTIONS), Inputs(None, (), {}))
+    monkeypatch.setattr(idle, "_SPARE_WORK", 0)
+    picks = idle.replaced(problem, rows.points[np.arange(120)], lambda: [rows], 10)
+    assert set(picks.ids.to_pylist()) >= set(range(200, 300))

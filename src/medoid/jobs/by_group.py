@@ -117,7 +117,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         if buckets and job.request.min_gain:
             cost = least_gain.cost(job, cost, found.picks // len(picks), sum(sizes), max(largest))
         if job.request.objective == "coverage":
-            cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), max(largest, default=0))
+            # `_pieces_of` holds one source while it pulls the next.
+            cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), 2 * max(largest, default=0))
         pulls_in_all = (*pulls, *later, *given_pulls(job))
         return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
 
@@ -325,7 +326,8 @@ def _without_idle(
 ) -> Candidates:
     def rows() -> Iterator[idle.Rows]:
         for each in tables():
-            yield idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
+            own = idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
+            yield from idle_picks.sliced(job, own)
 
     def passes(vectors: np.ndarray) -> np.ndarray:
         screen = avoid.screen_of(job, inputs, vectors.__getitem__, np.ones(len(vectors), bool))

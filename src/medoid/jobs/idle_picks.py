@@ -1,6 +1,8 @@
 """Under `coverage`, the leaves keep their rows for the root, which reads them in pieces: see `tree.idle`."""
 
+import bisect
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import chain
 
 import numpy as np
@@ -13,6 +15,7 @@ from medoid.jobs.tasks import Inputs, Job
 from medoid.kernels.exact import cover_bytes, cover_seconds
 from medoid.tree import idle, wire
 from medoid.tree.coreset import Candidates
+from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.idle import Rows
 from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
@@ -37,16 +40,36 @@ def allowed(job: Job, inputs: Inputs, screen: Screen) -> np.ndarray:
 
 
 def room(job: Job) -> int:
-    return max(2 * job.request.k, piece_rows(job) // 4)
+    """The uncovered rows that a root holds: 2 k, or down to k / 2 if they take over half the usual memory."""
+    k, memory = job.request.k, partial(_memory, job, sum(job.rows), max(job.rows))
+    fitting = bisect.bisect(range(1, 2 * k + 1), USUAL_MEMORY // 2, key=memory)
+    return max(fitting, k // 2, piece_rows(job) // 4)
 
 
 def cost(job: Job, picking: tuple[int, float], points: int, largest: int) -> tuple[int, float]:
     """Of a root that goes on to this. What it pulled for `picking` is at most half of that memory."""
-    rows, held = min(max(piece_rows(job), largest), points), min(room(job), points)
-    centres, dim = min(job.request.k, points) + job.attachments.get("given", 0), job.schema.dim
-    reading = share_bytes(job, 3 * rows + 2 * centres) + cover_bytes(rows, centres, dim)
-    memory = max(reading, costs_of(job).picking(held, held, 1)[0]) + share_bytes(job, 2 * held)
-    return max(picking[0], picking[0] // 2 + memory), picking[1] + cover_seconds(rows, centres, dim)
+    rows, memory = min(max(piece_rows(job), largest), points), _memory(job, points, largest, room(job))
+    seconds = cover_seconds(rows, _centres(job, points), job.schema.dim)
+    return max(picking[0], picking[0] // 2 + memory), picking[1] + seconds
+
+
+def _centres(job: Job, points: int) -> int:
+    return min(job.request.k, points) + job.attachments.get("given", 0)
+
+
+def _memory(job: Job, points: int, largest: int, room: int) -> int:
+    """It reads `largest` rows of a source and slices of them, and then picks for a roomful."""
+    rows, held, centres = min(piece_rows(job), points), min(room, points), _centres(job, points)
+    reading = share_bytes(job, min(largest, points) + 3 * rows + 2 * centres + held)
+    reading += cover_bytes(rows, centres, job.schema.dim)
+    return max(reading, costs_of(job).picking(held, held, 1)[0] + share_bytes(job, 2 * held))
+
+
+def sliced(job: Job, rows: Rows) -> Iterator[Rows]:
+    """A source may be as large as a partition. Its slices are copies, so that the last does not hold it."""
+    step = max(piece_rows(job), 1)
+    for start in range(0, len(rows), step):
+        yield rows if len(rows) <= step else rows[np.arange(start, min(start + step, len(rows)))]
 
 
 def replacing(
@@ -54,10 +77,12 @@ def replacing(
 ) -> Callable[[Candidates], Candidates]:
     """For each finalist. A row's weight has a minus sign if it may not be picked. Those of `more` may."""
 
+    def slices(piece: pa.Table) -> Iterator[Rows]:
+        weight = wire.weights_in(piece)
+        return sliced(job, Rows(wire.candidates_in(piece, job.schema), np.abs(weight), ~np.signbit(weight)))
+
     def pulled() -> Iterator[Rows]:
-        for piece in pieces(job, pull, max(job.rows)):
-            weight = wire.weights_in(piece)
-            yield Rows(wire.candidates_in(piece, job.schema), np.abs(weight), ~np.signbit(weight))
+        return chain.from_iterable(map(slices, pieces(job, pull, max(job.rows))))
 
     held = [] if more is None else [Rows(more, np.zeros(len(more)), np.ones(len(more), bool))]
     return lambda picks: idle.replaced(problem, picks, lambda: chain(held, pulled()), room(job))

@@ -26,7 +26,7 @@ from medoid.tree.costs import TASK_MEMORY
 
 _PROBES = 1024
 _LEAST_SAMPLE = 9 * _PROBES
-_SAMPLE_BYTES = 640 << 20  # the largest k, in 768 dimensions
+_SAMPLE_BYTES = 448 << 20  # so that its task stays within the usual memory
 _HELD = 6  # times its sample is what a task needs
 _GAP_PAIRS = 1 << 29
 _ALL_PILES = (

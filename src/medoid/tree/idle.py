@@ -19,7 +19,7 @@ from medoid.tree.coreset import Candidates
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
 
-_PASSES = 4  # each covers a roomful of rows, and with them all the larger piles
+_PASSES = 4  # each covers a roomful of rows, and with them all the larger piles. More if room is under 2 k
 _SOUGHT = 4096  # on top of 2 k: rows that may not be picked, which are compared with every candidate
 _SPARE_WORK = 1 << 42  # pairs times dimensions, or ten seconds of a core, for more passes and more such rows
 
@@ -73,7 +73,7 @@ def replaced(
         kept, idle = picks[np.flatnonzero(~is_idle)], picks[np.flatnonzero(is_idle)[len(more) :]]
         picks, hopeless = _joined(kept, more, idle), hopeless + stay
         spare -= len(sought) + problem.k + _SOUGHT
-        if not len(idle) or is_all or (turn >= _PASSES and spare <= 0):
+        if not len(idle) or is_all or (turn * room >= _PASSES * max(room, 2 * problem.k) and spare <= 0):
             break
     return picks
 
