@@ -6,7 +6,7 @@ import pytest
 
 import medoid
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import idle_picks, parameter, sweep
+from medoid.jobs import avoid, idle_picks, parameter, sweep
 from medoid.jobs.select.common import problem_of
 from medoid.jobs.tasks import Inputs
 from medoid.protocol.memory import fits
@@ -112,3 +112,10 @@ def test_a_small_room_takes_more_passes(monkeypatch):
     monkeypatch.setattr(idle, "_SPARE_WORK", 0)
     picks = idle.replaced(problem, rows.points[np.arange(120)], lambda: [rows], 10)
     assert set(picks.ids.to_pylist()) >= set(range(200, 300))
+
+
+@pytest.mark.parametrize("route", ["by region", "by hash", "weights", "target", "groups"])
+def test_an_ample_k_covers_every_row_beside_many_to_avoid(points, monkeypatch, route):
+    monkeypatch.setattr(avoid, "_SECONDS", 0)
+    result = points.select(K, **OPTIONS, **(ROUTES["avoid"] | ROUTES[route]))
+    assert result.certified_share == pytest.approx(1, abs=1e-12)

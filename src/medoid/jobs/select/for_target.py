@@ -271,7 +271,9 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     keeps_rows = idle_picks.needs_rows(job, evidence.earned, len(whole))
     signed, may_pick = np.zeros(len(share)), np.zeros(len(share), bool)
     if keeps_rows:
-        signed[is_open], may_pick[rows] = whole.weight, idle_picks.allowed(job, inputs, screen)
+        is_ample = idle_picks.is_ample(job, evidence.earned, len(whole))
+        signed[is_open] = whole.weight
+        may_pick[rows] = idle_picks.allowed(job, inputs, allowed & ~given, screen, is_ample)
     kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent and idle_picks.needs_rows(job)))
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (
