@@ -10,3 +10,4 @@
 - **Cost.** The sample, and the memory of its task, grow with k from 8,192 on: 3.8 GB at k = 200,000 and 768 float32. So does the check of a default.
 - **Tried.** Past the sample, the gentler of the last two doublings: still a guess. Taking out thousands of small piles pass by pass: what is left
   looks like lone rows, and the threshold merged distinct items.
+- **Later** the sample was cut to 448 MiB: see [coverage-refused-for-memory](coverage-refused-for-memory.md).

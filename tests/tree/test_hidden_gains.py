@@ -6,7 +6,9 @@ import pytest
 import medoid
 from bench.generators.stream import unit
 from medoid.greedy import greedy
+from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
+from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select import common
@@ -134,3 +136,22 @@ def test_given_points_do_not_make_a_large_group_send_every_row():
     points = medoid.Points(vectors, attributes={"one": 1}, partitions=20, threads=2)
     (root,) = (stage for stage in points.select(30, balance="one", **options).trace if stage.name == "root")
     assert root.picks < 40_000
+
+
+def test_a_small_k_finds_the_same_content_from_several_sources():
+    rows, sources, k = 60_000, 6, 3
+    content = unit(normal(0, rows, 128))
+    content[: k * sources] = content[:k].repeat(sources, axis=0)
+    vectors = unit(0.2**0.5 * unit(normal(100, sources, 128))[np.arange(rows) % sources] + 0.8**0.5 * content)
+    with tuned(GREEDY, least_pairs=1 << 24):
+        assert share(vectors, np.arange(k) * sources, objective="coverage", threshold=0.7) >= 0.8
+
+
+@pytest.mark.parametrize(
+    "places", [1000, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="compares all pairs"))]
+)
+def test_a_search_for_hubs_in_noise_leaves_most_pairs_out(places):
+    codes = Space(True, None).encode(normal(0, 50_000, 32))
+    demand = Demand.of(Coverage(0.9), codes)
+    search = Search.within(demand, demand.limit, codes, 1e8, 1, Hubs(2.0, 0.2, places))
+    assert search.centres is not None
