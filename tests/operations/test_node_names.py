@@ -1,8 +1,10 @@
 """One name, one disk: nodes that are relabelled, renamed, twinned, or whose folders are copied."""
 
+import contextlib
 import json
 import shutil
 
+import psutil
 import pytest
 
 import medoid
@@ -32,6 +34,26 @@ class Site:
     def restart(self, i, *options):
         self.machines.kill("node", i)
         return self.machines.start("node", i, *options)
+
+    def copy_folder(self):
+        """Start node 3, and give host 4 a copy of its folder."""
+        self.machines.start("node", 3)
+        self.wait_for(THREE | {"m3-0": "m3"})
+        original, copy = (self.machines.data_dir("node", i) / "m3-0" for i in (3, 4))
+        shutil.copytree(
+            original, copy, ignore=lambda folder, names: names if folder.endswith("files") else ()
+        )
+
+    @contextlib.contextmanager
+    def paused(self, i):
+        children = psutil.Process(self.machines.processes["node", i].pid).children()
+        for child in children:
+            child.suspend()
+        try:
+            yield
+        finally:
+            for child in children:
+                child.resume()
 
     def problem(self, words):
         return eventually(lambda: [p for p in self.client.status().problems if words in p], what=words)[0]
@@ -122,14 +144,32 @@ def test_a_twin_waits_until_its_name_is_free(site):
 
 
 def test_a_copy_of_a_folder_is_not_let_in_beside_the_original(site):
-    site.machines.start("node", 3)
-    site.wait_for(THREE | {"m3-0": "m3"})
-    original, copy = (site.machines.data_dir("node", i) / "m3-0" for i in (3, 4))
-    shutil.copytree(original, copy, ignore=lambda folder, names: names if folder.endswith("files") else ())
+    site.copy_folder()
     site.machines.start("node", 4)
     assert "Stop one of them" in site.problem("m3-0 at")
     site.machines.kill("node", 3)  # so the folder has merely moved
     site.wait_for(THREE | {"m3-0": "m4"})
+
+
+def test_a_waiting_copy_does_not_take_the_name_of_a_paused_original(site):
+    site.copy_folder()
+    site.machines.start("node", 4)
+    site.problem("Stop one of them")
+    with site.paused(3):
+        eventually(lambda: "It is silent" in site.machines.log("node", 4) or site.nodes()["m3-0"] == "m4")
+    assert site.nodes()["m3-0"] != "m4"
+    site.wait_for(THREE | {"m3-0": "m3"})
+
+
+def test_a_node_that_lost_its_name_while_paused_is_named_and_gets_it_back(site):
+    site.copy_folder()
+    with site.paused(3):
+        site.machines.start("node", 4)  # which looks just like a move
+        site.wait_for(THREE | {"m3-0": "m4"})
+    original, copy = (site.machines.address("node", i) for i in (3, 4))
+    site.problem(f"{original} is not let in, since the node at http://{copy} has that name")
+    site.machines.kill("node", 4)
+    site.wait_for(THREE | {"m3-0": "m3"})
 
 
 def test_two_processes_never_serve_one_folder(site):

@@ -114,6 +114,15 @@ class Members:
         ]
         return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
 
+    async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
+        def seems_so() -> bool:
+            known = self.nodes.get(node.name)
+            return bool(known and known.url and not known.has_address_of(node))
+
+        if seems_so():  # every node asks, so only a yes is worth a read
+            await self.refresh()
+        return seems_so()
+
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
         if not known.url or known.has_address_of(join):
@@ -122,6 +131,10 @@ class Members:
             remedy = f"If that is gone for good, run `medoid nodes remove {known.name}`. Otherwise give"
         elif await self._another_answers(known, join.process):
             remedy = "Stop one of them, or give"
+        elif join.knows_of_twin and not await self._peers.is_gone(known.url):
+            remedy = (
+                "It is silent. If it is gone for good, restart this one. Otherwise stop this one, or give"
+            )
         else:
             return
         raise await self._refusal(

@@ -18,7 +18,7 @@ from medoid.coordinator.steward.steward import Steward
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
-from medoid.protocol.nodes import FORMER_NAME, JOIN
+from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
@@ -35,6 +35,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         app = make_app(config.security)
         serve(app, JOIN, members.join)
         serve(app, FORMER_NAME, members.former_name)
+        serve(app, IS_DISPLACED, members.is_displaced)
         serve(app, PROGRESS, jobs.progress)
         routes = [
             *collection_routes(data, executor.frame, steward.purger.dry_run),

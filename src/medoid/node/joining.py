@@ -1,6 +1,7 @@
 """Telling the cluster that a node is here."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import random
@@ -15,24 +16,43 @@ from medoid.errors import Conflict, Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
-from medoid.protocol.nodes import FORMER_NAME, JOIN, Join
+from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN, Join
 from medoid.storage.private import write_private
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _ASK_AGAIN = 2.0  # seconds
+_CHECK_EVERY = 10.0
 
 
-async def join(config: NodeConfig, peers: Peers, process: str) -> None:
+async def stay_joined(config: NodeConfig, peers: Peers, process: str) -> None:
+    """A copy of its folder may take its name while it is silent. It then asks again, so `status` names it."""
+    await _join(config, peers, process, knows_of_twin=False)
+    message = _introduction(config, process)
+    while True:
+        await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
+        if await _is_displaced(config, peers, message):
+            await _join(config, peers, process, knows_of_twin=True)
+
+
+async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
+    for url in random.sample(config.coordinators, len(config.coordinators)):
+        with contextlib.suppress(Error):  # it is away, or of an earlier release
+            return await peers.call(url, IS_DISPLACED, message)
+    return False
+
+
+async def _join(config: NodeConfig, peers: Peers, process: str, knows_of_twin: bool) -> None:
     """Return once the node is recorded with its disk. If its name is taken, wait until that is free."""
     recorded, refusal = None, ""
     while True:
         if (message := _introduction(config, process)) != recorded:
             try:
-                await _tell(config, peers, message)
+                await _tell(config, peers, replace(message, knows_of_twin=knows_of_twin))
                 recorded = message
             except Conflict as error:
+                knows_of_twin = True
                 if str(error) != refusal:
                     log.error("%s", refusal := str(error))
         if recorded and recorded.disk:

@@ -10,7 +10,7 @@ from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
-from medoid.node.joining import disk_id, join
+from medoid.node.joining import disk_id, stay_joined
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
@@ -43,5 +43,5 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         work = board.run(), files.background(), runner.background(), neighbours.run()
-        async with running(*work, join(config, peers, process)):
+        async with running(*work, stay_joined(config, peers, process)):
             await run_until_signalled(app, listener)

@@ -63,12 +63,16 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     """What it answers to WHO."""
     has_other_name: bool = False
     """So a refusal needs no operator."""
+    knows_of_twin: bool = False
+    """Its name has been another's while it ran. Silence from that one is then no sign of a move."""
 
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
+IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool)
+"""Whether its name is on record with another address."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)
