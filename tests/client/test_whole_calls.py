@@ -203,6 +203,15 @@ def test_a_copy_keeps_other_files_off_the_ids_that_were_made_from_paths(client, 
         client.import_files(f"{name}-copy", "second/a.npy", id_from_path="p")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows past the new file's end are not deleted")
+def test_a_shorter_file_replaces_all_the_rows_of_its_namesake(client, name):
+    for folder, vectors in ("first", X), ("second", -X[:500]):
+        os.mkdir(folder)
+        np.save(f"{folder}/a.npy", vectors)
+        client.import_files(name, f"{folder}/a.npy", id_from_path="p", replace=True)
+    assert client.collection(name).snapshot().rows == 500
+
+
 @pytest.mark.parametrize("values", [["01", "1", "", None], [1.0, 2.0], np.float32([0.7, 0.1])])
 def test_an_export_that_was_split_keeps_the_type_of_that_column(client, name, values):
     filled(client, name, key=np.resize(np.array(values), len(IDS)))

@@ -1,6 +1,8 @@
 """The worst bit to flip on one etcd member's disk: one that turns a record into another valid record."""
 
+import asyncio
 import re
+import shutil
 
 import numpy as np
 import pytest
@@ -10,9 +12,11 @@ import medoid
 from medoid.catalog.data import HEADS, SEALERS
 from medoid.catalog.etcd import put
 from medoid.catalog.member.notice import BUSY
+from medoid.net.addresses import Address
 from tests.data.helpers import Tracked
 from tests.faults.model import shapes
 from tests.operations.test_etcd_members import member_ids, until
+from tests.support.foreground import Machines
 
 SHAPE = shapes("damage", scale=0)[0]
 
@@ -116,3 +120,35 @@ async def test_a_head_that_an_earlier_release_took_from_a_damaged_member_drops_n
         await store.txn((), [HEADS.put(head.key, replace(head.record, sealed_through=1 << 30))])
     points.insert(range(10, 20))
     points.check()
+
+
+@pytest.mark.xfail(run=False, reason="a member with a new disk copies the leader's, unchecked")
+async def test_a_member_that_lost_its_disk_does_not_copy_anothers_damage(tmp_path):
+    """It needs 10,000 writes, so it runs only with `--runxfail`."""
+    with Machines(tmp_path, count=3) as machines:
+        for i in range(3):
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            ids = await member_ids(store)
+            await store.txn((), [BUSY.put("", Address("127.0.0.1", 1))])  # a large catalog's audit then waits
+            await store.txn((), [put("precious", b"the right value")])
+            for number in range(130):
+                await store.txn((), [put(f"ballast/{number}", bytes(130_000))])
+
+            async def write():
+                for _ in range(160):
+                    await store.call_member(store.urls[0], "kv/put", {"key": "AA=="}, 60)
+
+            await asyncio.gather(*(write() for _ in range(64)))  # so that the log's start is dropped
+            damaged = ids.index(
+                (await store.call_member(store.urls[0], "maintenance/status", {}, 60))["leader"]
+            )
+            with (machines.data_dir("etcd", damaged) / "member/snap/db").open("r+b") as file:
+                for found in re.finditer(b"the right value", file.read()):
+                    file.seek(found.start())
+                    file.write(b"the sight value")
+            machines.kill("etcd", emptied := (damaged + 1) % 3)
+            shutil.rmtree(machines.data_dir("etcd", emptied))
+            machines.start("etcd", emptied)
+            await member_ids(store)
+            assert (await store.get_from(store.urls[emptied], "precious")).value == b"the right value"

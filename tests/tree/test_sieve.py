@@ -1,6 +1,7 @@
 """A sample that outgrows a task is read in pieces, and the picks are as good."""
 
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -102,6 +103,20 @@ def test_too_many_rows_for_all_the_mergers_are_refused_and_either_advice_works(m
         points.select(20, threshold=0.99, **options)
     assert len(points.select(20, threshold=0.99, where="row < 50000", **options).ids) == 20
     assert len(points.select(20, threshold="auto", **options).ids) == 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the leaves tell how many mergers it needs"
+)
+def test_a_job_is_not_refused_for_size_once_its_leaves_have_run(monkeypatch):
+    with_little_room(monkeypatch.setattr, 5000)
+    monkeypatch.setattr(mergers, "MAX_MERGERS", 4)
+    monkeypatch.setattr(mergers, "loads_of", after_leaves := mock.Mock(wraps=mergers.loads_of))
+    options = {"objective": "coverage", "threshold": 0.99, "merge_capacity": 5000}
+    try:
+        medoid.select(Corpus(30_000)[:], 20, partitions=10, threads=2, **options)
+    except TooLarge:
+        after_leaves.assert_not_called()
 
 
 @pytest.mark.parametrize("objective", [Cosine(), Coverage(0.9)], ids=str)
