@@ -1,13 +1,16 @@
 """Segments take room for the cells that were written, and give it back once nobody can see them."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
-from medoid.catalog.data import SnapshotRecord
+from medoid.catalog.data import File, Head, SnapshotRecord
+from medoid.catalog.layout import Segment
 from medoid.coordinator.steward import compaction
-from medoid.coordinator.steward.ledger import kept_by_others
+from medoid.coordinator.steward.ledger import _Count, kept_by_others
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes
 from tests.data.helpers import Tracked, coordinator
@@ -113,3 +116,14 @@ def test_old_rows_count_against_the_team_whose_snapshots_keep_them():
     assert kept_by_others("owner", turns, 500) == {"reader": 400}
     # The owner's snapshot keeps those rows anyway.
     assert not kept_by_others("owner", [snapshot("owner", 1, 0), snapshot("reader", 2, 0)], 1000)
+
+
+@pytest.mark.xfail(strict=True, reason="old versions are charged at the mean size of a collection's rows")
+def test_a_reader_pays_for_the_wide_rows_that_only_it_keeps():
+    fields = {"name": "", "digest": "", "created": 0, "used": 0, "request_id": "", "schema": Schema(dim=1)}
+    stock = SimpleNamespace(heads={"uid": Head(schema=Schema(dim=1), rows=1001, died=9)})
+    count = _Count(stock, [SimpleNamespace(uid="uid", owner="owner")])
+    narrow, wide = (Segment(File("", size, "", ()), rows, 0) for size, rows in ((1000, 1000), (10**6, 1)))
+    earlier = [("reader", SnapshotRecord(epoch=turn, rows=1001, died=turn, **fields)) for turn in range(9)]
+    count.add_segments("uid", [narrow, *[wide] * 10], earlier)
+    assert count.held["jobs"]["reader"] > count.held["rows"]["owner"]

@@ -54,3 +54,8 @@ def test_a_column_of_lists_may_be_empty_in_one_shard():
 def test_a_frame_is_no_column_of_ids():
     with pytest.raises(BadRequest, match="is no column"):
         medoid.Points(X, ids=pd.DataFrame({"id": IDS}))
+
+
+def test_a_pair_of_rows_keeps_a_shape_that_begins_with_two():
+    jsonl("a.jsonl", {"ids": IDS[:2], "embeddings": ROWS[:2], "shape": [2, 3]})
+    assert read("a.jsonl")["shape"] == [2, 3]

@@ -103,7 +103,10 @@ def _is_about_the_batch(name: str, values: list[Any], columns: Row, count: int) 
     """And no attribute of that name. Chroma lists the keys that it has filled."""
     if name == "included":
         return len(values) != count or all(isinstance(each, str) and each in columns for each in values)
-    return name == "shape" and (len(values) != count or (count == 2 and values[0] == count))
+    if name != "shape":
+        return False
+    nests = (each for each in columns.values() if isinstance(each, list) and each and _is_vector(each[0]))
+    return len(values) != count or any(values == [count, len(each[0])] for each in nests)
 
 
 def _row(value: Any, place: str, has_vectors: bool) -> Row:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from medoid.errors import Error
+from medoid.errors import Error, Unavailable
 from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher, Slip
@@ -85,6 +85,8 @@ class Desk:
             tell(await self._runner.run(order, start, tell))
         except Error as error:
             tell(Failed(error.status, str(error)))
+        except OSError as shortage:  # this machine's, so another may do better
+            tell(Failed(Unavailable.status, str(shortage)))
         except Exception as fault:
             log.exception("%s task %d failed", order.stage, start.task.index, extra={"job": order.job})
             tell(Failed(Error.status, f"internal error: {fault!r}"))

@@ -319,13 +319,14 @@ async def _in_thread(work: Callable[[], Kept], is_quick: Callable[[], bool]) -> 
         os.setpriority(os.PRIO_PROCESS, thread, min(19, niceness))
 
     # A thread of its own: niceness cannot be taken back, and an idle node should have no threads.
-    pool, quick, process, peak = ThreadPoolExecutor(1), is_quick(), psutil.Process(), 0
+    pool, quick, peak = ThreadPoolExecutor(1), is_quick(), 0
     try:
         renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
         result = asyncio.wrap_future(pool.submit(work))
         while not result.done():
             await asyncio.wait([result], timeout=0.1)
-            peak = max(peak, process.memory_info().rss)
+            with contextlib.suppress(OSError):  # it takes a descriptor, and only the trace needs it
+                peak = max(peak, psutil.Process().memory_info().rss)
             if quick and not (quick := is_quick()):
                 renice(thread, quick)
     finally:
