@@ -4,7 +4,7 @@ They came from the list of known bugs, with no script. Tests are in `tests/clien
 
 | lead | outcome |
 |---|---|
-| Appended Parquet files are read in part | Refused, with a test, if the file is a tenth larger than its last footer's rows uncompressed. Parts that compress very well may pass (open, with a test that is expected to fail). The columns' offsets would tell exactly, but asking for them ended the process on damaged footers, so that was undone |
+| Appended Parquet files are read in part | Fixed: [appended-parquet-read-in-part](appended-parquet-read-in-part.md) |
 | An Arrow stream that is cut between batches | Refused, by its missing end mark; with a test |
 | An `.npy` that is rewritten during its import | A local file's size and time are checked after each batch; with a test. Remote files are not |
 | A byte order mark inside joined lists | Removed; with a test |
@@ -18,4 +18,4 @@ They came from the list of known bugs, with no script. Tests are in `tests/clien
 | An ID column in an array becomes a dimension | Unchanged. Files are refused; an array that is passed in Python is taken as given, with a warning |
 | A partly misspelled `--exclude` passes | Unchanged. A list may name rows that are gone, and stderr says how many matched |
 | An `--exclude` that removes every row gives an empty success | Fixed: [exclude-everything](exclude-everything.md) |
-| A copied collection has no `--id-from-path` claims | Open, with a test that is expected to fail; no fix was tried |
+| A copied collection has no `--id-from-path` claims | Fixed: [copy-has-no-claims](copy-has-no-claims.md) |

@@ -124,6 +124,8 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """Also erase the rows from every snapshot, result and file."""
     dry_run: bool = False
     """With `purge`: change nothing, and say what would be touched."""
+    during: RequestId | None = None
+    """An import's ID. The delete is made only while that import may write."""
 
 
 class Deleted(Written, frozen=True, kw_only=True):
@@ -174,7 +176,15 @@ class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     prefix: str
     files: Annotated[dict[str, RequestId], msgspec.Meta(max_length=MAX_CLAIMS)]
     """A digest of each file's content, by its name. The empty name stands for every name."""
+    rows: Annotated[dict[str, Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CLAIMS)] = {}
+    """How many each file has, for the import that replaces it."""
     replace: bool = False
+    """Take the IDs of other files. Unfinished imports of those can then write no more."""
+
+
+class Original(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    collection: Name
+    snapshot: Name
 
 
 class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -183,6 +193,8 @@ class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     source: Annotated[str, msgspec.Meta(max_length=_SOURCE_LENGTH)] = ""
     """A description for people. The user, password and query of any URL in it are dropped."""
     made_ids: MadeIds | None = None
+    copy_of: Original | None = None
+    """The collection then knows, as its original does, from which files its IDs were made."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)
@@ -203,6 +215,9 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Of those parts that had one, in the reply to a beginning. They show whether the input is the same."""
     replaced: int | None = None
     """Once finished: how many of its rows had an ID that was there already."""
+    outdated: dict[str, int | None] = {}
+    """In the reply to a beginning: the files that replace others, each with the most rows that those had, if
+    that is known. Before it finishes, the importer deletes those of their IDs that it has not written."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)

@@ -126,6 +126,10 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     """Its key in ID_CLAIMS."""
     tag: str = ""
     """Part of its ID, since after a restore its number may go to another."""
+    replaces: bool = False
+    """It takes the IDs of other files."""
+    overtaken: bool = False
+    """Another import has taken some of its IDs, so it may write no more."""
 
 
 class _FileOfFormat3(File, frozen=True):
@@ -160,7 +164,8 @@ IMPORTS = Table("imports/", Import)  # uid/import
 PARTS = Table("parts/", Receipt)  # uid/import/part
 FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
 IMPORT_ENDS = Table("import-ends/", str)  # uid/; the last to end, whose revision stops a late "begin"
-# uid/prefix/import number; the content of each file that IDs were made from. Prefixes and names are digests.
+# uid/prefix/import number; the content and rows of each file that IDs were made from. Prefixes and names are
+# digests. uid/import/prefix has the files that an unfinished import writes again, under earlier claims.
 ID_CLAIMS = Table("id-claims/", dict[str, str])
 BLOBS = _Blobs("blobs/", File)  # logical name
 

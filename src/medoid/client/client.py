@@ -9,7 +9,7 @@ from typing import Any, Self, Unpack
 
 import pyarrow as pa
 
-from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
+from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.jobs import JobInfo
 from medoid.api.operations import Status, some_of
 from medoid.client.collection import Collection, checked_name, new_id
@@ -18,6 +18,7 @@ from medoid.client.exporter import Export, Exported
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
+from medoid.client.outdated import outdated_ids
 from medoid.client.readers.files import PathLike, shown
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
@@ -130,6 +131,7 @@ class Client:
         """Load files or folders into a collection, which is created if need be. Run it again to resume.
 
         With `id_from_path`, a file may take the IDs of another of its name only if `replace` is true.
+        None of the other file's rows then stay.
         """
         paths = path_list(paths)
         collection = self._find(name)
@@ -157,7 +159,7 @@ class Client:
         )
         feeds = [partial(source.batches, index) for index in range(len(source.files))]
         running = Import(self._transport, collection, begin, source.files[0].vectors.file)
-        done = running.run(feeds, source.expected_rows, progress)
+        done = running.run(feeds, source.expected_rows, progress, partial(outdated_ids, source, collection))
         done.ignored_columns = source.ignored_columns
         return done
 
@@ -202,7 +204,11 @@ class Client:
         if target and snapshot is None:
             raise exists
         info = original.snapshot() if snapshot is None else original.snapshot_info(snapshot)
-        begin = BeginImport(fingerprint=f"copy of {info.digest}", source=f"copy of {name}@{info.name}")
+        begin = BeginImport(
+            fingerprint=f"copy of {info.digest}",
+            source=f"copy of {name}@{info.name}",
+            copy_of=Original(collection=name, snapshot=info.name),
+        )
         if target and begin.fingerprint not in (each.fingerprint for each in unfinished):
             raise exists
         placing = {"partitions": partitions, "placement_key": original.info.placement_key}

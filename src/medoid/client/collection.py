@@ -245,6 +245,11 @@ class Collection:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
         return self._call("POST", "imports", reply=ImportInfo, message=begin)
 
+    def delete_during(self, import_id: str, ids: list[int | str], patience: float) -> None:
+        """One delete, which is refused once that import has ended or another has taken its IDs."""
+        message = Delete(ids, find_snapshots=False, during=import_id)
+        self._call("POST", "deletes", reply=Deleted, message=message, query=self._once(), patience=patience)
+
     def finish_import(self, import_id: str) -> ImportInfo:
         return self._call("POST", "imports", import_id, "finish", reply=ImportInfo)
 

@@ -10,10 +10,12 @@ import socket
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain, islice
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -31,6 +33,8 @@ from medoid.rows.checks import BadRow
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
 """One file's checked rows and skipped rows, cut the same way every time."""
+Outdated = Callable[[Mapping[str, int | None], Sequence[BadRow]], Iterable[pa.Array]]
+"""The IDs to delete, given `ImportInfo.outdated` and the skipped rows."""
 
 _log = logging.getLogger(__name__)
 
@@ -38,6 +42,7 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _READERS = 6
 _IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
+_DELETED_AT_ONCE = 2_000  # so that a request stays small even if the IDs are long
 _PARTS_PER_FEED = 1 << 20
 PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
 
@@ -72,9 +77,7 @@ class Import:
         self._collection = collection
         # Loading machines may keep different shares under one path, and must not close each other's imports.
         source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
-        self._info = collection.begin_import(
-            BeginImport(fingerprint=begin.fingerprint, source=source, made_ids=begin.made_ids)
-        )
+        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source))
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._window = Window(self._senders)
@@ -82,12 +85,20 @@ class Import:
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
 
-    def run(self, feeds: Sequence[Feed], expected_rows: int, progress: Progress | None) -> Imported:
+    def run(
+        self,
+        feeds: Sequence[Feed],
+        expected_rows: int,
+        progress: Progress | None,
+        outdated: Outdated | None = None,
+    ) -> Imported:
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
         self._send_all(feeds)
         if not self._failures and (read := self._state.rows + len(self._state.skipped)) != expected_rows:
             self._failures.append(Error(f"only {read:,} of the {expected_rows:,} rows were read"))
+        if outdated and self._info.outdated and not self._failures:
+            self._delete(outdated(self._info.outdated, self._state.skipped))
         if self._failures:
             raise self._explained(self._failures[0])
         done = self._collection.finish_import(self._info.import_id)
@@ -109,6 +120,15 @@ class Import:
             else:
                 self._state.others_unfinished.append(other.import_id)
         return self._state
+
+    def _delete(self, outdated: Iterable[pa.Array]) -> None:
+        ids, self._wrote = chain.from_iterable(each.to_pylist() for each in outdated), True
+        patience = self._transport.patience * PATIENCE_FACTOR
+        try:
+            while some := list(islice(ids, _DELETED_AT_ONCE)):
+                self._collection.delete_during(self._info.import_id, some, patience)
+        except (Error, KeyboardInterrupt) as error:
+            self._failures.append(error)
 
     def _supersedes(self, other: ImportInfo) -> bool:
         """Whether `other` is a run on the same input before that was mended, and its rows are rewritten.

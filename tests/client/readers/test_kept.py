@@ -304,11 +304,15 @@ def test_a_result_whose_idle_picks_were_removed_or_moved_is_refused(edit):
         medoid.Result.read("a.parquet")
 
 
-@pytest.mark.xfail(strict=True, reason="only a file that is larger than its last footer's rows is searched")
-def test_appended_parquet_files_are_refused_however_well_they_compress():
+@pytest.mark.parametrize("layout", [{}, {"row_group_size": 2, "write_page_index": True}])
+@pytest.mark.parametrize("kept", [1.0, 0.5])
+def test_appended_parquet_files_are_refused_however_well_they_compress(layout, kept):
     for first in 10, 20:
         rows = {"id": range(first, first + 6), "emb": ROWS[:6], "text": ["x" * 100_000] * 6}
         with open("a.parquet", "ab") as file:
-            pq.write_table(pa.table(rows), file, compression="zstd")
-    with pytest.raises(BadRequest):
+            file.truncate(int(kept * file.tell()))  # as a writer that was stopped leaves it
+            pq.write_table(pa.table(rows), file, compression="zstd", **layout)
+        if first == 10:
+            assert read("a.parquet")["$id"] == list(range(10, 16))
+    with pytest.raises(BadRequest, match="several Parquet files"):
         read("a.parquet")

@@ -136,8 +136,16 @@ class Source:
         """What the IDs are made from, so that the cluster can refuse to make the same from other files."""
         if self.options.id_from_path is None:
             return None
-        files = self._contents if len(self._contents) <= MAX_CLAIMS else {EVERY_FILE: _digest(self._contents)}
-        return MadeIds(prefix=self.options.id_from_path, files=files, replace=replace)
+        prefix, files, rows = self.options.id_from_path, self._contents, self.rows_by_stem
+        if replace:  # an empty file makes no IDs, but replaces one that did
+            files = dict.fromkeys(rows, "empty") | files
+        if len(files) > MAX_CLAIMS:
+            return MadeIds(prefix=prefix, files={EVERY_FILE: _digest(self._contents)}, replace=replace)
+        return MadeIds(prefix=prefix, files=files, rows={name: rows[name] for name in files}, replace=replace)
+
+    @cached_property
+    def rows_by_stem(self) -> dict[str, int]:
+        return {each.vectors.file.stem: each.rows for each in sorted(self.files, key=lambda each: each.rows)}
 
     @cached_property
     def _contents(self) -> dict[str, str]:
@@ -206,10 +214,7 @@ class Source:
         rows = np.arange(start, start + count)
         if self.options.id_from_path is None:
             return pa.array(rows + self._first_rows[file_index])
-        stem = self.files[file_index].vectors.file.stem
-        return pc.binary_join_element_wise(
-            self.options.id_from_path, stem, pa.array(rows).cast("string"), "/"
-        )
+        return ids_from_path(self.options.id_from_path, self.files[file_index].vectors.file.stem, rows)
 
     def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
         if self.options.id_from_path is not None:
@@ -246,6 +251,10 @@ class Source:
         if unknown:
             raise BadRequest(f"there is no column {listed(unknown)} to keep; the choices are {listed(names)}")
         return list(self.options.attributes)
+
+
+def ids_from_path(prefix: str, stem: str, rows: np.ndarray) -> pa.Array:
+    return pc.binary_join_element_wise(prefix, stem, pa.array(rows).cast("string"), "/")
 
 
 def _within_size(table: pa.Table) -> Iterator[pa.Table]:

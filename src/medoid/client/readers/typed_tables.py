@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 
 from medoid.api.export import attributes_in, stamp_in
 from medoid.client.readers.files import File, reading
+from medoid.client.readers.parquet_parts import refuse_joined
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
@@ -21,7 +22,6 @@ from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
 from medoid.rows.vectors import usual_length, vector_type_of
 
 _SCAN_ROWS = 1 << 16
-_SEARCH_BYTES = 1 << 22
 
 
 class _TypedReader(Reader):
@@ -122,7 +122,7 @@ class ParquetReader(_TypedReader):
     def _infer_schema(self) -> pa.Schema:
         with self.file.open() as source:
             parquet = _open(source)
-            _refuse_joined(source, parquet.metadata)
+            refuse_joined(source, parquet.metadata)
         self.rows = parquet.metadata.num_rows
         return parquet.schema_arrow
 
@@ -155,21 +155,6 @@ class ArrowReader(_TypedReader):
 
     def _opened(self, source: Any) -> Any:
         return (pa.ipc.open_file if self.file.head.startswith(b"ARROW1") else pa.ipc.open_stream)(source)
-
-
-def _refuse_joined(source: Any, footer: pq.FileMetaData) -> None:
-    """Of files that were appended to one another only the last footer is read, which knows only its rows.
-
-    The columns' offsets would tell, but Arrow ends the process on a footer that is damaged there.
-    So a file is searched if it is larger than its rows would be uncompressed, with indexes.
-    """
-    rows = sum(footer.row_group(n).total_byte_size for n in range(footer.num_row_groups))
-    size = source.size() - footer.serialized_size
-    for place in range(0, size if size > 1.1 * rows else 0, _SEARCH_BYTES):
-        source.seek(place)
-        # The end of a footer's length, the marks of both files, and the start of a page.
-        if b"\0PAR1PAR1\x15" in source.read(_SEARCH_BYTES + 9):
-            raise BadRequest("it is several Parquet files joined; save each table in a file of its own")
 
 
 def _open(source: Any) -> pq.ParquetFile:

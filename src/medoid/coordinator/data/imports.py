@@ -6,9 +6,8 @@ import time
 from collections import defaultdict
 
 import msgspec
-from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import EVERY_FILE, BeginImport, ImportInfo, MadeIds
+from medoid.api.collections import BeginImport, ImportInfo, Original
 from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
@@ -16,13 +15,15 @@ from medoid.catalog.data import (
     IMPORT_ENDS,
     IMPORTS,
     PARTS,
+    SNAPSHOTS,
     Collection,
     Import,
     Receipt,
 )
-from medoid.catalog.etcd import Op
+from medoid.catalog.etcd import Etcd, Op, only_if
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
+from medoid.coordinator.data import claims
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
@@ -56,6 +57,18 @@ def other_rows(import_id: str, part: int | None) -> Conflict:
     )
 
 
+async def still_writing(store: Etcd, collection: Collection, import_id: str) -> Stored[Import]:
+    """Each of the import's writes is made only if this record is unchanged."""
+    if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
+        raise no_such_import(collection, import_id)
+    if stored.record.overtaken:
+        raise Conflict(
+            f"another import has taken IDs of import {import_id} for other files of the same names, so "
+            "this one may write no more"
+        )
+    return stored
+
+
 class Imports:
     def __init__(self, context: Context, sealer: Sealer, quota: Quota) -> None:
         self._context = context
@@ -73,70 +86,67 @@ class Imports:
             known = next(
                 (each for each in unfinished if each.record.fingerprint == request.fingerprint), None
             )
-            number, claim, files, are_taken = stored.record.imports + 1, None, dict[str, str](), False
-            if made := request.made_ids:
-                under = f"{collection.uid}/{_digest(made.prefix)}/"
-                others = [each.record for each in unfinished]
-                files, are_taken = await self._unclaimed(under, made, request.source, others)
-                claim = f"{under}{number:06}" if files else None
+            number, taking, made = stored.record.imports + 1, claims.Taking(), request.made_ids
+            if made:  # beginnings rewrite the collection, so no claim is missed
+                under, others = claims.keys_for(collection.uid, made), [each.record for each in unfinished]
+                held = await ID_CLAIMS.scan(self._etcd, under)
+                taking = claims.take(under, held, made, request.source, others)
+            replaces = taking.are_taken or bool((made and made.replace) or (known and known.record.replaces))
+            outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
-            if known and not are_taken:
+            if known and not (taking.are_taken or known.record.overtaken):
                 parts = await PARTS.scan(self._etcd, known.key + "/")
-                return _progress(collection, known.record, parts, with_names=True)
+                info = _progress(collection, known.record, parts, with_names=True)
+                return msgspec.structs.replace(info, outdated=outdated)
             if len(unfinished) >= MAX_UNFINISHED and not known:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             if number > MAX_IMPORTS:
                 raise TooLarge(f"{collection.name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
-            await self._quota.reserve(
-                collection.owner, catalog=RECORD_BYTES + len(msgspec.json.encode(files))
-            )
+            size = RECORD_BYTES + len(msgspec.json.encode(taking.new | taking.reused))
+            await self._quota.reserve(collection.owner, catalog=size)
+            if request.copy_of:
+                await self._copy_claims(request.copy_of, stored)
             new = Import(
                 number=number,
                 fingerprint=request.fingerprint,
                 source=request.source,
                 started=time.time(),
-                claim=claim,
+                claim=f"{taking.under}{number:06}" if taking.new else None,
+                replaces=replaces,
                 tag="" if await not_upgraded(self._context, RELEASE_0_4) else secrets.token_hex(3),
             )
+            key = _key(collection, import_id_of(collection, new))
             ops = [
                 *(_ending(collection, known.key) if known else []),
-                *([ID_CLAIMS.put(claim, files)] if claim else []),
+                *await self._overtaking(taking, [each for each in unfinished if each is not known]),
+                *([ID_CLAIMS.put(new.claim, taking.new)] if new.claim else []),
+                *([ID_CLAIMS.put(taking.reuse_key(key), taking.reused)] if taking.reused else []),
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
-                IMPORTS.put(_key(collection, import_id_of(collection, new)), new),
+                IMPORTS.put(key, new),
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
-                return _info(collection, new)
+                return msgspec.structs.replace(_info(collection, new), outdated=outdated)
 
-    async def _unclaimed(
-        self, under: str, made: MadeIds, source: str, unfinished: list[Import]
-    ) -> tuple[dict[str, str], bool]:
-        """The files to record for a new import, and whether other files hold any of their IDs.
+    async def _overtaking(self, taking: claims.Taking, unfinished: list[Stored[Import]]) -> list[Op]:
+        """Stop the imports of the files that are replaced. They still hold off snapshots."""
+        ops = []
+        for each in unfinished if taking.are_taken else ():
+            keys = [taking.reuse_key(each.key)]
+            keys += [claim] if (claim := each.record.claim) and claim.startswith(taking.under) else []
+            if any(taking.clashes(files.record) for files in await ID_CLAIMS.get_many(self._etcd, keys)):
+                stopped = IMPORTS.put(each.key, msgspec.structs.replace(each.record, overtaken=True))
+                ops.append(only_if([IMPORTS.exists(each.key)], [stopped]))
+        return ops
 
-        Beginnings rewrite the collection, so none is missed.
-        """
-        sources = {each.claim: each.source for each in unfinished}
-        held: dict[str, tuple[str, str]] = {}
-        for stored in await ID_CLAIMS.scan(self._etcd, under):
-            held = {} if _digest(EVERY_FILE) in stored.record else held
-            held |= {name: (content, stored.key) for name, content in stored.record.items()}
-        files, are_taken = {}, False
-        for name, content in made.files.items():
-            own = held.get(_digest(name))
-            rival = own or held.get(_digest(EVERY_FILE))
-            rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
-            are_taken |= any(old != content for old, _ in rivals)
-            # An unfinished import of the same path on the same machine is of the files before their mending.
-            if not made.replace and any(old != content and sources.get(by) != source for old, by in rivals):
-                raise Conflict(
-                    f"an earlier import made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from a file "
-                    "with other content, and these rows would replace its rows. Give --id-from-path another "
-                    "prefix, or add --replace if that is meant"
-                )
-            if (
-                not own or own[0] != content or own[1] in sources
-            ):  # an unfinished import may give its claim up
-                files[_digest(name)] = content
-        return files, are_taken
+    async def _copy_claims(self, original: Original, copy: Stored[Collection]) -> None:
+        found = await COLLECTIONS.get(self._etcd, original.collection)
+        snapshot = found and await SNAPSHOTS.get(self._etcd, f"{found.record.uid}/{original.snapshot}")
+        if not (found and snapshot):
+            raise NotFound(f"there is no snapshot {original.collection}@{original.snapshot}")
+        held = await ID_CLAIMS.scan(self._etcd, found.record.uid + "/")
+        await self._quota.reserve(copy.record.owner, catalog=sum(each.size for each in held))
+        ops = claims.copied(held, copy.record.uid, snapshot.created)
+        await self._etcd.in_batches(ops, [COLLECTIONS.unchanged(copy)])
 
     async def unfinished(self, collection: Collection) -> list[ImportInfo]:
         """Oldest first."""
@@ -177,6 +187,10 @@ class Imports:
         if not 0 < number <= collection.imports:
             raise no_such_import(collection, import_id)
         key = _key(collection, import_id)
+        unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
+        # A repeat finds the import gone, and succeeds. A wrong ID must not, while the one it is like goes on.
+        if any(each.record.number == number and each.key != key for each in unfinished):
+            raise no_such_import(collection, import_id)
         if (stored := await IMPORTS.get(self._etcd, key)) and (claim := stored.record.claim):
             unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
             await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
@@ -196,18 +210,14 @@ def _progress(
     )
 
 
-def _digest(name: str) -> str:
-    """A file's name is part of its rows' IDs, which a purge must be able to erase."""
-    return xxh3_64_hexdigest(name.encode())
-
-
 def _key(collection: Collection, import_id: str) -> str:
     import_number(collection, import_id)  # refuses what is no ID
     return f"{collection.uid}/{import_id}"
 
 
 def _ending(collection: Collection, key: str) -> list[Op]:
-    return [IMPORTS.delete(key), PARTS.delete_under(key + "/"), IMPORT_ENDS.put(collection.uid + "/", key)]
+    under = [table.delete_under(key + "/") for table in (PARTS, ID_CLAIMS)]
+    return [IMPORTS.delete(key), *under, IMPORT_ENDS.put(collection.uid + "/", key)]
 
 
 def _info(collection: Collection, record: Import) -> ImportInfo:

@@ -28,7 +28,7 @@ from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.imports import NAMED, import_number, no_such_import, other_rows
+from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
@@ -87,15 +87,20 @@ class Intake:
         by_name: bool = False,
         along: tuple[Sequence[Compare], Sequence[Op]] = ((), ()),
         unfolded: int = 0,
+        during: str | None = None,
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
         `by_name` is for a request that has not said which collection of this name it means.
         `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
+        `during` names an import that the write is no part of, but must not outlast.
         """
         uid = stored.record.uid
         name = NAMED + write.request_id if write.import_id and write.request_id else body
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
+        if during:
+            running = await still_writing(self._etcd, stored.record, during)
+            along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
         for attempt in range(_ATTEMPTS):
             collection = stored.record
@@ -134,6 +139,8 @@ class Intake:
                     if not moved or not _fits(prepared, now.record.schema):
                         break
             await self._check_guard(stored.record, write)
+            if during:
+                await still_writing(self._etcd, stored.record, during)
             if write.ticket is None and write.import_id is None and not moved:
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
@@ -230,11 +237,9 @@ class Intake:
         if (write.import_id is None) != (write.part is None):
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
-            key, origin = (
-                f"{uid}/{write.import_id}",
-                origin_of(import_number(collection, write.import_id), write.part),
-            )
-            return _Once(PARTS, f"{key}/{write.part}", IMPORTS.exists(key), origin=origin)
+            running = await still_writing(self._etcd, collection, write.import_id)
+            origin = origin_of(running.record.number, write.part)
+            return _Once(PARTS, f"{running.key}/{write.part}", IMPORTS.unchanged(running), origin=origin)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
             return _Once(
@@ -253,8 +258,7 @@ class Intake:
     async def _check_guard(self, collection: Collection, write: Write) -> None:
         await self._clock.refresh()
         if write.import_id is not None:
-            if await IMPORTS.get(self._etcd, f"{collection.uid}/{write.import_id}") is None:
-                raise no_such_import(collection, write.import_id)
+            await still_writing(self._etcd, collection, write.import_id)
         elif write.ticket is not None and write.ticket < self._clock.time.horizon:
             raise Conflict(
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "

@@ -180,6 +180,7 @@ class _Handlers:
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, stored.record.schema)
         digest, collection, purges = xxh3_64_hexdigest(body), stored.record, self._data.purges
         write = partial(self._data.intake.write, stored, call.query, lambda _: pa.table({ID: ids}), len(body))
+        write = partial(write, during=call.body.during)
         if call.body.dry_run:
             if not call.body.purge:
                 raise BadRequest("only a purge has a dry run")

@@ -1,0 +1,124 @@
+"""Which files the IDs PREFIX/FILE/ROW were made from, so that no other file takes them unasked.
+
+An import that brings new content records it in a claim. Prefixes and names are kept as digests, since they
+are part of rows' IDs, which a purge must be able to erase.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from xxhash import xxh3_64_hexdigest
+
+from medoid.api.collections import EVERY_FILE, MadeIds
+from medoid.catalog.data import ID_CLAIMS, Import
+from medoid.catalog.etcd import Op
+from medoid.catalog.tables import Stored
+from medoid.errors import Conflict
+
+Claims = Sequence[Stored[dict[str, str]]]
+
+_UNKNOWN = "?"  # a content that no file has
+
+
+class _Held(NamedTuple):
+    content: str
+    rows: int | None  # release 0.3.0 did not record them
+    key: str
+
+
+@dataclass
+class Taking:
+    """What a new import does to the claims under its prefix."""
+
+    under: str = ""
+    """How their keys start."""
+    new: dict[str, str] = field(default_factory=dict)
+    reused: dict[str, str] = field(default_factory=dict)
+    """Its other files, which finished imports have claimed."""
+    are_taken: bool = False
+    """Whether other files hold any of its IDs."""
+    outdated: dict[str, int | None] = field(default_factory=dict)
+    """As in ImportInfo."""
+
+    def reuse_key(self, import_key: str) -> str:
+        return f"{import_key}/{self.under.split('/')[1]}"
+
+    def clashes(self, files: dict[str, str]) -> bool:
+        """Whether an import of these files would write other rows to its IDs."""
+        ours, theirs = (
+            {name: _parsed(text).content for name, text in each.items()}
+            for each in (self.new | self.reused, files)
+        )
+        if _EVERY in ours or _EVERY in theirs:
+            return bool(ours and theirs) and ours != theirs
+        return any(theirs.get(name, content) != content for name, content in ours.items())
+
+
+def keys_for(uid: str, made: MadeIds) -> str:
+    return f"{uid}/{_digest(made.prefix)}/"
+
+
+def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequence[Import]) -> Taking:
+    """`claims` are those `under` the prefix, oldest first."""
+    sources = {each.claim: each.source for each in unfinished}
+    held: dict[str, _Held] = {}
+    ever = defaultdict[str, list[_Held]](list)
+    for stored in claims:
+        held = {} if _EVERY in stored.record else held
+        for name, text in stored.record.items():
+            held[name] = _parsed(text, stored.key)
+            ever[name].append(held[name])
+    taking = Taking(under)
+    for name, content in made.files.items():
+        digest = _digest(name)
+        own = held.get(digest)
+        rival = own or held.get(_EVERY)
+        rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
+        rivals = [each for each in rivals if each.content != content]
+        taking.are_taken |= bool(rivals)
+        # An unfinished import of the same path on the same machine is of the files before their mending.
+        if not made.replace and any(each.rows != 0 and sources.get(each.key) != source for each in rivals):
+            raise Conflict(
+                f"an earlier import made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from a file "
+                "with other content, and these rows would replace its rows. Give --id-from-path another "
+                "prefix, or add --replace if that is meant"
+            )
+        is_settled = own and own.content == content and own.key not in sources  # which may give it up
+        text = f"{content} {made.rows[name]}" if name in made.rows else content
+        (taking.reused if is_settled else taking.new)[digest] = text
+        names = list(ever) if name == EVERY_FILE else [digest, _EVERY]
+        if counts := [each.rows for other in names for each in ever[other] if each.content != content]:
+            is_known = name != EVERY_FILE and None not in counts
+            taking.outdated[name] = max(count or 0 for count in counts) if is_known else None
+    return taking
+
+
+def copied(claims: Claims, uid: str, as_of: int) -> Iterator[Op]:
+    """All of a collection's claims, for the copy `uid` of the snapshot that was made at revision `as_of`."""
+    last: dict[tuple[str, str], str] = {}
+    for place, stored in enumerate(claims):
+        _, prefix, _ = stored.key.split("/")
+        if "-" in prefix:  # an import's ID, under which are the claims that it reuses
+            continue
+        files = dict(stored.record)
+        for name, text in stored.record.items():
+            content = _parsed(text).content
+            earlier = last.get((prefix, name), last.get((prefix, _EVERY), content))
+            if stored.created > as_of and (earlier != content or name == _EVERY):  # the rows may be either's
+                files[name] = _UNKNOWN + text.removeprefix(content)
+            last[prefix, name] = _parsed(files[name]).content
+        yield ID_CLAIMS.put(f"{uid}/{prefix}/{0:06}.{place:09}", files)  # before any of the copy's own
+
+
+def _parsed(text: str, key: str = "") -> _Held:
+    content, _, rows = text.partition(" ")
+    return _Held(content, int(rows) if rows else None, key)
+
+
+def _digest(name: str) -> str:
+    return xxh3_64_hexdigest(name.encode())
+
+
+_EVERY = _digest(EVERY_FILE)

@@ -1,0 +1,145 @@
+"""IDs that were made from a file's name hold the rows of one file, and of no other."""
+
+import os
+
+import msgspec
+import numpy as np
+import pytest
+
+import medoid
+from medoid.api.collections import BeginImport
+from medoid.client.readers import source
+from medoid.errors import Conflict, NotFound
+
+X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
+
+
+@pytest.fixture(autouse=True)
+def small_parts(monkeypatch, tmp_path):
+    monkeypatch.setattr(source, "BATCH_BYTES", 1 << 15)
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture
+def load(client, name):
+    def load(folder, files, into=name, **options):
+        os.makedirs(folder, exist_ok=True)
+        for stem, vectors in files.items():
+            if not os.path.exists(f"{folder}/{stem}.npy"):
+                np.save(f"{folder}/{stem}.npy", vectors)
+        return client.import_files(into, folder, id_from_path="p", **options)
+
+    return load
+
+
+@pytest.fixture
+def holds(client, name):
+    def holds(files, collection=name, partial=False):
+        rows = {f"p/{stem}/{n}": row for stem in files for n, row in enumerate(files[stem]) if row.any()}
+        wanted = medoid.select(np.array(list(rows.values())), 1, ids=list(rows)).snapshot_digest
+        return client.collection(collection).snapshot(partial=partial).digest == wanted
+
+    return holds
+
+
+def before(monkeypatch, method, action):
+    """Run `action` once, just before the next call of that method of a collection."""
+    real = getattr(medoid.Collection, method)
+
+    def held_up(*arguments):
+        monkeypatch.setattr(medoid.Collection, method, real)
+        action()
+        return real(*arguments)
+
+    monkeypatch.setattr(medoid.Collection, method, held_up)
+
+
+def stop():
+    raise medoid.Unavailable("stopped")
+
+
+@pytest.mark.parametrize("claims", ["with counts", "as of 0.3.0", "of the whole prefix"])
+def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, claims):
+    old = {"a0": X, "a1": X[::-1], "a2": X[5:50], "a3": X[9:90]}
+    new = {"a0": -X[:500] * (np.arange(500) != 7)[:, None].astype("f4"), "a2": X[:0], "a3": -X[100:300]}
+    made_ids = source.Source.made_ids
+    with monkeypatch.context() as patch:
+        if claims == "as of 0.3.0":
+            patch.setattr(
+                source.Source, "made_ids", lambda *a: msgspec.structs.replace(made_ids(*a), rows={})
+            )
+        elif claims == "of the whole prefix":
+            patch.setattr(source, "MAX_CLAIMS", 2)
+        load("old", old)
+    load("new", new, replace=True, on_bad_row="skip")
+    assert holds(old | new)
+
+
+def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, monkeypatch):
+    load("old", {"a": X})
+    before(monkeypatch, "delete_during", stop)
+    with pytest.raises(medoid.Unavailable):
+        load("new", {"a": -X[:500]}, replace=True)
+    assert load("new", {}).resumed == 500
+    assert holds({"a": -X[:500]})
+
+
+def test_a_mended_file_that_is_shorter_leaves_no_row_of_the_bad_one(load, holds):
+    with pytest.raises(medoid.BadRequest, match="zeros"):
+        load("in", {"a": np.r_[X, 0 * X[:1]]})
+    np.save("in/a.npy", -X[:500])
+    load("in", {})
+    assert holds({"a": -X[:500]}, partial=True)
+
+
+@pytest.mark.parametrize(
+    ("first", "step"), [(None, "send_rows"), (X[:500], "send_rows"), (X[::-1], "delete_during")]
+)
+def test_an_importer_changes_nothing_once_another_has_taken_its_ids(load, holds, monkeypatch, first, step):
+    if first is not None:
+        load("first", {"a": first})
+    monkeypatch.setattr(source, "BATCH_BYTES", 1 << 20)
+    before(monkeypatch, step, lambda: load("fast", {"a": -X}, replace=True))
+    with pytest.raises(Conflict, match="may write no more"):
+        load("slow", {"a": X[:500]}, replace=True)
+    assert holds({"a": -X}, partial=True)
+    load("slow", {}, replace=True)
+    assert holds({"a": X[:500]})
+
+
+def test_importers_that_replace_different_files_both_finish(load, holds, monkeypatch):
+    load("old", {"a0": X, "a1": X[1:], "a2": X[2:]})
+    before(monkeypatch, "delete_during", lambda: load("fast", {"a0": -X[:9]}, replace=True))
+    load("slow", {"a1": -X[9:99], "a2": X[2:]}, replace=True)
+    assert holds({"a0": -X[:9], "a1": -X[9:99], "a2": X[2:]})
+
+
+def test_a_copy_knows_from_which_files_its_ids_were_made(client, name, load, holds):
+    load("old", {"a": X})
+    client.copy_collection(name, f"{name}.2")
+    client.copy_collection(f"{name}.2", copy := f"{name}.3")
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {"a": -X[:500]}, copy)
+    assert load("old", {}, copy).replaced == len(X)
+    load("new", {}, copy, replace=True)
+    assert holds({"a": -X[:500]}, copy)
+    assert holds({"a": X})
+
+
+def test_a_copy_of_an_older_snapshot_is_not_taken_to_hold_a_later_file(client, name, load):
+    load("old", {"a": X})
+    client.collection(name).snapshot("v1")
+    load("new", {"a": -X}, replace=True)
+    client.copy_collection(name, f"{name}.2", snapshot="v1")
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {}, f"{name}.2")
+
+
+def test_an_import_is_not_said_to_be_abandoned_under_an_id_that_is_only_like_its_own(client, name):
+    collection = client.create_collection(name, 8)
+    own = collection.begin_import(BeginImport(fingerprint="f")).import_id
+    with pytest.raises(NotFound):
+        collection.abandon_import(f"{own[:6]}-1")
+    for _ in range(2):
+        collection.abandon_import(own)
+    assert not collection.imports()
