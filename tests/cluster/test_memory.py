@@ -9,7 +9,7 @@ import medoid
 from bench.corpus import Corpus
 from bench.sharing import repeated
 from medoid.errors import TooLarge
-from tests.data.helpers import Tracked
+from tests.data.helpers import Tracked, copies
 from tests.support.cluster import eventually
 
 
@@ -50,7 +50,6 @@ def test_a_leaf_that_searches_for_hubs_asks_for_the_memory(start_cluster):
     assert large.select(200, **options).ids == alone.ids
 
 
-@pytest.mark.xfail(reason="a merge holds its whole partition several times")
 def test_a_merge_stays_within_the_memory_of_its_box(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
     nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
@@ -61,3 +60,22 @@ def test_a_merge_stays_within_the_memory_of_its_box(start_cluster):
     with repeated(lambda: sum(node.memory_full_info().uss for node in nodes)) as held:
         eventually(lambda: len(rows.layout().partitions[0].segments) == 1, 180, "the merge")
     assert max(held) <= 1.1 * (256 << 20)
+
+
+def test_a_file_that_a_box_cannot_hold_is_purged_and_repaired(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, memory="160M")
+    rows = Tracked(cluster, partitions=1, dim=4096)
+    rows.insert(range(1100))  # 18 MB
+    rows.call("POST", "/snapshots", {})
+    gone = rows.rows.pop(7)
+    rows.call("POST", "/deletes", {"ids": [7], "purge": True})
+
+    def is_erased():
+        return all(segment.versions <= 1099 for segment, _ in rows.layout().stored())
+
+    eventually(is_erased, 120, "the purge")
+    cluster.wipe("node-0")
+    cluster.up().wait_healthy()
+    refilled = [path.read_bytes() for path in copies(cluster, "segment", ["node-0"])]
+    assert any(rows.rows[8] in data and gone not in data for data in refilled)
+    rows.check()

@@ -24,7 +24,7 @@ from medoid.net.addresses import Address
 from medoid.net.hangups import if_open
 from medoid.net.security import Security
 from medoid.net.server import PING
-from medoid.net.wire import SLICE, Body, Bytes, M, R, Rpc, read_body
+from medoid.net.wire import SLICE, Body, Bulk, M, R, Rpc, read_body
 
 PING_AFTER = 0.4
 PATIENCE = 1.5
@@ -108,12 +108,12 @@ class Peers:
         await asyncio.gather(self._session.close(), self._narrow.close())
 
     async def call(
-        self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
+        self, url: str, rpc: Rpc[M, R], message: M, bulk: Bulk = (), timeout: float | None = 60
     ) -> R:
         return (await self.fetch(url, rpc, message, bulk, timeout))[0]
 
     async def fetch(
-        self, url: str, rpc: Rpc[M, R], message: M, bulk: Sequence[Bytes] = (), timeout: float | None = 60
+        self, url: str, rpc: Rpc[M, R], message: M, bulk: Bulk = (), timeout: float | None = 60
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
         async with self.watching(url, timeout):

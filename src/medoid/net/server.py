@@ -6,6 +6,7 @@ import signal
 import socket
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -16,12 +17,13 @@ from medoid.errors import BadRequest, Error, TooLarge, Unauthorized, Unavailable
 from medoid.net.hangups import is_hangup
 from medoid.net.loops import first_of
 from medoid.net.security import Security
-from medoid.net.wire import SLICE, UNREADABLE, Body, M, R, Rpc, WithBulk, read_body
+from medoid.net.wire import SLICE, UNREADABLE, Arriving, Body, M, R, Rpc, WithBulk, read_body, read_head
 
 log = logging.getLogger(__name__)
 
 PING = Rpc("ping", type(None), type(None))
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
+_HELD_WHOLE = 16 << 20
 _FIRST_HEADERS = 60.0  # seconds, at the least
 _SECURITY = web.AppKey("security", Security)
 _ROOT = web.AppKey("root", str)
@@ -55,19 +57,28 @@ async def _hang_up(request: web.Request) -> web.StreamResponse:
 
 
 def serve(
-    app: web.Application, rpc: Rpc[M, R], handler: Callable[[M, memoryview], Awaitable[R | WithBulk[R]]]
+    app: web.Application,
+    rpc: Rpc[M, R],
+    handler: Callable[[M, memoryview], Awaitable[R | WithBulk[R]]],
+    if_large: Callable[[M, Arriving], Awaitable[R]] | None = None,
 ) -> None:
-    """Answer `rpc` with `handler(message, bulk)`, which is cancelled if the caller hangs up."""
+    """Answer `rpc` with `handler(message, bulk)`, which is cancelled if the caller hangs up.
+
+    `if_large` takes the calls whose bulk should not be held in memory.
+    """
 
     async def handle(request: web.Request) -> web.StreamResponse:
         _check_secret(request)
-        if (request.content_length or 0) > _LONGEST_CALL:
+        if (size := request.content_length or 0) > _LONGEST_CALL:
             raise TooLarge(f"a call may have {_LONGEST_CALL:,} bytes")
         try:
-            call = await read_body(request.content, request.content_length, rpc.message)
+            if if_large and size > _HELD_WHOLE:
+                call: Any = partial(if_large, *await read_head(request.content, size, rpc.message))
+            else:
+                call = partial(handler, *await read_body(request.content, size, rpc.message))
         except UNREADABLE as error:
             raise BadRequest(f"the body is not a call of {rpc.name}: {error}") from None
-        answer = await handler(*call)
+        answer = await call()
         body = Body(answer.reply, answer.bulk) if isinstance(answer, WithBulk) else Body(answer, ())
         if body.size <= SLICE:
             return web.Response(body=body.joined())

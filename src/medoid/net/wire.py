@@ -1,8 +1,9 @@
 """Calls and their bodies: a length, a msgpack message, padding, then any bulk bytes."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, TypeAlias, TypeVar
+from typing import Any, Generic, Protocol, TypeAlias, TypeVar
 
 import msgspec
 import numpy as np
@@ -42,13 +43,25 @@ class WithBulk(Generic[R]):
     bulk: Sequence[Bytes]
 
 
+class OnDisk(Protocol):
+    """Bulk bytes that are read as they are sent. There are more than a slice of them."""
+
+    def __len__(self) -> int: ...
+    def read(self, offset: int, size: int) -> memoryview: ...
+
+
+Bulk: TypeAlias = Sequence[Bytes | OnDisk]
+
+
 class Body:
     """An outgoing body."""
 
-    def __init__(self, message: Any, bulk: Sequence[Bytes]) -> None:
+    def __init__(self, message: Any, bulk: Bulk) -> None:
         head = msgspec.msgpack.encode(message)
-        self._parts = [memoryview(len(head).to_bytes(8, "little") + head + bytes(-len(head) % _ALIGN))]
-        self._parts += [memoryview(part).cast("B") for part in bulk if len(part)]
+        self._parts: list[Any] = [
+            memoryview(len(head).to_bytes(8, "little") + head + bytes(-len(head) % _ALIGN))
+        ]
+        self._parts += [_sendable(part) for part in bulk if len(part)]
         self.size = sum(map(len, self._parts))
 
     def joined(self) -> bytes:
@@ -57,7 +70,14 @@ class Body:
     async def slices(self) -> AsyncIterator[memoryview]:
         for part in self._parts:
             for start in range(0, len(part), SLICE):
-                yield part[start : start + SLICE]
+                if isinstance(part, memoryview):
+                    yield part[start : start + SLICE]
+                else:
+                    yield await asyncio.to_thread(part.read, start, SLICE)
+
+
+def _sendable(part: Bytes | OnDisk) -> memoryview | OnDisk:
+    return memoryview(part).cast("B") if isinstance(part, Bytes) else part
 
 
 async def read_exactly(
@@ -78,6 +98,33 @@ async def read_exactly(
         if heard:
             heard()
     return buffer
+
+
+class Arriving:
+    """Bulk bytes that are still to be received."""
+
+    def __init__(self, stream: StreamReader, size: int) -> None:
+        self._stream = stream
+        self.size = size
+
+    async def slices(self) -> AsyncIterator[bytes]:
+        for start in range(0, self.size, SLICE):
+            yield await _take(self._stream, min(SLICE, self.size - start))
+
+
+async def read_head(stream: StreamReader, size: int, kind: type[M]) -> tuple[M, Arriving]:
+    length = int.from_bytes(await _take(stream, 8), "little")
+    if length > SLICE:
+        raise msgspec.DecodeError("its message is too long")
+    head = await _take(stream, length + -length % _ALIGN)
+    return msgspec.msgpack.decode(head[:length], type=kind), Arriving(stream, size - 8 - len(head))
+
+
+async def _take(stream: StreamReader, size: int) -> bytes:
+    try:
+        return await stream.readexactly(size)
+    except asyncio.IncompleteReadError:
+        raise ConnectionResetError("the body ended early") from None
 
 
 async def read_body(

@@ -18,7 +18,7 @@ from medoid.net.server import serve
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
-from medoid.node.segments import Segments
+from medoid.node.segments import Segments, can_hold
 from medoid.node.shares import Shares
 from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
@@ -50,10 +50,11 @@ class Files:
 
     def add_routes(self, app: web.Application) -> None:
         segments = Segments(self._shelf, self._board)
-        serve(app, calls.PUT, self._shelf.put)
+        serve(app, calls.PUT, self._shelf.put, if_large=self._shelf.receive)
         serve(app, calls.SPREAD, self._shelf.spread)
         serve(app, calls.TAKE_IN, self._take_in)
         serve(app, calls.READ, self._read)
+        serve(app, calls.READ_PART, self._read_part)
         serve(app, calls.COPY, self._copy)
         serve(app, calls.IDENTIFY, self._identify)
         serve(app, calls.REMOVE, self._remove)
@@ -122,12 +123,21 @@ class Files:
         sizes = [[len(section) for section in sections] for sections in files]
         return WithBulk(sizes, lay_out(section for sections in files for section in sections))
 
+    async def _read_part(self, part: calls.ReadPart, _: memoryview) -> WithBulk[None]:
+        data = await self._shelf.work(self._disk.read_part, part.name, part.digest, part.offset, part.size)
+        return WithBulk(None, [data])
+
     async def _copy(self, copy: calls.Copy, _: memoryview) -> None:
         file = copy.file
-        if not await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
-            async with self._board.room(2 * file.size):
-                packed = await self._shelf.work(repack, await fetch(self._shelf.peers, file), file.digest)
-                await self._shelf.put(calls.Put(file.name, file.digest, copy.stamp), packed.data)
+        if await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
+            return
+        put = calls.Put(file.name, file.digest, copy.stamp)
+        if not can_hold(self._board, file.size):
+            async with self._shelf.downloaded(file) as draft:
+                return await self._shelf.put(put, draft)
+        async with self._board.room(2 * file.size):
+            packed = await self._shelf.work(repack, await fetch(self._shelf.peers, file), file.digest)
+            await self._shelf.put(put, packed.data)
 
     async def _identify(self, name: str, _: memoryview) -> tuple[int, str]:
         return await self._shelf.work(self._disk.identify, name)

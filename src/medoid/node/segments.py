@@ -1,5 +1,7 @@
 """The node's work on one partition's segments: sealing, compacting, searching and purging them."""
 
+from functools import partial
+
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -7,17 +9,28 @@ import pyarrow.compute as pc
 
 from medoid.net.loops import all_of
 from medoid.node.box.board import Board
+from medoid.node.rewriting import Rewrite, in_pieces
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, fetch_many
 from medoid.protocol.files import Built, Compact, Erase, FileRef, Put, Seal, Spread, Trace, Traces
 from medoid.rows.digest import total
 from medoid.rows.ipc import decode_table
+from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import ID
 from medoid.storage import batch, segment, writes
-from medoid.storage.container import Packed, verify_all
+from medoid.storage.container import verify_all
+from medoid.storage.drafts import Draft
 
 _COPIES_IN_MEMORY = 6  # the inputs, the rows as labelled, sorted and merged, their encoding, and the file
+_PIECES_IN_MEMORY = 4 * _COPIES_IN_MEMORY  # work in pieces leaves most of the memory to others
+_LEAST_PIECE = 1 << 20
+_NO_FILE = memoryview(b"")
+
+
+def can_hold(board: Board, size: int) -> bool:
+    """Whether the box has the memory to work on files of that size all at once."""
+    return _COPIES_IN_MEMORY * size <= board.most_for_files() or size <= _LEAST_PIECE
 
 
 class Segments:
@@ -32,9 +45,9 @@ class Segments:
             return await self._seal(order, bulk)
 
     async def compact(self, order: Compact, _: memoryview) -> Built:
-        size = sum(file.size for file in order.segments)
-        async with self._board.room(_COPIES_IN_MEMORY * size, quick=False):
-            return await self._compact(order)
+        epochs = order.epochs
+        merge = segment.merge if epochs is None else partial(segment.merge_and_prune, epochs=epochs)
+        return await self._rewrite(order, order.segments, order.span, merge, order.ragged)
 
     async def _seal(self, order: Seal, bulk: memoryview) -> Built:
         kept = len(order.segments) - order.fold
@@ -46,13 +59,13 @@ class Segments:
             ]
         )
 
-        def build() -> tuple[Built, Packed | None]:
+        def build() -> tuple[Built, memoryview]:
             pieces = zip(map(batch.read_piece, pulled), order.batches, strict=True)
             own = [(order.span.cut(rows), item.order, item.origin) for rows, item in pieces if rows]
             tables = writes.label([piece for piece in own if piece[0].num_rows])
             tables += [Ragged.unfolded(decode_table(each)) for each in cut(bulk, order.inline)]
             if not tables:
-                return Built(versions=0), None
+                return Built(versions=0), _NO_FILE
             newest = [segment.read_segment(sections) for sections in folded]
             keys = [decode_table(section) for (section,) in older] + [each.full for each in newest]
             versions, gained, died, checksum, replaced = writes.apply(tables, keys, order.epoch)
@@ -75,22 +88,30 @@ class Segments:
             )
         return [found[item.file] for item in order.batches]
 
-    async def _compact(self, order: Compact) -> Built:
-        sections, mapped = await self._shelf.map(order.segments)
+    async def _rewrite(
+        self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite, ragged: bool
+    ) -> Built:
+        size = sum(file.size for file in files)
+        if not can_hold(self._board, size):
+            piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
+            async with (
+                self._board.room(_COPIES_IN_MEMORY * piece, quick=False),
+                in_pieces(self._shelf, files, span, rewrite, ragged, piece) as made,
+            ):
+                return await self._write(order, *made)
+        async with self._board.room(_COPIES_IN_MEMORY * size, quick=False):
+            sections, mapped = await self._shelf.map(files)
 
-        def build() -> tuple[Built, Packed | None]:
-            inputs = [segment.read_segment(of_file) for of_file in sections]
-            ragged = order.ragged or any(map(segment.is_ragged, inputs))
-            if not (tables := segment.within(inputs, order.span)):
-                made = _pack(None, ragged)
-            elif order.epochs is None:
-                made = _pack(segment.merge(tables), ragged)
-            else:
-                made = _pack(segment.merge_and_prune(tables, order.epochs), ragged)
-            verify_all(mapped)
-            return made
+            def build() -> tuple[Built, memoryview]:
+                inputs = [segment.read_segment(of_file) for of_file in sections]
+                tables = segment.within(inputs, span)
+                made = _pack(
+                    rewrite(tables) if tables else None, ragged or any(map(segment.is_ragged, inputs))
+                )
+                verify_all(mapped)
+                return made
 
-        return await self._write(order, *await self._shelf.work(build))
+            return await self._write(order, *await self._shelf.work(build))
 
     async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
         return await self._shelf.work(segment.lifetimes, await self._keys(files), decode_table(bulk))
@@ -111,31 +132,31 @@ class Segments:
         return await self._shelf.work(look)
 
     async def erase(self, order: Erase, bulk: memoryview) -> Built:
-        async with self._board.room(_COPIES_IN_MEMORY * order.segment.size, quick=False):
-            (sections,) = await self._shelf.read([order.segment])
+        def without(inputs: list[Ragged]) -> Ragged:
+            (versions,) = inputs
+            return segment.without(
+                versions, segment.to_purge(versions.full, decode_table(bulk), order.through)
+            )
 
-            def build() -> tuple[Built, Packed | None]:
-                versions = segment.read_segment(sections)
-                purged = segment.to_purge(versions.full, decode_table(bulk), order.through)
-                return _pack(segment.without(versions, purged), segment.is_ragged(versions))
-
-            return await self._write(order, *await self._shelf.work(build))
+        return await self._rewrite(order, [order.segment], Span(), without, ragged=False)
 
     async def _keys(self, files: list[FileRef]) -> list[pa.Table]:
         return [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
 
-    async def _write(self, order: Seal | Compact | Erase, built: Built, file: Packed | None) -> Built:
-        if file is None:
+    async def _write(self, order: Seal | Compact | Erase, built: Built, data: memoryview | Draft) -> Built:
+        if not built.versions:
             return built
         holders = await self._shelf.spread(
-            Spread(Put(order.name, file.digest, order.stamp), order.targets), file.data
+            Spread(Put(order.name, built.digest, order.stamp), order.targets), data
         )
         return msgspec.structs.replace(built, holders=tuple(holders))
 
 
-def _pack(versions: Ragged | None, ragged: bool) -> tuple[Built, Packed | None]:
+def _pack(versions: Ragged | None, ragged: bool) -> tuple[Built, memoryview]:
     if not versions:
-        return Built(versions=0), None
+        return Built(versions=0), _NO_FILE
     file = segment.pack_segment(versions, ragged)
     tombstones = int(np.count_nonzero(versions.full[segment.DELETED])) if ragged else 0
-    return Built(versions=len(versions), tombstones=tombstones, size=len(file.data), digest=file.digest), file
+    return Built(
+        versions=len(versions), tombstones=tombstones, size=len(file.data), digest=file.digest
+    ), file.data

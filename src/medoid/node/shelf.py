@@ -3,22 +3,27 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Sequence
+import random
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
+from medoid.net.wire import SLICE, Arriving
 from medoid.node.config import NodeConfig
 from medoid.protocol.copies import send_copy, write_copies
-from medoid.protocol.fetching import Sections, fetch
-from medoid.protocol.files import FileRef, Put, Spread, Target
-from medoid.storage.container import Container
-from medoid.storage.disk import Disk
+from medoid.protocol.fetching import Sections, deadline, fetch
+from medoid.protocol.files import READ_PART, FileRef, Put, ReadPart, Spread, Target
+from medoid.storage.container import Container, repack
+from medoid.storage.disk import Disk, Opened
+from medoid.storage.drafts import Draft
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+
+_PART = 4 * SLICE
 
 
 class Shelf:
@@ -34,14 +39,74 @@ class Shelf:
         """Run something that reads or computes off the event loop."""
         return await asyncio.get_running_loop().run_in_executor(self._workers, function, *arguments)
 
-    async def put(self, put: Put, data: memoryview) -> None:
+    async def _write(self, function: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._writers, function, *arguments)
+
+    async def put(self, put: Put, data: memoryview | Draft) -> None:
         def write() -> None:
-            Container.over(data, put.digest).verify()
-            self.disk.write(put.name, put.stamp, data, put.use_reserve)
+            if isinstance(data, Draft):
+                data.container(put.digest).verify()
+                self.disk.adopt(put.name, put.stamp, data)
+            else:
+                Container.over(data, put.digest).verify()
+                self.disk.write(put.name, put.stamp, data, put.use_reserve)
 
-        await asyncio.get_running_loop().run_in_executor(self._writers, write)
+        await self._write(write)
 
-    async def spread(self, order: Spread, data: memoryview) -> list[str]:
+    async def receive(self, put: Put, arriving: Arriving) -> None:
+        with await self._write(self.disk.draft, arriving.size, put.use_reserve) as draft:
+            async for data in arriving.slices():
+                await self._write(draft.append, data)
+            await self.put(put, draft)
+
+    @contextlib.asynccontextmanager
+    async def downloaded(self, file: FileRef) -> AsyncIterator[Draft]:
+        """A verified copy from another holder."""
+        urls = sorted(random.sample(file.urls, len(file.urls)), key=lambda url: not self.peers.is_up(url))
+        for url in urls:
+            with await self._write(self.disk.draft, file.size) as draft:
+                if await self._download(file, url, draft):
+                    yield draft
+                    return
+        # Release 0.3.0 sends a file only whole. Otherwise this fails too, and says why.
+        with await self._write(self.disk.draft, file.size) as draft:
+            packed = await self.work(repack, await fetch(self.peers, file), file.digest)
+            await self._write(draft.append, packed.data)
+            del packed
+            yield draft
+
+    async def _download(self, file: FileRef, url: str, draft: Draft) -> bool:
+        """False if that holder fails. A failure of this disk is raised."""
+        for offset in range(0, file.size, _PART):
+            part = ReadPart(file.name, file.digest, offset, _PART)
+            try:
+                _, data = await self.peers.fetch(
+                    url, READ_PART, part, (), deadline(_PART if offset else file.size)
+                )
+            except Unavailable as error:
+                log.warning("%s", error)
+                return False
+            await self._write(draft.append, data)
+        with _logged():
+            await self.work(lambda: draft.container(file.digest).verify())
+            return True
+        return False
+
+    @contextlib.asynccontextmanager
+    async def opened(self, files: Sequence[FileRef]) -> AsyncIterator[list[Opened]]:
+        """Each file on this node's disk, if only for the length of the block."""
+        async with contextlib.AsyncExitStack() as stack:
+
+            async def open_one(file: FileRef) -> Opened:
+                if self.disk.has(file.name):
+                    with _logged():
+                        return await self.work(self.disk.open, file.name, file.digest)
+                draft = await stack.enter_async_context(self.downloaded(file))
+                return await self.work(lambda: Opened(draft.container(file.digest), draft.map()))
+
+            yield [await open_one(file) for file in files]
+
+    async def spread(self, order: Spread, data: memoryview | Draft) -> list[str]:
         async def send(target: Target) -> None:
             if target.name == self._name:
                 return await self.put(order.put, data)

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges, Race
 from medoid.net.peers import Peers
+from medoid.net.wire import OnDisk
 from medoid.protocol.fetching import deadline, patience
 from medoid.protocol.files import PUT, Put, Target
 
@@ -19,7 +20,7 @@ _SMALL = 1 << 20
 Send = Callable[[Target], Awaitable[None]]
 
 
-async def send_copy(peers: Peers, put: Put, data: memoryview, target: Target) -> None:
+async def send_copy(peers: Peers, put: Put, data: memoryview | OnDisk, target: Target) -> None:
     await peers.call(target.url, PUT, put, [data], deadline(len(data)))
 
 

@@ -111,6 +111,15 @@ class Read(msgspec.Struct, frozen=True):
     sections: tuple[int, ...] | None
 
 
+class ReadPart(msgspec.Struct, frozen=True):
+    """Some bytes of a file that is too large to hold. They are the reply's bulk."""
+
+    name: str
+    digest: str
+    offset: int
+    size: int
+
+
 class Copy(msgspec.Struct, frozen=True):
     """Hold a sound copy, fetching one if need be."""
 
@@ -240,6 +249,7 @@ PUT = Rpc("put", Put, type(None))
 SPREAD = Rpc("spread", Spread, list[str])
 TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
 READ = Rpc("read", Read, list[list[int]])
+READ_PART = Rpc("read-part", ReadPart, type(None))
 COPY = Rpc("copy", Copy, type(None))
 IDENTIFY = Rpc("identify", str, tuple[int, str])
 """The size and digest of the file with this name."""

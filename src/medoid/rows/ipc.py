@@ -1,5 +1,8 @@
 """Tables as bytes: the Arrow IPC stream format."""
 
+import io
+from typing import Any
+
 import pyarrow as pa
 
 # Otherwise Arrow refuses an array of 2**31 values: 2.8 million vectors of 768.
@@ -10,6 +13,22 @@ def encode_table(table: pa.Table) -> pa.Buffer:
     sink = pa.BufferOutputStream()
     write_table(table, sink)
     return sink.getvalue()
+
+
+def encode_parts(table: pa.Table) -> list[bytes | pa.Buffer]:
+    """The same bytes, without a copy of the table's buffers."""
+    parts = []
+
+    class Sink(io.RawIOBase):
+        def writable(self) -> bool:
+            return True
+
+        def write(self, data: Any) -> int:
+            parts.append(data)
+            return len(data)
+
+    write_table(table, pa.PythonFile(Sink(), "w"))
+    return parts
 
 
 def write_table(table: pa.Table, sink: pa.NativeFile) -> None:

@@ -47,7 +47,7 @@ class Ragged:
         start, stop, _ = rows.indices(len(self))
         sparse = {}
         for name, (places, values) in self.sparse.items():
-            first, end = np.searchsorted(places, (start, stop)).tolist()
+            first, end = np.searchsorted(places, np.array((start, stop), places.dtype)).tolist()
             if end > first:
                 sparse[name] = Cells(places[first:end] - start, values[first:end])
         return Ragged(self.full[start:stop], sparse)
@@ -89,12 +89,12 @@ class Ragged:
         return Ragged(gather(self.full, rows), sparse)
 
     def tidy(self) -> "Ragged":
-        """With each column in the form that suits it. An attribute that half of the rows have is full."""
+        """With each column in the form that suits it."""
         full, sparse = {}, {}
         for name in self.names:
             cells = self.sparse.get(name)
             count = len(cells.places) if cells else len(self) - self.full[name].null_count
-            if (count if name == VECTOR else 2 * count) >= len(self):
+            if suits_full(name, count, len(self)):
                 full[name] = _column(cells, len(self)) if cells else self.full[name]
             elif count:
                 sparse[name] = self.cells(name)
@@ -130,6 +130,11 @@ class Ragged:
             places = columns.pop(_PLACES + name).to_numpy()
             sparse[name] = Cells(places, pa.chunked_array([columns.pop(name)]))
         return cls(pa.table(columns), sparse)
+
+
+def suits_full(name: str, cells: int, rows: int) -> bool:
+    """An attribute that half of the rows have is kept as a full column."""
+    return (cells if name == VECTOR else 2 * cells) >= rows
 
 
 def join(parts: Sequence[Ragged]) -> Ragged:

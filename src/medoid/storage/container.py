@@ -9,7 +9,7 @@ Integers are little-endian, and digests are XXH3-128.
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -25,7 +25,7 @@ _LEAD = struct.Struct("<6sHQ")
 _ENTRY = struct.Struct("<QQ16s")
 _DIGEST = 16
 _ALIGN = 64
-_BLOCK = 1 << 20
+BLOCK = 1 << 20
 
 Bytes: TypeAlias = bytes | memoryview | pa.Buffer
 
@@ -47,20 +47,57 @@ def _header_size(count: int) -> int:
     return _padded(_LEAD.size + count * _ENTRY.size + _DIGEST)
 
 
+def _header(sections: Sequence[tuple[int, bytes]], version: int) -> bytes:
+    """For sections of these sizes and digests. It ends in the file's digest."""
+    header = bytearray(offset := _header_size(len(sections)))
+    _LEAD.pack_into(header, 0, _MAGIC, version, len(sections))
+    for index, (size, digest) in enumerate(sections):
+        _ENTRY.pack_into(header, _LEAD.size + index * _ENTRY.size, offset, size, digest)
+        offset += _padded(size)
+    header[-_DIGEST:] = xxh3_128_digest(header[:-_DIGEST])
+    return bytes(header)
+
+
 def pack(sections: Sequence[Bytes], version: int = 1) -> Packed:
-    header = offset = _header_size(len(sections))
-    array = np.zeros(header + sum(_padded(len(section)) for section in sections), np.uint8)
+    offset, entries = _header_size(len(sections)), []
+    array = np.zeros(offset + sum(_padded(len(section)) for section in sections), np.uint8)
     data = array.data
-    _LEAD.pack_into(data, 0, _MAGIC, version, len(sections))
-    for index, section in enumerate(sections):
+    for section in sections:
         size = len(section)
         array[offset : offset + size] = np.frombuffer(section, np.uint8)  # NumPy copies without the GIL
-        digest = xxh3_128_digest(data[offset : offset + _padded(size)])
-        _ENTRY.pack_into(data, _LEAD.size + index * _ENTRY.size, offset, size, digest)
+        entries.append((size, xxh3_128_digest(data[offset : offset + _padded(size)])))
         offset += _padded(size)
-    digest = xxh3_128_digest(data[: header - _DIGEST])
-    data[header - _DIGEST : header] = digest
-    return Packed(data, digest.hex())
+    header = _header(entries, version)
+    data[: len(header)] = header
+    return Packed(data, header[-_DIGEST:].hex())
+
+
+def pack_in_blocks(
+    sections: Sequence[Sequence[Bytes]],
+    version: int,
+    write: Callable[[Bytes], None],
+    after_block: Callable[[], None],
+) -> str:
+    """As `pack`, of sections that are each in parts. Returns the file's digest."""
+
+    def blocks(parts: Sequence[Bytes]) -> Iterator[Bytes]:
+        for part in parts:
+            for start in range(0, len(part), BLOCK):
+                yield memoryview(part)[start : start + BLOCK]
+                after_block()
+        yield bytes(-sum(map(len, parts)) % _ALIGN)
+
+    entries = []
+    for parts in sections:
+        hasher = xxh3_128()
+        for block in blocks(parts):
+            hasher.update(block)
+        entries.append((sum(map(len, parts)), hasher.digest()))
+    write(header := _header(entries, version))
+    for parts in sections:
+        for block in blocks(parts):
+            write(block)
+    return header[-_DIGEST:].hex()
 
 
 def repack(sections: Sequence[Bytes], digest: str) -> Packed:
@@ -101,12 +138,16 @@ class Container:
             raise Damaged(f"section {index} has the wrong digest")
         return data[:size]
 
+    def cut(self, data: memoryview) -> list[memoryview]:
+        """The sections in `data`, which is the whole file, untouched and so not verified."""
+        return [data[offset : offset + size] for offset, size, _ in map(self._entry, range(self.count))]
+
     def verify(self) -> None:
         for index in range(self.count):
             offset, size, digest = self._entry(index)
             hasher, end = xxh3_128(), offset + _padded(size)
-            for start in range(offset, end, _BLOCK):
-                hasher.update(self._exactly(start, min(_BLOCK, end - start)))
+            for start in range(offset, end, BLOCK):
+                hasher.update(self._exactly(start, min(BLOCK, end - start)))
             if hasher.digest() != digest:
                 raise Damaged(f"section {index} has the wrong digest")
 

@@ -12,19 +12,20 @@ import re
 import secrets
 import shutil
 import threading
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
 
 from medoid.errors import BadRequest, Unavailable
 from medoid.storage.container import Container, Damaged
+from medoid.storage.drafts import UNFINISHED, Draft, Mapped
 
 _NAME = re.compile(r"[a-z0-9-]{1,64}")
 _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
-_UNFINISHED = ".tmp"
 _PROBE_SIZE = 1 << 20
 _MOST_RESERVED = 1 << 30
 _HUNG_AFTER = 3.0  # seconds for one open, rename or delete
@@ -41,6 +42,14 @@ class _Copy(msgspec.Struct, gc=False):
     stuck: bool = False
 
 
+class Opened(NamedTuple):
+    """A file that has been verified, and is not in memory."""
+
+    container: Container
+    """It can verify the file again, also once that has been deleted."""
+    mapped: Mapped
+
+
 class Disk:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -50,7 +59,7 @@ class Disk:
         """The size of the largest write that has failed, and still would."""
         _make_folder(folder)
         self._home = os.fstat(os.open(folder.parent, os.O_RDONLY))  # left open, so its number stays its own
-        for leftover in folder.glob("*" + _UNFINISHED):
+        for leftover in folder.glob("*" + UNFINISHED):
             with contextlib.suppress(OSError):
                 leftover.unlink()
         self.rescan()
@@ -98,39 +107,67 @@ class Disk:
 
     def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
         """Return once the copy is durable. The reserve is kept for the writes that free space later."""
-        if not _NAME.fullmatch(name):
-            raise BadRequest(f"{name!r} cannot name a file")
-        try:
-            self._check_folder()
-            if not use_reserve and self._spare() < len(data):
-                raise Unavailable("its disk is full")
+        with self._writing(len(data)):
+            self._check_room(len(data), use_reserve)
             with self._unfinished() as (unfinished, file):
                 file.write(data)
                 file.flush()
-                os.fsync(file.fileno())
-                copy = _Copy(stamp, len(data), os.fstat(file.fileno()).st_mtime_ns)
-                with self._lock:
-                    if old := self._copies.get(name):
-                        copy.stamp = self._restamp(name, old, stamp)
-                    unfinished.rename(self._path(name, copy))
-                    self._copies[name] = copy
+                self._store(name, stamp, unfinished, file.fileno())
+
+    def draft(self, size: int = 0, use_reserve: bool = True) -> Draft:
+        """For a file of that size, if it is known."""
+        with self._writing(size):
+            self._check_room(size, use_reserve)
+            return Draft(self._folder, self._writing)
+
+    def adopt(self, name: str, stamp: int, draft: Draft) -> None:
+        """As `write`."""
+        with self._writing(len(draft)):
             try:
-                sync_path(self._folder)
-            except OSError:
-                if not old:  # a copy that may not be durable must not be counted as one
-                    with contextlib.suppress(Unavailable):
-                        self.delete([name], stamp + 1)
-                raise
-            self._check_folder()
+                self._store(name, stamp, draft.path, draft.descriptor)
+            except FileNotFoundError:
+                if not draft.is_deleted:
+                    raise
+                raise Unavailable("the write was given up") from None
+
+    def _check_room(self, size: int, use_reserve: bool) -> None:
+        self._check_folder()
+        if not use_reserve and self._spare() < size:
+            raise Unavailable("its disk is full")
+
+    def _store(self, name: str, stamp: int, unfinished: Path, descriptor: int) -> None:
+        if not _NAME.fullmatch(name):
+            raise BadRequest(f"{name!r} cannot name a file")
+        os.fsync(descriptor)
+        status = os.fstat(descriptor)
+        copy = _Copy(stamp, status.st_size, status.st_mtime_ns)
+        with self._lock:
+            if old := self._copies.get(name):
+                copy.stamp = self._restamp(name, old, stamp)
+            unfinished.rename(self._path(name, copy))
+            self._copies[name] = copy
+        try:
+            sync_path(self._folder)
+        except OSError:
+            if not old:  # a copy that may not be durable must not be counted as one
+                with contextlib.suppress(Unavailable):
+                    self.delete([name], stamp + 1)
+            raise
+        self._check_folder()
+
+    @contextlib.contextmanager
+    def _writing(self, size: int) -> Iterator[None]:
+        try:
+            yield
         except OSError as error:
             if error.errno not in _SHORTAGES:
-                self._refused = max(self._refused or 0, len(data))
+                self._refused = max(self._refused or 0, size)
             raise Unavailable(f"its disk refused a write: {error.strerror}") from None
 
     @contextlib.contextmanager
     def _unfinished(self) -> Iterator[tuple[Path, BinaryIO]]:
         """A new file, which is deleted after the block unless it has been renamed."""
-        path = self._folder / (secrets.token_hex(8) + _UNFINISHED)
+        path = self._folder / (secrets.token_hex(8) + UNFINISHED)
         try:
             with path.open("xb") as file:
                 yield path, file
@@ -197,6 +234,19 @@ class Disk:
             data = memoryview(mmap.mmap(descriptor, size, flags, mmap.PROT_READ))
             container = Container.over(data, digest)
             return container, container.sections()
+
+    def open(self, name: str, digest: str) -> Opened:
+        with self._open(name, digest) as (descriptor, size):
+            container = _reader(own := os.dup(descriptor), size, digest, closes=True)
+            container.verify()
+            return Opened(container, Mapped(own, size))
+
+    def read_part(self, name: str, digest: str, offset: int, size: int) -> bytes:
+        """Its reader must verify the whole. The first part does so here too, so that damage gets known."""
+        if not offset:
+            self.verify(name, digest)
+        with self._open(name, digest) as (descriptor, _):
+            return os.pread(descriptor, size, offset)
 
     def rescan(self) -> None:
         """Notice files that were removed, added or changed behind this process's back."""
@@ -297,7 +347,7 @@ def _make_folder(folder: Path) -> None:
             sync_path(each)
 
 
-def _reader(descriptor: int, size: int, digest: str | None) -> Container:
+def _reader(descriptor: int, size: int, digest: str | None, closes: bool = False) -> Container:
     def read(offset: int, count: int) -> memoryview:
         data = np.empty(count, np.uint8).data
         filled = 0
@@ -307,6 +357,8 @@ def _reader(descriptor: int, size: int, digest: str | None) -> Container:
             filled += more
         return data
 
+    if closes:
+        weakref.finalize(read, os.close, descriptor)
     return Container(read, size, digest)
 
 

@@ -5,7 +5,7 @@ section of their own, because a seal needs nothing else of the older segments. O
 epoch, the last counts.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -33,10 +33,20 @@ _MOST_PADDING = 1 << 30
 
 def pack_segment(versions: Ragged, may_be_ragged: bool = True) -> Packed:
     """Otherwise it is in format 1, which every release reads."""
-    versions = _without_padding(versions).tidy() if may_be_ragged else Ragged(padded(versions))
-    values = Ragged(versions.full.drop_columns(KEYS), versions.sparse).folded()
-    sections = [encode_table(versions.full.select(KEYS)), encode_table(values)]
-    return pack(sections, 2 if is_ragged(versions) else 1)
+    versions = as_stored(versions, may_be_ragged)
+    return pack([encode_table(table) for table in sections_of(versions)], format_of(versions))
+
+
+def as_stored(versions: Ragged, may_be_ragged: bool) -> Ragged:
+    return _without_padding(versions).tidy() if may_be_ragged else Ragged(padded(versions))
+
+
+def sections_of(stored: Ragged) -> list[pa.Table]:
+    return [stored.full.select(KEYS), Ragged(stored.full.drop_columns(KEYS), stored.sparse).folded()]
+
+
+def format_of(stored: Ragged) -> int:
+    return 2 if is_ragged(stored) else 1
 
 
 def is_ragged(versions: Ragged) -> bool:
@@ -91,6 +101,20 @@ def join(keys: Sequence[pa.Table]) -> pa.Table:
 def within(segments: Sequence[Ragged], span: Span) -> list[Ragged]:
     """The span's rows of each segment that has any. A file from before a split has other rows too."""
     return [rows for each in segments if (rows := each[span.rows_of(each.full)])]
+
+
+def by_hash(segments: Sequence[Ragged], count: int) -> Iterator[list[Ragged]]:
+    """As `within`, for each of `count` equal parts of the range of their hashes that has any rows."""
+    hashes = [each.full[HASH].to_numpy() for each in segments]
+    low = min((int(own[0]) for own in hashes), default=0)
+    high = max((int(own[-1]) for own in hashes), default=0)
+    starts = [0] * len(segments)
+    for part in range(1, count + 1):
+        last = np.uint64(low + (high - low) * part // count)
+        stops = [int(np.searchsorted(own, last, "right")) for own in hashes]
+        if found := [each[a:b] for each, a, b in zip(segments, starts, stops, strict=True) if b > a]:
+            yield found
+        starts = stops
 
 
 def group_by_id(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:

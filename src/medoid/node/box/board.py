@@ -157,6 +157,10 @@ class Board:
             return contextlib.nullcontext()
         return self.turn(Need(memory, quick=quick))
 
+    def most_for_files(self) -> int:
+        """The memory that slow work on files can ever get."""
+        return int(lane_memory(self._for_work(), quick=False))
+
     def threads_for(self, memory: int, quick: bool, asked: int) -> int:
         return max(asked, least_threads(memory, quick, self._cores, self._for_work()))
 
