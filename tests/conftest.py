@@ -12,6 +12,9 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 
 # These take a minute or so, or more. Started last, they would run on alone while the other workers idle.
 _SLOW_FILES = (
+    "test_long_cut",
+    "test_long_faults",
+    "test_flipped_records",
     "test_etcd_members",
     "test_purge",
     "test_purge_orders",

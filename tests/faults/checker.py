@@ -125,6 +125,7 @@ def _check_history(ops, shapes, report):
 
 
 def _check_errors(ops, single_faults, report):
+    blackouts = [op for op in ops if "blackout" in op.get("fault", "")]  # every machine is down
     for op in ops:
         if op["kind"] == "deliveries" and "500" in op["statuses"]:
             report.add("errors", op, "a late request ended in an internal error")
@@ -138,7 +139,7 @@ def _check_errors(ops, single_faults, report):
             continue
         if op["error"] not in ("Unavailable", "Busy") or op["kind"] == "user":
             report.add("errors", op, f"{op['error']}: {op['message']}")
-        elif single_faults and not op.get("impatient"):
+        elif single_faults and not op.get("impatient") and not faults_during(blackouts, op):
             report.add("available", op, f"refused after {op['end'] - op['start']:.1f} s: {op['message']}")
 
 

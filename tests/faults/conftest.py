@@ -9,10 +9,10 @@ from tests.faults.faults import NEED_ISOLATION
 def survive(tmp_path):
     """Run a seeded schedule of faults under load, and require that the history keeps every promise."""
 
-    def run(seed, faults, kinds, overlap=False):
+    def run(seed, faults, kinds, overlap=False, hold=0):
         if NEED_ISOLATION.intersection(kinds) and not network.can_isolate():
             pytest.skip("cuts and full disks need root, namespaces, ip and nft")
-        options = ["--faults", faults, "--kinds", ",".join(kinds), "--scale", 0.25]
+        options = ["--faults", faults, "--kinds", ",".join(kinds), "--scale", 0.25, "--hold", hold]
         options += ["--quick"] * ("old_disk" not in kinds)  # the search takes a minute, so one test makes it
         report, ops = run_and_check(tmp_path / "run", seed, options, overlap=overlap)
         assert not report.violations, f"see {tmp_path}\n{report}"

@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import re
 import shutil
 import signal
 import subprocess
 import time
+from collections import defaultdict
 
 import numpy as np
 
@@ -14,6 +16,8 @@ from tests.faults.late import HOLD
 from tests.faults.rig import MACHINES, TAKEOVER_AFTER
 
 _CALLS = "tcp dport 7400-7402"  # packets from a caller, as against replies to one
+# How etcd stores a record: its key, and the revisions that created it and last changed it.
+_RECORD = re.compile(rb"(/medoid/([a-z-]+)[ -~]*)\x10([\x80-\xff]*[\0-\x7f])\x18([\x80-\xff]*[\0-\x7f])\x20")
 
 
 @contextlib.contextmanager
@@ -89,6 +93,36 @@ def flip(rig, seats, rng):
 @contextlib.contextmanager
 def flip_offline(rig, seats, rng):
     with kill(rig, seats, rng), flip(rig, seats, rng):
+        yield
+
+
+@contextlib.contextmanager
+def flip_records(rig, seats, rng):
+    """In records of each kind, flip a bit of the key or of a revision. Their digests cover neither."""
+    (seat,) = seats
+    # The member may be starting afresh, because the last flips have just been found.
+    with contextlib.suppress(FileNotFoundError), (seat.data / "member/snap/db").open("r+b") as file:
+        kinds = defaultdict(list)
+        for record in _RECORD.finditer(content := file.read()):
+            kinds[record[2]].append(record)
+        field = rng.choice([1, 3, 4])
+        for records in kinds.values():
+            for record in rng.sample(records, len(records) // 4 + 1):
+                file.seek(at := rng.randrange(*record.span(field)))
+                file.write(bytes([content[at] ^ 1 << rng.randrange(7)]))  # so the record still parses
+    yield
+
+
+@contextlib.contextmanager
+def flip_records_offline(rig, seats, rng):
+    with kill(rig, seats, rng), flip_records(rig, seats, rng):
+        yield
+
+
+@contextlib.contextmanager
+def flip_records_blackout(rig, seats, rng):
+    """The whole cluster restarts, so that no process remembers what the records were."""
+    with kill(rig, rig.seats(), rng), flip_records(rig, seats, rng):
         yield
 
 
@@ -212,7 +246,11 @@ FAULTS = CUTS | {
     )
 }
 RENAMINGS = {fault.__name__: fault for fault in (relabel, twin, retire_machine)}
+RECORD_FLIPS = {
+    fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
+}
+ON_REQUEST = RENAMINGS | RECORD_FLIPS
 """These are run only if they are asked for, and do not overlap with others."""
 NEED_ISOLATION = {*CUTS, "full_disk"}
-LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat"}
+LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", *RECORD_FLIPS}
 NEED_A_DISK = LOSE_DATA | {"full_disk"}

@@ -19,7 +19,7 @@ from medoid.kernels._native import KERNELS
 from tests.faults import network
 from tests.faults.backups import Backups
 from tests.faults.draws import tight_capacity
-from tests.faults.faults import FAULTS, NEED_ISOLATION, RENAMINGS, back_up
+from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, back_up
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
 from tests.faults.rig import MACHINES, Rig
@@ -109,7 +109,7 @@ def take_step(rig, workload, step, rng):
                 fields = {"fault": str(strike), "seats": [seat.name for seat in seats], "stage": probe.stage}
                 records.enter_context(workload.recorder.operation("fault", (), held=step.seconds, **fields))
                 faults.enter_context(
-                    (FAULTS | RENAMINGS)[strike.kind](rig, seats, random.Random(rng.random()))
+                    (FAULTS | ON_REQUEST)[strike.kind](rig, seats, random.Random(rng.random()))
                 )
                 time.sleep(step.seconds / len(step.strikes))
         rig.wait_healthy()

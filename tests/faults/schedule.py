@@ -4,7 +4,7 @@ import itertools
 import random
 from dataclasses import dataclass
 
-from tests.faults.faults import LOSE_DATA, NEED_A_DISK
+from tests.faults.faults import LOSE_DATA, NEED_A_DISK, RECORD_FLIPS
 from tests.faults.rig import MACHINES, NODES_EACH
 
 TARGETS = ("node", "coordinator", "etcd", "machine")
@@ -74,7 +74,7 @@ def _targets(kind):
         return ["node"]
     if kind in ("relabel", "retire_machine"):
         return ["nodes"]
-    if kind == "unseat":
+    if kind == "unseat" or kind in RECORD_FLIPS:
         return ["etcd"]
     if kind == "late":  # etcd sends no requests of medoid's
         return ["node", "coordinator", "coordinator", "machine"]
