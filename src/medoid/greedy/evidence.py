@@ -6,7 +6,7 @@ closely enough to see one, or sends on what it cannot judge.
 """
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -36,8 +36,6 @@ class Evidence:
     """The share of what is left to gain that k picks are known to earn."""
     given: float = 0.0
     """The mean score that the given points give the rows, each counted by what it has left to gain."""
-    has_room: bool = True
-    """Whether the next level could take every row. If not, well served rows get no search for hubs."""
 
     @property
     def is_served(self) -> bool:
@@ -48,7 +46,7 @@ class Evidence:
     def is_safe(self) -> bool:
         """Only what the picks add counts, since that is what was asked for."""
         best = (self.objective.best_possible(self._score) - self.given) / max(1 - self.given, 1e-12)
-        return self.earned > _SAFE_SHARE * best or (self.is_served and not self.has_room)
+        return self.earned > _SAFE_SHARE * best
 
     @property
     def _score(self) -> float:
@@ -79,8 +77,4 @@ class Evidence:
 
     def __str__(self) -> str:
         known = f"a set in hand earns {self.earned:.2g} of what is left to gain"
-        if not self.is_safe:
-            return f"{known}, so hubs are searched for"
-        if replace(self, has_room=True).is_safe:
-            return f"{known}, so half of greedy is safe"
-        return f"{known}; the given points serve most rows, which are too many to search for hubs"
+        return f"{known}, so " + ("half of greedy is safe" if self.is_safe else "hubs are searched for")

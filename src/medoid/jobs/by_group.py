@@ -53,7 +53,7 @@ from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import few, idle, relisting, root, target, wire
+from medoid.tree import few, idle, relisting, root, target, unsent, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
@@ -184,8 +184,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             len(job.rows),
             avoid.screen(job, inputs, number == place),
         )
-        # A group is large because its one task has no room for all of it.
-        core = coreset(replace(problem, has_room=False), candidates.vectors, own_weight, budget, *leaf)
+        room = -(-group.sizes(job).room * len(own) // group.rows)
+        core = coreset(problem, candidates.vectors, own_weight, budget, *leaf, room)
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)
@@ -195,7 +195,9 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             left = core.opening.left * core.opening.unit
             drawn = target.Target(candidates.vectors, weight[own]).take(heavy, times)
             buckets[group.task][f"{place}.heavy"] = as_table(drawn)
-            buckets[group.task][f"{place}.stake"] = pa.table({"heavy": [in_few], "left": [left]})
+            stake = {"heavy": [in_few], "left": [left], "is_unsearched": [core.is_unsearched]}
+            buckets[group.task][f"{place}.stake"] = pa.table(stake)
+            buckets[-1][_WHOLE] = buckets[-1][_WHOLE].append_column("twin", [core.twins])
             demand[group.task] += len(heavy)
     table = pa.table(
         {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
@@ -316,9 +318,19 @@ def _of_large(
 
     if has_target(job.request):
         return as_target(part())
-    if is_uneven(job) and lies_in_few(problem.k, *(math.fsum(c.to_pylist()) for c in part(".stake").columns)):
+    if not is_uneven(job):
+        return _of_coresets(job, inputs, problem, part(), None)
+    heavy, left, unsearched = (math.fsum(column.to_pylist()) for column in part(".stake").columns)
+    if lies_in_few(problem.k, heavy, left):
         return as_target(part(".heavy"))
-    return _of_coresets(job, inputs, problem, part())
+
+    def others() -> Iterator[unsent.Piece]:
+        for piece in _pieces_of(job, inputs, place):
+            rows = Candidates.of(piece)
+            screen = avoid.screen_of(job, inputs, rows.vectors.__getitem__, piece["allowed"].to_numpy().copy())
+            yield unsent.Piece(rows, piece["twin"].to_numpy(), screen, len(rows) / group.rows)
+
+    return _of_coresets(job, inputs, problem, part(), others() if unsearched else None)
 
 
 def _without_idle(
@@ -384,8 +396,13 @@ def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np
     return relisting.chosen(problem, ranked(problem, picks, judges), pool, demand)
 
 
-def _of_coresets(job: Job, inputs: Inputs, problem: Problem, received: pa.Table) -> Candidates:
+def _of_coresets(
+    job: Job, inputs: Inputs, problem: Problem, received: pa.Table, others: Iterable[unsent.Piece] | None
+) -> Candidates:
     sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
     pool = wire.candidates_in(received, job.schema)
-    picks = root.of_coresets(problem, pool, wire.twins_in(received), sample)
-    return relisting.chosen(problem, ranked(problem, picks, root.Judges.of(problem, sample)), pool, sample)
+    picks = root.of_coresets(problem, pool, twins := wire.twins_in(received), sample)
+    judges = root.Judges.of(problem, sample)
+    if others is not None:
+        picks, pool = unsent.with_hubs(problem, picks, pool, twins, sample, judges, others)
+    return relisting.chosen(problem, ranked(problem, picks, judges), pool, sample)

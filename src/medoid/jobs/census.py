@@ -198,7 +198,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             pool, demand, searched = flat.pool, min(weighty, flat.room), rows
         else:
             pool = searched = budget.picks * flat.leaves
-            demand = flat.sampled
+            demand = min(weighty, flat.room) if job.attachments.get("given") else flat.sampled
         is_whole[number], sent[number] = budget is None, (pool, demand)
         seconds[number] = costs_of(job).picking(searched, demand, effort=1.5)[1] + 0.001
     counts_of = served["rows"].to_numpy(), served["picks"].to_numpy()

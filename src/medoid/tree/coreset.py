@@ -97,13 +97,17 @@ class Sample:
                 replace(demand, codes=problem.encode(space, vectors)), vectors, space
             )
         if twins is not None and len(self):
-            order = np.argsort(self.rows["number"], kind="stable")
-            known = np.flatnonzero(twins != NO_TWIN)
-            rows = order[self.rows["number"][order].searchsorted(twins[known]).clip(0, len(order) - 1)]
-            is_here = self.rows["number"][rows] == twins[known]
-            demand.own[rows[is_here]] = known[is_here]
-            demand = replace(demand, own_weight=np.zeros_like(demand.weight))
+            demand = replace(demand, own=self.owners(twins), own_weight=np.zeros_like(demand.weight))
         return demand, space
+
+    def owners(self, twins: np.ndarray) -> np.ndarray:
+        """For each row, the candidate that has it for its twin, or -1."""
+        order, own = np.argsort(self.rows["number"], kind="stable"), np.full(len(self), -1, np.int32)
+        known = np.flatnonzero(twins != NO_TWIN)
+        rows = order[self.rows["number"][order].searchsorted(twins[known]).clip(0, len(order) - 1)]
+        is_here = self.rows["number"][rows] == twins[known]
+        own[rows[is_here]] = known[is_here]
+        return own
 
     def moved_to(self, space: Space, threads: int = 1) -> "Sample":
         if space.centre is self.space.centre:

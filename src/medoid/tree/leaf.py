@@ -58,6 +58,8 @@ class Coreset:
     opening: Demand
     placed: Codes | None
     """Every row as the frame's centres are, if that is at hand."""
+    is_unsearched: bool
+    """Whether the root has to look for hubs among the other rows."""
 
 
 def coreset(
@@ -69,8 +71,13 @@ def coreset(
     leaf: int,
     leaves: int,
     screen: Screen | None = None,
+    room: int = 0,
 ) -> Coreset:
-    """Of that one of so many leaves."""
+    """Of that one of so many leaves.
+
+    A root that can read all the rows in pieces has `room` for so many sampled ones. Where given points serve
+    the rows well, the search for hubs is left to it.
+    """
     threads, size = problem.threads, len(vectors)
     opening, space = problem.fitted_opening(vectors, weight, frame.space)
     held_out, times = opening.urn.draw(min(TUNING.trial_rows, size // 4 + 1), problem.salt(4))
@@ -88,15 +95,18 @@ def coreset(
     tried = finalist if len(picks) == count else usual
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
     evidence = problem.evidence(share, opening.mean_score)
-    if budget.picks >= size or evidence.rows(TUNING.evidence) > opening.effective_rows:
+    is_unsearched = room > 0 and budget.picks < size and evidence.is_served and not evidence.is_safe
+    cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
+    if budget.picks >= size or (cannot_judge and not is_unsearched):
         picks = screen.passing(np.arange(size))
-    elif evidence.radius:
+    elif evidence.radius and not is_unsearched:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
         found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
         picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
 
     urn = opening.fair_urn(problem.k, threads, rough)
-    count = max(budget.rows, -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves))
+    count = -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves)
+    count = max(budget.rows, min(count, room) if is_unsearched else count)
     if not problem.objective.smooth:  # a row that is not covered tells nothing
         count = max(count, min(2 * budget.rows, TUNING.small_rows // budget.leaves))
     draws = urn.draw(count, problem.salt(5)), urn.draw(budget.judges, problem.salt(6))
@@ -116,7 +126,7 @@ def coreset(
         sample, tried_sites = Sample(codes[sampled], space, rows), codes[spread(sites, 4096)]
         radius = evidence.radius or np.inf
         bits = _fewest_bits(trial.codes, tried_sites, radius) if problem.objective.smooth else 8
-    return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed)
+    return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed, is_unsearched)
 
 
 def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, Codes]:

@@ -29,8 +29,6 @@ class Problem:
     threads: int
     numbers: int = 0
     """The snapshot's rows times their dimensions."""
-    has_room: bool = True
-    """As in `Evidence`."""
     least_gain: float = 0.0
 
     def salt(self, purpose: int) -> int:
@@ -41,7 +39,7 @@ class Problem:
         return Effort(pairs, self.salt(1), self.threads)
 
     def evidence(self, earned: float, given: float) -> Evidence:
-        return Evidence(self.objective, self.k, earned, given, self.has_room)
+        return Evidence(self.objective, self.k, earned, given)
 
     def pooled(self, left: float, earned: float, given: float) -> Evidence:
         """From sums over trials: of what is left to gain, and of that times each share."""

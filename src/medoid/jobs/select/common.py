@@ -26,8 +26,6 @@ from medoid.tree.sizes import Sizes
 
 OUTPUT = Pull("root", (0, 1))
 
-_MOST_NUMBERS = 1 << 32  # past them, sending every row would make each second batch several times as dear
-
 
 class Scan(msgspec.Struct, frozen=True, array_like=True):
     """The start of the report of a task on a partition."""
@@ -59,7 +57,7 @@ def evidence_of(job: Job, trials: Sequence[object]) -> Evidence:
 
 def _problem(job: Job) -> Problem:
     request, numbers = job.request, sum(job.rows) * job.schema.dim
-    return Problem(objective_of(request), request.k, request.seed, None, 1, numbers, numbers <= _MOST_NUMBERS)
+    return Problem(objective_of(request), request.k, request.seed, None, 1, numbers)
 
 
 def frame_of(job: Job, inputs: Inputs) -> Frame:
