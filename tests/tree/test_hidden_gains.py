@@ -1,5 +1,7 @@
 """Data on which samples and made-up neighbours hide most of what greedy gains."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -16,6 +18,7 @@ from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
 from medoid.tree.tuning import TUNING as TREE
 from tests.support.tuning import tuned
+from tests.tree.test_tree_plan import job_of
 
 
 def normal(seed, *shape):
@@ -121,14 +124,16 @@ def stars_among_served_rows():
     return vectors, {"given": range(90_000, 100_000), "merge_capacity": 30_000}
 
 
-@pytest.mark.parametrize(
-    "room", [1 << 32, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="not searched for"))]
-)
-def test_hubs_among_served_rows(monkeypatch, room):
-    monkeypatch.setattr(common, "_MOST_NUMBERS", room)
+@pytest.mark.parametrize("more", [{}, {"balance": "one"}], ids=["plain", "large-group"])
+def test_hubs_among_served_rows(more):
     vectors, options = stars_among_served_rows()
     with tuned(TREE, least_candidates=2048):
-        assert share(vectors, np.arange(30), None, 100, **options) >= 0.55
+        assert share(vectors, np.arange(30), {"one": 1}, 100, **options, **more) >= 0.9
+
+
+def test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows():
+    trial = SimpleNamespace(left=1.0, earned=0.01, given=0.6)
+    assert common.evidence_of(job_of((200_000,) * 1000, 64, k=50_000), [trial]).radius
 
 
 def test_given_points_do_not_make_a_large_group_send_every_row():

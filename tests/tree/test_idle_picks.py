@@ -119,3 +119,21 @@ def test_an_ample_k_covers_every_row_beside_many_to_avoid(points, monkeypatch, r
     monkeypatch.setattr(avoid, "_SECONDS", 0)
     result = points.select(K, **OPTIONS, **(ROUTES["avoid"] | ROUTES[route]))
     assert result.certified_share == pytest.approx(1, abs=1e-12)
+
+
+@pytest.mark.parametrize("route", ["by region", "by hash", "weights", "target", "groups"])
+def test_a_barred_row_is_covered_by_the_one_row_near_it_that_passes(monkeypatch, route):
+    """Each arc has a row to avoid, two that it bars, one that covers those, and a pile beyond."""
+    monkeypatch.setattr(avoid, "_SECONDS", 0)
+    arcs, angles = 60, np.array([0, 0.1, 0.11, 0.4] + [0.65] * 6)[:, None]
+    rng = np.random.default_rng(0)
+    planes = np.linalg.qr(rng.normal(size=(arcs, 32, 2)))[0]
+    vectors = rng.normal(size=(PILES, 32))[rng.integers(PILES, size=ROWS)]
+    on_arcs = planes[:, None, :, 0] * np.cos(angles) + planes[:, None, :, 1] * np.sin(angles)
+    vectors[: 10 * arcs] = on_arcs.reshape(-1, 32)
+    attributes = {"bad": (ROW < 10 * arcs) & (ROW % 10 == 0), "one": 1, "w": rng.uniform(1, 2, ROWS)}
+    points = medoid.Points(vectors.astype(np.float32), attributes=attributes, partitions=6, threads=2)
+    options = {"where": "not bad", "avoid": "bad", "avoid_threshold": 0.99} | OPTIONS | ROUTES[route]
+    result = points.select(PILES + 2 * arcs, **options)
+    assert result.certified_share == pytest.approx(1, abs=1e-12)
+    assert all(each >= 10 * arcs or each % 10 >= 3 for each in result.ids)

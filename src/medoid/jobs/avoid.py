@@ -1,10 +1,12 @@
 """`avoid`: no pick is near a row that passes that filter.
 
 A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
-only rows that it has checked exactly. So the mergers know nothing of it, nor does a root without groups.
+only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them only
+to fill the places of idle picks.
 """
 
 from collections.abc import Callable
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -14,7 +16,7 @@ from msgspec.structs import replace
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import allotted_by
-from medoid.jobs.sweep import Sweep, share_bytes
+from medoid.jobs.sweep import Sweep, piece_rows, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
 from medoid.rows.filters import filter_mask
@@ -47,7 +49,12 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
 
     def with_rows(task: Task) -> Task:
         if task.partition is None and not (stage.name == "root" and allotted_by(job.request)):
-            return task
+            if stage.name != "root" or job.request.objective != "coverage":
+                return task
+            # By then its search is over, and what it pulled for that is at most half of its memory.
+            rows = min(max(piece_rows(job), *job.rows), sum(job.rows))
+            memory = task.memory // 2 + share_bytes(job, 3 * rows + count) + cover_bytes(rows, count, dim)
+            return replace(task, pulls=(*task.pulls, ON_DEMAND), memory=max(task.memory, memory))
         rows = 2 * stage.picks // len(stage.tasks) if task.partition is None else job.rows[task.partition]
         return replace(
             task,
@@ -74,17 +81,26 @@ def screen_of(
 ) -> Screen:
     if not job.request.avoid:
         return Screen.of(is_open)
-    cosine = job.request.avoid_threshold
-    assert inputs.avoided is not None and isinstance(cosine, float)
-    avoided = to_matrix(inputs.avoided[VECTOR])
-    return Screen(
-        is_open, is_open.copy(), lambda rows: has_neighbour(vectors(rows), avoided, cosine, inputs.threads)
-    )
+    passes = check(job, inputs)
+    return Screen(is_open, is_open.copy(), lambda rows: ~passes(vectors(rows)))
+
+
+def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:
+    """Marks those of some vectors that are near no row to avoid."""
+    cosine, avoided = job.request.avoid_threshold, cache(lambda: to_matrix(inputs.avoided[0][VECTOR]))
+
+    def passes(vectors: np.ndarray) -> np.ndarray:
+        if not job.request.avoid or not len(vectors):
+            return np.ones(len(vectors), bool)
+        assert isinstance(cosine, float)
+        return ~has_neighbour(vectors, avoided(), cosine, inputs.threads)
+
+    return passes
 
 
 def is_dear(job: Job, inputs: Inputs, rows: int) -> bool:
     """Whether checking so many rows would take longer than picking among them."""
-    return inputs.avoided is not None and cover_seconds(rows, len(inputs.avoided), job.schema.dim) > _SECONDS
+    return bool(inputs.avoided) and cover_seconds(rows, len(inputs.avoided[0]), job.schema.dim) > _SECONDS
 
 
 def nothing_left(job: Job) -> BadRequest:
@@ -115,8 +131,9 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
 
 
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
-    return Output(replies["rows"].combine_chunks())
+    return Output(replies["rows"].combine_chunks(), offsets=np.array([0, len(replies["rows"])]))
 
 
 SWEEP = Sweep("avoid", _scan, _finish, counted="rows")
 OUTPUT = Pull(SWEEP.end, (0, 1))
+ON_DEMAND = Pull(SWEEP.end, (0, 1), (0, 1), in_pieces=True)

@@ -341,11 +341,7 @@ def _without_idle(
             own = idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
             yield from idle_picks.sliced(job, own)
 
-    def passes(vectors: np.ndarray) -> np.ndarray:
-        screen = avoid.screen_of(job, inputs, vectors.__getitem__, np.ones(len(vectors), bool))
-        return screen.passes(np.arange(len(vectors)))
-
-    return idle.replaced(problem, picks, rows, idle_picks.room(job), passes)
+    return idle.replaced(problem, picks, rows, idle_picks.room(job), avoid.check(job, inputs))
 
 
 def _in_one_call(

@@ -8,52 +8,26 @@ from itertools import chain
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import avoid, eligible
-from medoid.jobs.request import objective_of
-from medoid.jobs.select.common import costs_of
+from medoid.jobs import avoid
+from medoid.jobs.select.common import costs_of, problem_of
 from medoid.jobs.sweep import piece_rows, pieces, share_bytes
 from medoid.jobs.tasks import Inputs, Job
-from medoid.kernels.exact import cover_bytes, cover_seconds, has_neighbour
-from medoid.kernels.objectives import Coverage
-from medoid.rows.schema import VECTOR, to_matrix
+from medoid.kernels.exact import cover_bytes, cover_seconds
 from medoid.tree import idle, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.idle import Rows
-from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 
 _FEW_NUMBERS = 1 << 30
 _TRIAL_ERROR = 0.01
 
 
 def needs_rows(job: Job, earned: float = 0.0, points: int | None = None) -> bool:
-    """A large job's leaf keeps them only if k may be ample."""
+    """A large job's leaf keeps them only if k may be ample: its own k picks leave few of its `points`."""
     if job.request.objective != "coverage":
         return False
     is_small = sum(job.rows) * job.schema.dim <= _FEW_NUMBERS
-    return is_small or (points is not None and is_ample(job, earned, points))
-
-
-def is_ample(job: Job, earned: float, points: int) -> bool:
-    """Whether k may be: a leaf's own k picks leave few of its `points`."""
-    return (1 - earned - _TRIAL_ERROR) * points <= 2 * job.request.k
-
-
-def allowed(job: Job, inputs: Inputs, keep: np.ndarray, screen: Screen, is_ample: bool) -> np.ndarray:
-    """Of the marked rows of the share. If checking them all is dear, those that are known to pass.
-
-    If k may be ample, these cover every row that would pass.
-    """
-    if not avoid.is_dear(job, inputs, len(screen.is_open) * len(job.rows)):
-        screen.passes(np.arange(len(screen.is_open)))
-    elif is_ample:
-        objective = objective_of(job.request)
-        assert inputs.share is not None and isinstance(objective, Coverage)
-        vectors = to_matrix(eligible.points(inputs.share, keep)[VECTOR])
-        is_covered = has_neighbour(vectors, vectors[screen.has_passed], objective.threshold, inputs.threads)
-        screen.passes(np.flatnonzero(~is_covered))
-    return screen.has_passed
+    return is_small or (points is not None and (1 - earned - _TRIAL_ERROR) * points <= 2 * job.request.k)
 
 
 def room(job: Job) -> int:
@@ -90,9 +64,9 @@ def sliced(job: Job, rows: Rows) -> Iterator[Rows]:
 
 
 def replacing(
-    job: Job, problem: Problem, pull: Sequence[pa.Table], more: Candidates | None = None
+    job: Job, inputs: Inputs, pull: Sequence[pa.Table], more: Candidates | None = None
 ) -> Callable[[Candidates], Candidates]:
-    """For each finalist. A row's weight has a minus sign if it may not be picked. Those of `more` may."""
+    """For each finalist. A row's weight has a minus sign if it is known not to pass. Those of `more` pass."""
 
     def slices(piece: pa.Table) -> Iterator[Rows]:
         weight = wire.weights_in(piece)
@@ -102,4 +76,5 @@ def replacing(
         return chain.from_iterable(map(slices, pieces(job, pull, max(job.rows))))
 
     held = [] if more is None else [Rows(more, np.zeros(len(more)), np.ones(len(more), bool))]
-    return lambda picks: idle.replaced(problem, picks, lambda: chain(held, pulled()), room(job))
+    problem, passes = problem_of(job, inputs), avoid.check(job, inputs)
+    return lambda picks: idle.replaced(problem, picks, lambda: chain(held, pulled()), room(job), passes)

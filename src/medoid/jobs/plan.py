@@ -69,8 +69,8 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if job.kind in framing.KINDS:
         return framing.run_task(job, stage_name, task, inputs)
     inputs = replace(inputs, share=strata.labelled(job.request, inputs.share))
-    if avoid.OUTPUT in task.pulls:
-        inputs = replace(inputs, pulled=inputs.pulled[:-1], avoided=inputs.pulled[-1][0])
+    if avoid.OUTPUT in task.pulls or avoid.ON_DEMAND in task.pulls:
+        inputs = replace(inputs, pulled=inputs.pulled[:-1], avoided=inputs.pulled[-1])
     if stage_name == "assign":
         return score.assign(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:

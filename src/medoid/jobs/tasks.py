@@ -84,8 +84,8 @@ class Inputs:
     """Cores that the task may use. They never change its output."""
     memory: float = math.inf
     """The bytes that are set aside for it."""
-    avoided: pa.Table | None = None
-    """The rows to avoid. The plan takes them out of `pulled`."""
+    avoided: Sequence[pa.Table] = ()
+    """The pull of the rows to avoid. The plan takes them out of `pulled`."""
     grow: Callable[[int], bool] = lambda _: False
     """Sets so many bytes aside instead, if they are free now."""
 

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.greedy.urn import Urn
-from medoid.kernels.exact import Cover, cover
+from medoid.kernels.exact import Cover, cover, has_neighbour
 from medoid.kernels.objectives import Coverage
 from medoid.tree import root
 from medoid.tree.coreset import Candidates
@@ -51,8 +51,12 @@ Check = Callable[[np.ndarray], np.ndarray]
 """Marks those of some allowed vectors that pass a last, dearer check."""
 
 
+def _always(vectors: np.ndarray) -> np.ndarray:
+    return np.ones(len(vectors), bool)
+
+
 def replaced(
-    problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check | None = None
+    problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check = _always
 ) -> Candidates:
     """As many picks, worth no less. It holds `room` uncovered rows at a time."""
     if not isinstance(problem.objective, Coverage) or not len(picks):
@@ -62,11 +66,10 @@ def replaced(
         is_idle, left, is_all = _uncovered(problem, picks, pieces, hopeless, room)
         if not is_idle.any() or not len(left):
             break
+        left.allowed[left.allowed.copy()] = passes(left.points.vectors[left.allowed])
         own, others = left.points[np.flatnonzero(left.allowed)], Urn(left.weight * ~left.allowed)
         sought = others.draw(max(2 * problem.k + _SOUGHT, spare), turn)[0]
-        candidates = _joined(own, _covering(problem, left.points[sought], pieces))
-        if passes is not None:
-            candidates = candidates[np.flatnonzero(passes(candidates.vectors))]
+        candidates = _joined(own, _covering(problem, left.points[sought], pieces, passes))
         more, stay = _picked(
             problem, candidates, Target(left.points.vectors, left.weight), int(is_idle.sum())
         )
@@ -99,12 +102,20 @@ def _uncovered(
     return is_idle, Rows.join(left), count <= skipped + room
 
 
-def _covering(problem: Problem, rows: Candidates, pieces: Pieces) -> Candidates:
-    """A candidate for each of the rows that has one."""
+def _covering(problem: Problem, rows: Candidates, pieces: Pieces, passes: Check) -> Candidates:
+    """A candidate that passes for each of the rows that has one."""
+    assert isinstance(problem.objective, Coverage)
     found, vectors = [rows[np.arange(0)]], rows.vectors
     for piece in pieces() if len(rows) else ():
         candidates = piece.points[np.flatnonzero(piece.allowed)]
         covered, left = _cover(problem, vectors, candidates.vectors)
+        if (fails := ~passes(candidates.vectors[np.delete(covered.nearest, left)])).any():
+            # Only then are the other candidates of those rows checked.
+            stuck, nearest = np.delete(vectors, left, axis=0)[fails], np.delete(covered.nearest, left)[~fails]
+            is_near = has_neighbour(candidates.vectors, stuck, problem.objective.threshold, problem.threads)
+            is_near[is_near.copy()] = passes(candidates.vectors[is_near])
+            candidates = candidates[np.union1d(nearest, np.flatnonzero(is_near))]
+            covered, left = _cover(problem, vectors, candidates.vectors)
         found.append(candidates[np.unique(np.delete(covered.nearest, left))])
         if not len(vectors := vectors[left]):
             break

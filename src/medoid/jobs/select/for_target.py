@@ -93,7 +93,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
             check_seen(evidence, self.seen_rows)
         sets = with_relisted(problem, sets, candidates, demand)
         if self.has_rows:
-            mended = idle_picks.replacing(job, problem, inputs.pulled[2], candidates)
+            mended = idle_picks.replacing(job, inputs, inputs.pulled[2], candidates)
             sets = {name: mended(picks) for name, picks in sets.items()}
         parts = {name: picks.to_table() for name, picks in sets.items()}
         if self.round.thinned:
@@ -271,9 +271,8 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     keeps_rows = idle_picks.needs_rows(job, evidence.earned, len(whole))
     signed, may_pick = np.zeros(len(share)), np.zeros(len(share), bool)
     if keeps_rows:
-        is_ample = idle_picks.is_ample(job, evidence.earned, len(whole))
         signed[is_open] = whole.weight
-        may_pick[rows] = idle_picks.allowed(job, inputs, allowed & ~given, screen, is_ample)
+        may_pick[rows] = screen.is_open
     kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent and idle_picks.needs_rows(job)))
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (

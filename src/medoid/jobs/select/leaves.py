@@ -232,10 +232,9 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     heavy, times, in_few = heavy_rows(job, problem, core)
-    trial = core.evidence.earned, core.opening.urn.count * (not has_rows)
-    keeps_rows, is_ample = idle_picks.needs_rows(job, *trial), idle_picks.is_ample(job, *trial)
+    keeps_rows = idle_picks.needs_rows(job, core.evidence.earned, core.opening.urn.count * (not has_rows))
     if keeps_rows and not has_rows:
-        signed = np.copysign(weight, idle_picks.allowed(job, inputs, keep, screen, is_ample) - 0.5)
+        signed = np.copysign(weight, screen.is_open - 0.5)
     finalist = core.finalist if task.partition == 0 else _NONE
 
     packer, costs = wire.Packer(share, core.twins, core.sample, core.bits, problem.threads), costs_of(job)

@@ -17,7 +17,7 @@ from medoid.jobs import idle_picks
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
-from medoid.jobs.select.common import costs_of, problem_of, sizes_of
+from medoid.jobs.select.common import costs_of, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.coreset import Candidates
@@ -96,7 +96,7 @@ class _ThenIdle(msgspec.Struct, frozen=True, array_like=True, tag="idle"):
     def run(self, job: Job, inputs: Inputs) -> Output:
         order = msgspec.msgpack.decode(self.params, type=_Order)
         output: Output = order.run(job, replace(inputs, pulled=inputs.pulled[1:]))
-        mended = idle_picks.replacing(job, problem_of(job, inputs), inputs.pulled[0])
+        mended = idle_picks.replacing(job, inputs, inputs.pulled[0])
         sets = {name: mended(Candidates.of(picks)).to_table() for name, picks in unpack(output.table).items()}
         return replace(output, table=pack(sets))
 
