@@ -40,15 +40,51 @@ def test_faint_scores_for_a_target_are_told_apart(gamma, more):
     assert result.value >= 0.95 * best.sum()
 
 
-@pytest.mark.parametrize("scale", [1e-25, 1e-18, 1e-15, 1e15, 1e18, 1e25])
-def test_rbf_at_any_scale_is_right_or_refused(scale):
+def groups_among_lone_rows(scale):
     groups = normal(0, 30, 32).repeat(20, axis=0) + 0.03 * normal(1, 600, 32)
-    vectors = (scale * np.vstack([groups, normal(2, 2400, 32)])).astype(np.float32)
-    if 1e-16 < scale < 1e16:
-        assert medoid.select(vectors, 30, objective="rbf", gamma=scale**-2).value > 550
-    else:
-        with pytest.raises(medoid.BadRequest, match="Divide the vectors by"):
-            medoid.select(vectors, 30, objective="rbf", gamma=scale**-2)
+    return (scale * np.vstack([groups, normal(2, 2400, 32)])).astype(np.float32)
+
+
+@pytest.mark.parametrize("scale", [1e-40, 1e-25, 1e-18, 1e-15, 1e-9, 1e9, 1e15, 1e18, 1e25, 1e37])
+def test_rbf_is_right_at_any_scale(scale):
+    assert medoid.select(groups_among_lone_rows(scale), 30, objective="rbf", gamma=scale**-2).value > 550
+
+
+@pytest.mark.parametrize("scale", [1e-25, 1e25])
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"merge_capacity": 1000},
+        {"merge_capacity": 1000, "routing": "hash", "given": [0], "min_gain": 5},
+        {"merge_capacity": 100, "balance": "one", "avoid": "id = 0", "avoid_threshold": 0.99999},
+        {"represent": "id < 1000", "candidates": "true", "gamma": "auto"},
+    ],
+    ids=str,
+)
+def test_rbf_at_an_extreme_scale_has_the_stored_rows_values_on_every_route(scale, more):
+    vectors = groups_among_lone_rows(scale)
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=4)
+    options = {"objective": "rbf", "gamma": scale**-2} | more
+    result = points.select(30, columns=["vector"], **options)
+    same = {name: options[name] for name in options.keys() & {"objective", "given", "represent"}}
+    assert 550 < result.value == points.score(result.ids, gamma=result.request.gamma, **same).value
+    assert np.array_equal(result.columns["vector"], vectors[result.ids]) and result.rounds <= 3
+
+
+@pytest.mark.parametrize("gamma", [1e-60, 1e60])
+def test_an_extreme_gamma_is_used_on_ordinary_rows(gamma):
+    vectors = normal(0, 30, 32).repeat(np.arange(1, 31), axis=0).astype(np.float32)
+    assert medoid.select(vectors, 2, objective="rbf", gamma=gamma).value == (59 if gamma > 1 else 465)
+
+
+@pytest.mark.parametrize(("scale", "near", "far"), [(1e-25, 1e-3, 1e10), (1e25, 1e-20, 1e-36)])
+def test_only_numbers_that_no_one_scale_suits_are_refused(scale, near, far):
+    vectors = groups_among_lone_rows(scale)
+    vectors[-1] = near
+    assert medoid.select(vectors, 30, objective="rbf", gamma=scale**-2).value > 550
+    vectors[-1] = far
+    with pytest.raises(medoid.BadRequest, match="cannot hold this range"):
+        medoid.select(vectors, 30, objective="rbf", gamma=scale**-2)
 
 
 def test_a_very_light_row_of_a_target_does_not_hide_the_faint_ones():

@@ -131,7 +131,7 @@ def test_a_barred_row_is_covered_by_the_one_row_near_it_that_passes(monkeypatch,
     vectors = rng.normal(size=(PILES, 32))[rng.integers(PILES, size=ROWS)]
     on_arcs = planes[:, None, :, 0] * np.cos(angles) + planes[:, None, :, 1] * np.sin(angles)
     vectors[: 10 * arcs] = on_arcs.reshape(-1, 32)
-    attributes = {"bad": (ROW < 10 * arcs) & (ROW % 10 == 0), "one": 1, "w": rng.uniform(1, 2, ROWS)}
+    attributes = {"bad": (10 * arcs > ROW) & (ROW % 10 == 0), "one": 1, "w": rng.uniform(1, 2, ROWS)}
     points = medoid.Points(vectors.astype(np.float32), attributes=attributes, partitions=6, threads=2)
     options = {"where": "not bad", "avoid": "bad", "avoid_threshold": 0.99} | OPTIONS | ROUTES[route]
     result = points.select(PILES + 2 * arcs, **options)

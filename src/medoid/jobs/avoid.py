@@ -1,8 +1,8 @@
 """`avoid`: no pick is near a row that passes that filter.
 
 A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
-only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them only
-to fill the places of idle picks.
+only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them
+only to fill the places of idle picks.
 """
 
 from collections.abc import Callable

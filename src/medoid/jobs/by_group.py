@@ -327,7 +327,9 @@ def _of_large(
     def others() -> Iterator[unsent.Piece]:
         for piece in _pieces_of(job, inputs, place):
             rows = Candidates.of(piece)
-            screen = avoid.screen_of(job, inputs, rows.vectors.__getitem__, piece["allowed"].to_numpy().copy())
+            screen = avoid.screen_of(
+                job, inputs, rows.vectors.__getitem__, piece["allowed"].to_numpy().copy()
+            )
             yield unsent.Piece(rows, piece["twin"].to_numpy(), screen, len(rows) / group.rows)
 
     return _of_coresets(job, inputs, problem, part(), others() if unsearched else None)

@@ -47,7 +47,6 @@ _CROWDED = 8  # times nearer to each other than the worst served row is to any
 _CENTRES = 256  # of a share's piles
 _TIMES, _IS_EXTRA = "$times", "$extra"
 
-_MOST_GAMMA = 1e32
 _ALONE = 0.1
 """Picks cover only themselves if each covers less than this much of another point."""
 _EVERYTHING = 0.99
@@ -192,19 +191,6 @@ def check_default(
         raise BadRequest(
             f"the default {name} of {DEFAULTS[name]:g} does not suit these vectors: {fault}. "
             f"Use --{name} auto, which here is {number!r}, or name a number"
-        )
-
-
-def check_scale(request: Request, sample: np.ndarray) -> None:
-    """Refuses vectors whose squared distances, near 1 / gamma, are past what the search's float32 holds."""
-    objective = objective_of(request)
-    if not isinstance(objective, Rbf) or 1 / _MOST_GAMMA <= objective.gamma <= _MOST_GAMMA:
-        return
-    size = _quantile(np.abs(sample).max(axis=1, initial=0), 0.5)
-    if (0 < size < 1e-12) if objective.gamma > 1 else size > 1e15:
-        raise BadRequest(
-            f"under rbf, numbers of about {size:.0e} with a gamma of {objective.gamma:g} are past the "
-            f"search's range. Divide the vectors by {size:.0e}, and multiply gamma by the square of that"
         )
 
 

@@ -5,6 +5,7 @@ frame-input   draw, reporting only digests: snapshots with the same ones have th
 select     [find ... find.end,] [avoid ... avoid.end,] leaf, [merge,] root, score ... score.end
            [, rescore ... rescore.end]
            with a target or groups, the stages up to root are those of `select.for_target` or `by_group`
+           `rescaling` may add range ... range.end at the start, and [draw,] frame before the leaves
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
@@ -26,6 +27,7 @@ from medoid.jobs import (
     framing,
     lookup,
     parameter,
+    rescaling,
     score,
     strata,
 )
@@ -37,7 +39,7 @@ from medoid.tree.costs import TASK_MEMORY
 ALGORITHM_VERSION = 4
 """Raised by any change that alters some task's output."""
 
-CHECKPOINTS = frozenset({lookup.OUTPUT.stage, avoid.OUTPUT.stage, common.OUTPUT.stage})
+CHECKPOINTS = frozenset(each.OUTPUT.stage for each in (rescaling, lookup, avoid, common))
 """Once one of these stages is done, no later task pulls from an earlier stage that is not one of them."""
 
 _SWEEPS = {
@@ -45,7 +47,7 @@ _SWEEPS = {
     for sweep in (
         score.AGAIN,
         census.AGAIN,
-        *(each.SWEEP for each in (lookup, avoid, score, describe, census, parameter)),
+        *(each.SWEEP for each in (rescaling, lookup, avoid, score, describe, census, parameter)),
     )
 }
 
@@ -66,6 +68,8 @@ def check_memory(stage: Stage) -> None:
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    if rescaling.OUTPUT in task.pulls:
+        return rescaling.run_task(job, stage_name, task, inputs, run_task)
     if job.kind in framing.KINDS:
         return framing.run_task(job, stage_name, task, inputs)
     inputs = replace(inputs, share=strata.labelled(job.request, inputs.share))
@@ -86,7 +90,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
     if job.kind == "spacing":
         return parameter.next_stage(job, reports)
     if job.kind == "select":
-        return _select(job, reports)
+        return rescaling.next_stage(job, reports, _select) if rescaling.is_due(job) else _select(job, reports)
     if "ids" not in job.attachments:
         raise BadRequest(f"a {job.kind} job needs a list of IDs")
     if stage := lookup.next_stage(job, reports, round=1):

@@ -14,7 +14,17 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible, estimates, examples, groups, least_gain, lookup, parameter, strata
+from medoid.jobs import (
+    eligible,
+    estimates,
+    examples,
+    groups,
+    least_gain,
+    lookup,
+    parameter,
+    rescaling,
+    strata,
+)
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
 from medoid.jobs.request import ID_LISTS, NEAR_COPY, allotted_by, attribute_columns, has_target, objective_of
@@ -238,7 +248,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     given, finalists = _subsets(inputs.pulled[:-1])
     drawn = estimates.Sample.of(replies)
     if job.kind == "select":
-        parameter.check_scale(request, drawn.vectors)
+        rescaling.check_range(job, drawn.vectors)
     unthinned = finalists.pop(least_gain.UNTHINNED, next(iter(finalists.values())))
     if _tries_default(job, round):
         (tried,) = replies["sums.$default"].to_pylist()
