@@ -9,6 +9,10 @@
 - **Cost.** Most jobs with given points now search for hubs. With 6M x 64, 5,000 given and k = 5,000, CPU time went from 65 s to 73, and the picks
   added 0.8% more. Leaves that are small beside k send every row.
   With 3M rows in 100 partitions, 25,000 given and k = 25,000, they did: 76 s became 97. `blobs-given` went from 13 s to 20.
-- **Open.** Where the given points serve the rows well under `cosine` or `rbf`, leaves do not search past 2^32 numbers, nor in a group too large for one task.
-  Searching there would send a group's task more than it can hold, and the mergers 16 times the usual picks; that size could not be run. With the
-  limit set to 0, small loose stars gave 0.45. `test_hubs_among_served_rows` has that case as expected to fail.
+- **Left out at first** were snapshots past 2^32 numbers and groups too large for one task, where the given points serve the rows well under `cosine`
+  or `rbf`. Small loose stars gave 0.45 to 0.61 there, on 0.1M to 1.5M rows with that limit set to 0.
+- **Second fix.** The limit on numbers is gone. A large group's leaves send a larger sample, and its root searches their other rows in pieces
+  (`tree/unsent.py`), so it holds no more than before. The same six instances give 0.97 to 1.00 on both routes.
+- **Its tests.** `test_hubs_among_served_rows`, `test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows`.
+- **Its cost.** On 1M to 1.5M rows, 2 to 3.2 times the CPU time for a plain job, and 1.3 to 1.7 times for a group, all of that in one task.
+  A job past 2^32 numbers was not run. Its leaves will mostly send every row.
