@@ -1,6 +1,7 @@
 # Leads on files and imports
 
-They came from the list of known bugs, with no script. Tests are in `tests/client/readers/test_kept.py` and `test_listing.py`, where one is named.
+They came from the list of known bugs, with no script. Tests are in `tests/client/readers/test_kept.py`, `test_listing.py` and `test_rare_inputs.py`, and in `tests/client/test_importers.py`.
+The rows from NumPy's times on came from a model that tested the earlier fixes to files.
 
 | lead | outcome |
 |---|---|
@@ -8,14 +9,23 @@ They came from the list of known bugs, with no script. Tests are in `tests/clien
 | An Arrow stream that is cut between batches | Refused, by its missing end mark; with a test |
 | An `.npy` that is rewritten during its import | A local file's size and time are checked after each batch; with a test. Remote files are not |
 | A byte order mark inside joined lists | Removed; with a test |
-| An `.npz` skips its checksum on Python 3.12 | The header is now read past, not sought past. Column-major arrays still seek. No test, as the suite runs on 3.11 |
-| `--out` is renamed without a sync | It is synced; no test |
-| A failing importer abandons an import that it shares | It now does so only if the import has no rows; no test |
-| Two coordinators' dates decide which import is earlier | The imports' numbers do; no test of its own |
-| Rows of a withdrawn file stay without a word | They still stay, as after `abandon`, and the import that closes the earlier one says so |
-| Streamed assignments have no end mark | Harmless by reading: the last HTTP chunk is the mark, and a reply without chunks or a length is now refused |
+| An `.npz` skips its checksum on Python 3.12 | The header is now read past, not sought past. Column-major arrays still seek. The test makes 3.11 seek as 3.12 does |
+| `--out` is renamed without a sync | It is synced; with a test |
+| A failing importer abandons an import that it shares | It now does so only if the import has no rows; with a test |
+| Two coordinators' dates decide which import is earlier | The imports' numbers do; with a test |
+| Rows of a withdrawn file stay without a word | They still stay, as after `abandon`, and the import that closes the earlier one says so; with a test |
+| Streamed assignments have no end mark | Harmless by reading: the last HTTP chunk is the mark, and a reply without chunks or a length is now refused; with a test in `tests/client/test_transport.py` |
 | Two models' tables are joined | Unchanged. With one width and column name, and different points, nothing tells them apart; equal row counts get a note |
 | An ID column in an array becomes a dimension | Unchanged. Files are refused; an array that is passed in Python is taken as given, with a warning |
 | A partly misspelled `--exclude` passes | Unchanged. A list may name rows that are gone, and stderr says how many matched |
 | An `--exclude` that removes every row gives an empty success | Fixed: [exclude-everything](exclude-everything.md) |
 | A copied collection has no `--id-from-path` claims | Fixed: [copy-has-no-claims](copy-has-no-claims.md) |
+| NumPy's times of mixed units turned the year 1500 into 2084 | NumPy had cast all to nanoseconds. The cast is now checked, microseconds are tried next, and else the column is refused; with a test |
+| `inf` made a column of a result's JSONL text | In a result, `"inf"` and `"-inf"` among floats are floats; with a test. A column of nothing else cannot be told from text, and stays text |
+| A CSV shard of only empty rows was called damaged | Its rows are bad rows, and keep their numbers. Without a header they had been dropped, and a file that began with 200 of them was read as empty; with tests |
+| Abandoning an import's ID without its tag returned 200, and ended nothing | It is 404 while an import of that number is unfinished; with a test in `tests/client/test_replacing.py`. A repeat still succeeds |
+| A numbered CSV shard that ends in a blank line is refused | Only if it has one column, where polars writes a missing vector just so, or if the line has delimiters. Either reading moves the later rows' numbers, so the refusal stays, and names the row. Other blank lines are no rows; with a test |
+| A tab after a closing quote was refused | Read again, as a space is; with a test |
+| `tar://**` missed members under `./` | The folder `.` is entered. Beside other members they had been left out silently; with a test |
+| An `.npy` on a server that answers 400 for what it lacks was refused | Any lasting 4xx means absent, if a made-up name gets one too; with a test |
+| A list whose one column is `imageId` was refused if an ID came twice | Camel case counts as named like IDs; with a test |

@@ -3,6 +3,9 @@
 - **Found by** a model testing the clients (`report-of-edited-result`).
 - **Showed** as shares that summed to 200%.
 - **Cause.** Only the sum of the gains was checked.
-- **Fix.** A result's table carries a digest of its picks in order. Files of 0.3.0 have none, and are checked as before.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Fix.** A result's table carries a digest of its picks in order. Files of 0.3.0 have none, so the count of picks is compared with
+  k, the map and the groups. None of 580 results of all four releases was refused, and all 144 old ones that had lost their idle picks were.
+- **Open.** An old file that was sorted passes: gains need not decrease, and nothing else in it ties an ID to a place. So does one that lost idle picks
+  past the 300th, if its job could end short of k. The first has a test that is expected to fail.
+- **Test.** `tests/client/readers/test_kept.py` and `test_rare_inputs.py`.
 - **Cost.** None that was noticed.

@@ -11,6 +11,7 @@ import fsspec
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import medoid
 from medoid.client import importer
@@ -231,3 +232,33 @@ def test_one_prefix_is_refused_for_another_file_at_a_url_that_has_no_version(nam
     with disk.open(f"/{name}/a.npy", "wb") as file:
         np.save(file, SECOND)
     assert "another prefix" in refusal(*command)
+
+
+def test_an_importer_that_is_refused_leaves_the_import_that_it_shares(client, name, monkeypatch):
+    begin = medoid.Collection.begin_import
+
+    def refuse(*_):
+        raise medoid.BadRequest("this machine cannot read it")
+
+    def overtaken(collection, request):
+        info = begin(collection, request)
+        monkeypatch.setattr(medoid.Collection, "begin_import", begin)
+        all_but_finish(client, name, "share.npz")
+        monkeypatch.setattr(source.Source, "_check", refuse)
+        return info
+
+    monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
+    with pytest.raises(medoid.BadRequest, match="is unfinished"):
+        client.import_files(name, share(FIRST))
+    assert [each.rows for each in client.collection(name).imports()] == [1000]
+
+
+def test_an_earlier_run_is_closed_with_a_note_though_its_date_is_later(client, name, monkeypatch, caplog):
+    all_but_finish(client, name, share(FIRST), socket.gethostname())
+    listed = medoid.Collection.imports
+    monkeypatch.setattr(
+        medoid.Collection, "imports", lambda own: [replace(each, started=4e9) for each in listed(own)]
+    )
+    assert not client.import_files(name, share(SECOND)).others_unfinished
+    assert not client.collection(name).imports()
+    assert "1,000 rows that are no longer in the files stay" in caplog.text

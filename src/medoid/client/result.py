@@ -15,10 +15,25 @@ from medoid.api.results import json_values, read_result, to_json
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
+from medoid.jobs.projection import MAP_PICKS
+from medoid.jobs.request import allotted_by, has_target
 
 _PICKS = b"medoid.picks"
 _CHANGED = "was changed after medoid wrote it, so its figures no longer hold"
 _log = logging.getLogger(__name__)
+
+
+def _adds_up(result: jobs.Result) -> bool:
+    """Whether the picks fit the figures. A file of release 0.3.0 or earlier has no digest of them."""
+    request, picks, has_given = result.request, len(result.ids), "given" in result.lists
+    limited = request.min_gain or request.avoid or allotted_by(request) or has_target(request) or has_given
+    counts = [sum(group.picks for group in groups) for groups in result.groups.values()]
+    counts += [result.k] if not request.k else [] if limited else [min(result.k, result.points)]
+    return (
+        math.isclose(result.value, math.fsum([result.given_value, *result.gains]), rel_tol=1e-12)
+        and set(counts) <= {picks}
+        and len(result.map.picks) in (0, min(picks, MAP_PICKS))
+    )
 
 
 class Result(jobs.Result, dict=True):
@@ -54,9 +69,7 @@ class Result(jobs.Result, dict=True):
             )
         try:
             result = cls.from_arrow(table)
-            whole = table.column_names[:3] == ["id", "gain", "represents"] and math.isclose(
-                result.value, math.fsum([result.given_value, *result.gains]), rel_tol=1e-12
-            )
+            whole = table.column_names[:3] == ["id", "gain", "represents"] and _adds_up(result)
         except (BadRequest, ValueError, TypeError):
             whole = False
         if not whole:

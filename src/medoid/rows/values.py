@@ -4,6 +4,7 @@ Left to itself, Arrow takes a type from some of the values and cuts the others t
 """
 
 import datetime
+from collections import defaultdict
 from collections.abc import Iterable, KeysView, Mapping, Set
 from decimal import Decimal
 from itertools import chain
@@ -111,7 +112,7 @@ def _from_list(values: list[Any], nan_is_missing: bool = False) -> pa.Array:
     if families == {"times"} and any(issubclass(kind, datetime.datetime) for kind in kinds):
         return pa.array(values if len(kinds) == 1 else _each(_with_time, values))
     if families == {"NumPy's times"}:
-        return pa.array(np.array(values, "datetime64"))
+        return _numpy_times(values)
     if families == {"lists"}:
         return _lists(values, kinds)
     if families == {"objects"}:
@@ -156,6 +157,20 @@ def _floats(values: list[Any], kinds: set[type]) -> pa.Array:
 
 def _with_time(day: datetime.date) -> datetime.datetime:
     return day if isinstance(day, datetime.datetime) else datetime.datetime.combine(day, datetime.time())
+
+
+def _numpy_times(values: list[Any]) -> pa.Array:
+    """NumPy casts them all to the finest of their units, and wraps round any that it cannot hold."""
+    places = defaultdict(list)
+    for place, value in enumerate(values):
+        if value is not None:
+            places[value.dtype].append(place)
+    for unit in "datetime64", "datetime64[us]":
+        times = np.array(values, unit)
+        given = ((times[own].astype(dtype), [values[at] for at in own]) for dtype, own in places.items())
+        if all(np.array_equal(back, own, equal_nan=True) for back, own in given):
+            return pa.array(times)
+    raise ValueError("no one unit holds all its times exactly; give them as datetime64[us]")
 
 
 def _lists(values: list[Any], kinds: set[type]) -> pa.Array:

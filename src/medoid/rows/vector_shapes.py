@@ -11,6 +11,7 @@ from medoid.rows.attributes import Column
 from medoid.rows.vectors import LIST_TYPES, MAX_DIM, check_dim, is_vector_type
 
 SPARK_FIELDS = ["type", "size", "indices", "values"]
+_MODEL_WIDTHS = (384, 512, 768, 1024, 1152, 1280, 1536, 2048, 2560, 3072, 3584, 4096)
 
 
 def all_whole(values: np.ndarray) -> bool:
@@ -61,10 +62,18 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
         sign = "its shape and its means say that"
     # Features of tables, and those that are never negative, show both signs by nature.
     is_usual = bare_rows > dim and (dim < 64 or dim % 32 == 0 if not has_unit_columns else first.min() >= 0)
+    is_usual &= not (bare_rows in _MODEL_WIDTHS and _are_alike_points(first.T))
     if sign and is_a_width and not is_usual and not is_named:
         raise BadRequest(f"{sign} it is transposed; {advice}, or {way_out}")
     if sign or is_odd:
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
+
+
+def _are_alike_points(rows: np.ndarray) -> bool:
+    """Embeddings have both signs, and lengths of one order. Features that have those too were centred."""
+    lengths, spread = np.linalg.norm(rows.astype(np.float64), axis=1), rows.std(dtype=np.float64)
+    are_centred = np.abs(rows.mean(1, np.float64)).max(initial=0) < 1e-3 * spread
+    return bool(rows.size and rows.min() < 0 and lengths.max() < 2 * lengths.min() and not are_centred)
 
 
 def _are_orthogonal(rows: np.ndarray) -> bool:

@@ -84,11 +84,17 @@ def test_metadata_that_cannot_be_reached_is_not_missing(web, fault, array, table
         read(f"{web.url}/{array}")
 
 
-@pytest.mark.parametrize("status", [403, 404])
+@pytest.mark.parametrize("status", [400, 403, 404])
 def test_an_array_needs_no_metadata_on_a_store_that_denies_what_it_lacks(web, status):
     npy("a.npy", X)
     web.fault = lambda path: status * (path != "/a.npy")
     assert read(f"{web.url}/a.npy")[VECTOR] == ROWS
+
+
+@pytest.mark.parametrize("pattern", ["*/*.parquet", "split=*/*.parquet", "split%3D*/*.parquet"])
+def test_folders_give_their_attributes_over_http(web, pattern):
+    shards("my d/split=a%2Fb/p.parquet", "my d/split=é c/p.parquet")
+    assert read(f"{web.url}/my%20d/{pattern}")["split"] == ["a/b"] * 6 + ["é c"] * 6
 
 
 def test_the_members_of_an_archive_are_read_in_turn(monkeypatch):

@@ -43,10 +43,10 @@ def open_quote(text: str) -> BadRequest:
 
 
 def _whole_rows(file: File, delimiter: bytes, skip: int) -> Iterator[memoryview]:
-    gap = re.escape(delimiter)
+    gap, padding = re.escape(delimiter), b" \t\x1a".replace(delimiter, b"")
     # A quote opens only at the start of a cell, and then must close at its end.
-    row = rb'[^"\r\n]*+(?:(?:(?<![^%b\r\n])%b(?=[ \x1a]*+[%b\r\n])|(?<=[^%b\r\n])")[^"\r\n]*+)*+'
-    row %= (gap, _QUOTED, gap, gap)
+    row = rb'[^"\r\n]*+(?:(?:(?<![^%b\r\n])%b(?=[%b]*+[%b\r\n])|(?<=[^%b\r\n])")[^"\r\n]*+)*+'
+    row %= (gap, _QUOTED, padding, gap, gap)
     rows = re.compile(rb"(?:%b(?:\r?\n|\r(?!\Z)))*+" % row)
     with file.stream() as source:
         data = source.read(BLOCK_BYTES).removeprefix(b"\xef\xbb\xbf")
@@ -60,7 +60,7 @@ def _whole_rows(file: File, delimiter: bytes, skip: int) -> Iterator[memoryview]
                 yield memoryview(data)[:end]
             data = data[end:]
             quote = data[_end(re.compile(row), data) :]  # where the next row stops being sound, if it does
-            if stray := re.match(rb"%b[ \x1a]*+[^%b\r\n]" % (_QUOTED, gap), quote):
+            if stray := re.match(rb"%b[%b]*+[^%b\r\n]" % (_QUOTED, padding, gap), quote):
                 raise _stray_quote(str(quote[: stray.end() + 20], errors="replace"), stray[0])
             if len(data) > BLOCK_BYTES:
                 raise BadRequest(f"a row is over {BLOCK_BYTES >> 20} MiB, or a quote is never closed")

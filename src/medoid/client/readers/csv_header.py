@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from itertools import count, islice, takewhile
+from itertools import count, takewhile
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -17,7 +17,6 @@ from medoid.rows.vector_columns import ADD_A_HEADER
 from medoid.rows.vector_shapes import all_whole
 
 _TOP_CHARACTERS = 1 << 20
-_TOP_LINES = 200
 _DELIMITERS = ",;\t|"
 _DECIMAL_COMMA = re.compile(r"[+-]?(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]+(\.[0-9]{3})*,[0-9]+([eE][+-]?[0-9]+)?")
 
@@ -40,14 +39,16 @@ class FirstLine(NamedTuple):
 def read_first_line(file: File) -> FirstLine:
     with file.text() as text:
         top = text.read(_TOP_CHARACTERS)
-    lines = list(islice(io.StringIO(top, newline=""), _TOP_LINES))
+    lines = list(io.StringIO(top, newline=""))
     for skipped, line in enumerate(lines):
+        if not line.strip(_DELIMITERS + ' "\r\n'):
+            continue
         delimiter = "\t" if "\t" in line and file.suffix == ".tsv" else _delimiter(line)
         # numpy.savetxt writes the header as a comment too, but that is as wide as the rows.
         is_comment = (
-            line.startswith("# ") and lines[skipped + 1 :] and not _same_width(line, lines[skipped + 1])
+            line.startswith("# ") and skipped + 1 < len(lines) and not _same_width(line, lines[skipped + 1])
         )
-        if line.strip(_DELIMITERS + ' "\r\n') and not is_comment and not re.fullmatch(r"sep=\W+", line):
+        if not is_comment and not re.fullmatch(r"sep=\W+", line):
             reader = csv.reader(lines[skipped:], delimiter=delimiter)
             first = next(reader)
             end = skipped + reader.line_num
@@ -58,7 +59,10 @@ def read_first_line(file: File) -> FirstLine:
                 list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))
             )
             return FirstLine(delimiter, first, skipped, end, gaps, is_lone, _own_texts(top))
-    return FirstLine(",", [], len(lines), len(lines))
+    if len(top) == _TOP_CHARACTERS:
+        raise BadRequest(f"its first {len(lines):,} lines hold no value; add a header")
+    gaps = sum(bool(re.fullmatch(f"[{_DELIMITERS}]+", line.rstrip("\r\n"))) for line in lines)
+    return FirstLine(",", [], len(lines), len(lines), gaps)
 
 
 def _own_texts(top: str) -> frozenset[int]:

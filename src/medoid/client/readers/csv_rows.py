@@ -15,12 +15,13 @@ from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.columns import is_result
 from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
-from medoid.rows.schema import AttributeType
+from medoid.rows.schema import VECTOR, AttributeType
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns
 from medoid.rows.vector_text import NUMBER, texts_at
 from medoid.rows.vectors import usual_length
 
 _TOTAL = re.compile(r"(?i)\s*(grand )?(totals?|sum|mean|average):?\s*")
+_EMPTY = "its cells are all empty, so the vector is missing"
 _ADVICE = (
     'The first line must name the columns, with each vector in one quoted cell such as "[0.5, 1]", '
     "or in columns numbered like e0, e1, e2"
@@ -33,7 +34,7 @@ class CsvReader(Reader):
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
         self._first = first = csv_header.read_first_line(file)
-        self._skip = first.lines
+        self._skip, self._has_vectors = first.lines, has_vectors
         self._vectors: VectorColumns | None = None
         self._kept: int | None = None  # how many rows there are, if the empty ones count
         sample, ragged = self._sample()
@@ -65,6 +66,13 @@ class CsvReader(Reader):
         self.rows = self._kept = self._all_rows if at_the_end else self._up_to_the_last
 
     def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        if self._has_vectors and not self._vectors and self.rows:  # no row has a value
+            empty = {
+                name: cells.convert(name, pa.nulls(self.rows, pa.string()), columns[name]) for name in columns
+            }
+            vectors = pa.nulls(self.rows, pa.large_list(pa.float64()))
+            yield pa.table(empty | {VECTOR: vectors, FAULT: pa.repeat(_EMPTY, self.rows)})
+            return
         done = 0
         for block in self._blocks():
             if self._kept is None:
@@ -104,7 +112,7 @@ class CsvReader(Reader):
 
     def _infer_schema(self, has_vectors: bool) -> None:
         last = {}
-        self._all_rows = self._up_to_the_last = 0
+        self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
         for whole in self._blocks():
             are_empty = _are_empty(whole)
             block, self._all_rows = _without(whole, are_empty), self._all_rows + len(whole)
@@ -210,5 +218,5 @@ def _without(block: pa.RecordBatch, unwanted: np.ndarray) -> pa.RecordBatch:
 
 
 def _with_faults(block: pa.RecordBatch) -> pa.RecordBatch:
-    faults = pc.if_else(_are_empty(block), "its cells are all empty, so the vector is missing", block[FAULT])
+    faults = pc.if_else(_are_empty(block), _EMPTY, block[FAULT])
     return block.set_column(block.num_columns - 1, FAULT, faults)

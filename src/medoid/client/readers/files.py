@@ -103,7 +103,8 @@ class File:
     @property
     def partition(self) -> dict[str, str]:
         """From folders such as lang=en, anywhere in the path, as DuckDB reads them."""
-        folders = (part.partition("=") for part in re.sub(r"^\w+://[^/]*", "", self.folder).split("/"))
+        parts = re.sub(r"^\w+://[^/]*", "", self.folder).split("/")
+        folders = (listing.unquoted(self.filesystem, part).partition("=") for part in parts)
         return {unquote(key): unquote(value) for key, equals, value in folders if key and equals}
 
     @cached_property
@@ -247,7 +248,9 @@ def find_files(path: PathLike) -> list[Found]:
 
 
 def find_matches(filesystem: Any, pattern: str) -> list[Found]:
-    return [found_at(filesystem, path) for path in sorted(listing.matches(filesystem, pattern), key=_natural)]
+    paths = listing.matches(filesystem, pattern)
+    paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
+    return [found_at(filesystem, path) for path in paths]
 
 
 def found_at(filesystem: Any, path: str) -> Found:

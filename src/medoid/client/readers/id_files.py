@@ -19,7 +19,7 @@ from medoid.rows.columns import find_id_column, is_frame_index, is_result, liste
 from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
-_ID_WORD = re.compile(r"(?i)(?<![a-z])(id|key)s?$")
+_ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
 _log = logging.getLogger(__name__)
 
 

@@ -19,7 +19,7 @@ from medoid.client.readers.json_shapes import UNEVEN, Row, holds_rows, rows_in
 from medoid.client.readers.reader import Reader, widest
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
-from medoid.rows.columns import MOST_NESTED
+from medoid.rows.columns import MOST_NESTED, is_result
 from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType
 from medoid.rows.values import CONVERSION_ERRORS, column_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
@@ -32,6 +32,11 @@ _BLOCK_ROWS = 1024
 _OPEN_END = re.compile(rb"\s*(\[|\{.*[\[{,]\s*$|\{\s*$)", re.S)
 _KINDS: dict[type, AttributeType] = {bool: "bool", int: "int64", float: "float64", str: "string"}
 _VECTORS = pa.large_list(pa.float64())
+_INFINITIES = ("inf", "-inf")  # as medoid writes them, since JSON has no such number
+
+
+class _Infinity:
+    """The type of such a text in a result. It is a float if the column holds only numbers besides."""
 
 
 class JsonReader(Reader):
@@ -43,6 +48,7 @@ class JsonReader(Reader):
         self._vectors: VectorColumns | None = None
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
+        self._is_result = False
         for block in self._blocks():
             if has_vectors and not self.rows:
                 self._find_vectors(block, vector_column)
@@ -59,6 +65,8 @@ class JsonReader(Reader):
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
             seen = self._types.get(name, {dict})
+            if _Infinity in seen:
+                seen = seen - {_Infinity} | {float if seen == {_Infinity, float} else str}
             if seen & _KINDS.keys():
                 self.kinds[name] = widest(_KINDS.get(kind, "string") for kind in seen)
             elif seen:
@@ -97,6 +105,7 @@ class JsonReader(Reader):
         self.uneven = self.uneven or next((str(row[UNEVEN]) for row in block if UNEVEN in row), None)
         taken = {FAULT, UNEVEN, *(self._vectors.columns if self._vectors else ())}
         names = [name for name in _names(block) if name not in taken]
+        self._is_result |= is_result(names)
         # An object whose keys are data, such as counts of words, does not become columns.
         parents = Counter(name.partition(".")[0] for name in {*self._types, *names} if "." in name)
         self._too_wide |= {parent for parent, count in parents.items() if count > MOST_NESTED}
@@ -113,6 +122,8 @@ class JsonReader(Reader):
     def _types_of(self, name: str, values: list[Any]) -> set[type]:
         present = [value for value in values if value is not None and value == value]  # NaN is missing
         types = set(map(type, present))
+        if str in types and self._is_result:
+            types = {_Infinity if value in _INFINITIES else type(value) for value in present}
         if int in types and not all(-(2**63) <= value < 2**63 for value in present if type(value) is int):
             types.add(str)
         if int in types and any(abs(value) > 2**53 for value in present if type(value) is int):
@@ -226,6 +237,8 @@ def _column(name: str, values: list[Any], kind: AttributeType) -> pa.Array:
         return pa.array(
             [value if type(value) is str else _text(value) for value in values], ARROW_TYPES[kind]
         )
+    if kind == "float64" and str in set(map(type, values)):
+        values = [float(value) if value in _INFINITIES else value for value in values]
     try:
         return cast_attribute(name, column_of([one if one == one else None for one in values]), kind)
     except CONVERSION_ERRORS as error:

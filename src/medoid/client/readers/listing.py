@@ -3,14 +3,18 @@
 fsspec's `exists`, `isdir`, `glob` and `walk` take a failure for "nothing there", so readers ask here.
 """
 
+import glob
 import os
 import posixpath
 import re
 import secrets
 from collections.abc import Callable, Iterator
 from typing import Any
+from urllib.parse import unquote
 
 Info = dict[str, Any]
+
+_QUOTED = re.compile("(%[0-9A-Fa-f]{2})+")
 
 
 def is_local(filesystem: Any) -> bool:
@@ -19,6 +23,11 @@ def is_local(filesystem: Any) -> bool:
 
 def is_web(filesystem: Any) -> bool:
     return "http" in filesystem.protocol
+
+
+def unquoted(filesystem: Any, path: str) -> str:
+    """As on the server's disk. A link may spell `lang=en` as `lang%3Den`."""
+    return unquote(path) if is_web(filesystem) else path
 
 
 def look_up(filesystem: Any, path: str) -> Info | None:
@@ -65,6 +74,7 @@ def matches(filesystem: Any, pattern: str) -> list[str]:
         at for at, part in enumerate(parts) if re.search("[*[]" if is_web(filesystem) else "[*[?]", part)
     )
     root = "/".join(parts[:fixed]) or filesystem.root_marker
+    parts = [_QUOTED.sub(lambda each: glob.escape(unquoted(filesystem, each[0])), part) for part in parts]
     starts = [re.compile(glob_translate("/".join(parts[:end]))) for end in range(fixed + 1, len(parts))]
     whole = re.compile(glob_translate("/".join(parts)))
     if parts[-1] == "**":
@@ -72,7 +82,7 @@ def matches(filesystem: Any, pattern: str) -> list[str]:
 
     def may_lead_on(folder: str) -> bool:
         is_lost = posixpath.basename(folder) == "lost+found"  # which only root may list
-        return not is_lost and any(start.match(folder) for start in starts)
+        return not is_lost and any(start.match(unquoted(filesystem, folder)) for start in starts)
 
     try:
         top = filesystem.ls(f"{root}/" if is_web(filesystem) else root, detail=True)
@@ -81,7 +91,7 @@ def matches(filesystem: Any, pattern: str) -> list[str]:
     return [
         path
         for path, is_folder in _walk(filesystem, root, may_lead_on, top)
-        if whole.match(path) and (is_folder or not pattern.endswith("/"))
+        if whole.match(unquoted(filesystem, path)) and (is_folder or not pattern.endswith("/"))
     ]
 
 
@@ -101,7 +111,8 @@ def _walk(
     for entry in entries:
         path, kind = entry["name"].rstrip("/"), entry["type"]
         name = posixpath.basename(path)
-        if path == folder.rstrip("/") or name in (".", ".."):
+        # In an archive, "." may be a folder like any other.
+        if path == folder.rstrip("/") or (name in (".", "..") and path != "."):
             continue
         # A link that leads nowhere may be to a disk that is not mounted. Editors' locks are such links too.
         if kind not in ("file", "directory") and enters(path):
@@ -124,4 +135,6 @@ def _status(error: BaseException) -> object:
 
 
 def _is_denial(error: BaseException) -> bool:
-    return isinstance(error, PermissionError) or _status(error) in (401, 403)
+    """As against a failure that may pass."""
+    status = _status(error)
+    return isinstance(error, PermissionError) or (status in range(400, 500) and status not in (408, 425, 429))

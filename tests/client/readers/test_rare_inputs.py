@@ -1,0 +1,158 @@
+"""Values and files that are seldom met are read as they were given, or refused with the cause."""
+
+import io
+import os
+import tarfile
+import zipfile
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from medoid.client import writers
+from medoid.client.readers import read_ids
+from medoid.errors import BadRequest
+from medoid.rows.schema import ID, VECTOR
+from medoid.rows.values import column_of
+from tests.client.readers.saving import IDS, ROWS, X, npy, parquet, raw, read, shards, table, text
+
+pytestmark = pytest.mark.usefixtures("in_own_folder")
+
+HEADER = ["e0", "e1", "e2", "e3", "e4", "e5"]
+
+
+def test_times_of_several_units_are_kept_or_refused():
+    early, late = np.datetime64("1500-01-01"), np.datetime64("2020-01-01T00:00:00.000001000")
+    times = column_of([early, None, late, np.datetime64("NaT")]).to_pylist()
+    assert list(map(str, times)) == ["1500-01-01 00:00:00", "None", "2020-01-01 00:00:00.000001", "None"]
+    with pytest.raises(BadRequest, match="no one unit"):
+        medoid.Points(X[:2], attributes={"at": [early, late + np.timedelta64(1, "ns")]})
+
+
+def test_a_results_infinities_are_read_back_from_json_as_floats():
+    columns = {"score": [np.inf, -np.inf, 0.5, 2.0], "word": ["inf", "-inf", "inf", "x"]}
+    picks = medoid.Points(X[:4], attributes=columns).score([0, 1, 2, 3], columns=[*columns, "vector"])
+    picks.write("a.jsonl")
+    assert read("a.jsonl").items() >= columns.items()
+
+
+@pytest.mark.parametrize("header", [[HEADER], []])
+def test_a_shard_of_empty_rows_has_bad_rows_that_keep_their_numbers(header):
+    table("d/part0.csv", [*header, [""] * 6, [""] * 6])
+    table("d/part1.csv", [*header, *ROWS])
+    with pytest.raises(BadRequest, match=r"part0\.csv, row 0.* all empty"):
+        read()
+    assert read(skip_bad_rows=True)[ID] == list(range(2, 14))
+
+
+def test_the_rows_after_many_empty_ones_are_read():
+    table("d/part0.csv", [[""] * 6] * 300 + ROWS[:6])
+    table("d/part1.csv", ROWS[6:])
+    assert read(skip_bad_rows=True)[ID] == list(range(300, 312))
+
+
+def test_a_blank_line_after_a_shard_of_several_columns_is_no_row():
+    table("d/part0.csv", [HEADER, *ROWS[:6], []])
+    table("d/part1.csv", [HEADER, *ROWS[6:]])
+    assert read()[ID] == list(range(12))
+
+
+def test_a_tab_may_follow_a_closing_quote():
+    text("a.csv", ["id,emb", *(f'{n},"{row}"\t' for n, row in enumerate(ROWS))])
+    assert read("a.csv")[VECTOR] == ROWS
+
+
+@pytest.mark.parametrize("pattern", ["**", "**/*.parquet"])
+def test_a_pattern_finds_the_members_that_tar_put_under_a_dot(pattern):
+    shards("a0.parquet", "a1.parquet")
+    with tarfile.open("a.tar", "w") as archive:
+        archive.add("a0.parquet", "./a0.parquet")
+        archive.add("a1.parquet")
+    assert read(f"tar://{pattern}::{os.getcwd()}/a.tar")[ID] == IDS
+
+
+@pytest.mark.parametrize("name", ["imageId", "imageID"])
+def test_a_lone_column_may_be_named_like_ids_in_camel_case(name):
+    parquet("a.parquet", **{name: [5, 7, 7]})
+    assert read_ids("a.parquet", "int64").to_pylist() == [5, 7, 7]
+
+
+def transposed(points, change):
+    random = np.random.default_rng(0)
+    npy("a.npy", change(random.normal(size=(points, 768)) + random.normal(size=768)).T)
+    return "a.npy"
+
+
+@pytest.mark.parametrize("points", [20, 63, 256])
+def test_a_transposed_array_of_few_points_is_refused(points):
+    with pytest.raises(BadRequest, match="is transposed"):
+        read(transposed(points, np.asarray))
+
+
+def test_standardised_features_are_read_however_they_are_correlated():
+    path = transposed(30, lambda rows: (rows - rows.mean(1)[:, None]) / rows.std(1)[:, None])
+    assert len(read(path)[ID]) == 768
+
+
+@pytest.mark.xfail(strict=True, reason="counts and pooled features look just the same")
+def test_a_transposed_array_with_no_negative_value_is_refused():
+    with pytest.raises(BadRequest, match="is transposed"):
+        read(transposed(40, np.abs))
+
+
+def old_result(edit, **options):
+    """As release 0.3.0 wrote it: with no digest of its picks."""
+    rows = medoid.select(
+        np.eye(2)[[0, 1] * 200], 350, objective="coverage", threshold=0.9, **options
+    ).to_arrow()
+    metadata = {key: value for key, value in rows.schema.metadata.items() if key != b"medoid.picks"}
+    pq.write_table(edit(rows.replace_schema_metadata(metadata)), "a.parquet")
+    return "a.parquet"
+
+
+@pytest.mark.parametrize(
+    ("edit", "options"),
+    [
+        (lambda rows: rows[:-1], {}),
+        (lambda rows: pa.concat_tables([rows, rows[-1:]]), {}),
+        (lambda rows: rows[:2], {"given": [0]}),
+    ],
+)
+def test_an_old_result_that_lost_or_gained_idle_picks_is_refused(edit, options):
+    assert len(medoid.Result.read(old_result(lambda rows: rows, **options)).ids) == 350
+    with pytest.raises(BadRequest, match="was changed"):
+        medoid.Result.read(old_result(edit, **options))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing in such a file records the order of its picks")
+def test_an_old_result_that_was_sorted_is_refused():
+    with pytest.raises(BadRequest, match="was changed"):
+        medoid.Result.read(old_result(lambda rows: rows.sort_by([("id", "descending")])))
+
+
+def test_a_damaged_npz_is_refused_where_a_seek_turns_the_checksum_off(monkeypatch):
+    """As Python does from 3.12."""
+    seek = zipfile.ZipExtFile.seek
+
+    def unchecked(member, place, whence=0):
+        if place > member.tell():
+            member._expected_crc = None
+        return seek(member, place, whence)
+
+    monkeypatch.setattr(zipfile.ZipExtFile, "seek", unchecked)
+    rows = np.random.default_rng(0).normal(size=(5000, 6))
+    np.savez(saved := io.BytesIO(), emb=rows)
+    raw("a.npz", saved.getvalue().replace(rows[2500].tobytes(), rows[0].tobytes()))
+    with pytest.raises(BadRequest, match="CRC"):
+        read("a.npz")
+
+
+def test_an_output_is_synced_whole_before_it_gets_its_name(monkeypatch):
+    synced = []
+    monkeypatch.setattr(
+        os, "fsync", lambda file: synced.append((os.fstat(file).st_size, os.path.exists("a")))
+    )
+    writers.write_text("a", "12345")
+    assert synced == [(5, False)]
