@@ -11,11 +11,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from medoid.client.readers import ReadOptions, open_source
+from medoid.client.readers import ReadOptions, open_source, read_ids, source
 from medoid.client.readers.files import find_files
 from medoid.errors import BadRequest
 from medoid.rows.schema import ID, VECTOR
-from tests.client.readers.saving import IDS, NAMES, ROWS, X, npy, parquet, raw, read, shards
+from tests.client.readers.saving import IDS, NAMES, ROWS, X, npy, parquet, raw, read, shards, text
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 
@@ -95,6 +95,86 @@ def test_an_array_needs_no_metadata_on_a_store_that_denies_what_it_lacks(web, st
 def test_folders_give_their_attributes_over_http(web, pattern):
     shards("my d/split=a%2Fb/p.parquet", "my d/split=é c/p.parquet")
     assert read(f"{web.url}/my%20d/{pattern}")["split"] == ["a/b"] * 6 + ["é c"] * 6
+
+
+@pytest.mark.parametrize("name", ["http_logs.parquet", "https_example.com/p.parquet"])
+def test_a_pattern_over_http_finds_names_that_start_like_urls(web, name):
+    shards("d/a.parquet", f"d/{name}")
+    assert read(f"{web.url}/d/**/*.parquet")[ID] == IDS
+
+
+def test_a_pages_links_count_however_they_are_spelled(web):
+    shards(*(f"d/{name}.parquet" for name in ("a'1", "b&2", "c", "d", "e", "f")))
+    links = [
+        '"a\'1.parquet"',
+        "'./b&amp;2.parquet'",
+        "c.parquet",
+        '"/d/d.parquet#x"',
+        f'"{web.url}/d/e.parquet"',
+    ]
+    links += ['"../"', '"?C=N"', '"./"', '"//[x"', '"mailto:me"']
+    text("d/index.html", [*(f"<A HREF={link}>x</A>" for link in links), f"{web.url}/d/f.parquet"])
+    assert read(f"{web.url}/d/*")[ID] == IDS
+
+
+@pytest.mark.parametrize("pattern", ["d/*", "d/**", "d/**/*.parquet"])
+def test_a_wildcard_matches_nothing_hidden(pattern, caplog):
+    shards("d/a.parquet", "d/b/c.parquet")
+    drafts = ["d/.a.parquet", "d/.ipynb_checkpoints", "d/_temporary"]
+    for path in drafts[0], f"{drafts[1]}/a.parquet", f"{drafts[2]}/0/a.parquet":
+        parquet(path, id=[1], emb=ROWS[:1])
+    assert read(pattern)[ID] == IDS
+    assert all(draft in caplog.text for draft in drafts)
+    assert set(read_ids(pattern, "int64").to_pylist()) == set(IDS)
+    for spelled in "d/.*.parquet", "d/.ipynb_checkpoints/*", "*/_temp*/*/*":
+        assert read(spelled)[ID] == [1]
+
+
+@pytest.mark.parametrize("path", ["d", "d/*.parquet"])
+@pytest.mark.parametrize("fault", ["flipped", "cut within", "cut before", "joined"])
+def test_a_damaged_archive_is_not_read_up_to_the_damage(path, fault):
+    shards("d/a0.parquet", "d/a1.parquet")
+    with tarfile.open("a.tar", "w", format=tarfile.GNU_FORMAT) as archive:
+        archive.add("d")
+    assert read(f"tar://{path}::a.tar")[ID] == IDS
+    data = Path("a.tar").read_bytes()
+    at = data.index(b"d/a1.parquet")
+    ends = {"flipped": b"e" + data[at + 1 :], "cut within": b"d/a", "joined": bytes(1024) + data[at:]}
+    raw("a.tar", data[:at] + ends.get(fault, b""))
+    with pytest.raises(BadRequest, match="cut short"):
+        read(f"tar://{path}::a.tar")
+
+
+def test_a_link_to_a_folder_in_an_archive_is_not_passed_over():
+    shards("d/a/p.parquet", "other/p.parquet")
+    os.symlink("../other", "d/b")
+    with tarfile.open("a.tar.gz", "w:gz") as archive:
+        archive.add("d")
+        archive.add("other")
+    assert read("tar://**/*.parquet::a.tar.gz")[ID] == IDS
+    with pytest.raises(BadRequest, match="d/b is a link"):
+        read("tar://d/**/*.parquet::a.tar.gz")
+
+
+@pytest.mark.parametrize("header", ["ETag", "Last-Modified"])
+def test_a_file_that_is_replaced_on_its_server_meanwhile_is_refused(web, monkeypatch, header):
+    send, version = Files.send_header, ["1"]
+
+    def with_version(handler, name, value):
+        if name == "Content-Length":
+            send(handler, header, version[0])
+        if name != "Last-Modified":
+            send(handler, name, value)
+
+    monkeypatch.setattr(Files, "send_header", with_version)
+    monkeypatch.setattr(source, "BATCH_BYTES", 300)
+    npy("a.npy", X)
+    batches = open_source(f"{web.url}/a.npy", ReadOptions(row_numbers=True)).batches(0)
+    next(batches)
+    npy("a.npy", X[::-1])
+    version[0] = "2"
+    with pytest.raises(BadRequest, match="has changed"):
+        list(batches)
 
 
 def test_the_members_of_an_archive_are_read_in_turn(monkeypatch):

@@ -12,8 +12,9 @@ import weakref
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
+from fnmatch import fnmatchcase
 from functools import cached_property
 from typing import Any, NamedTuple
 from urllib.parse import unquote
@@ -21,7 +22,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
-from medoid.client.readers import listing
+from medoid.client.readers import listing, tar_files
 from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
@@ -62,6 +63,7 @@ class File:
     size: int
     changed: str  # differs once the file is rewritten
     resolved: str = field(repr=False)  # the path, with any links to folders followed
+    tag: str | None = field(default=None, repr=False, compare=False)  # a store's own name for its content
 
     @property
     def is_local(self) -> bool:
@@ -134,14 +136,18 @@ class File:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
         if self.is_local:
             return pa.OSFile(self.path)
-        protocols = self.filesystem.protocol
-        if _CONCURRENT.isdisjoint([protocols] if isinstance(protocols, str) else protocols):
+        if not _is_concurrent(self.filesystem):
             return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
         return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
 
     def check_unchanged(self) -> None:
         """Few formats would show that they were rewritten between two reads."""
-        if self.is_local and _version(self.filesystem.info(self.path)) != (self.size, self.changed):
+        with _turn_at(self.filesystem):
+            self.filesystem.invalidate_cache(self.path)
+            now = self.filesystem.info(self.path)
+        size, changed = _version(now)
+        # A store may give a file's time in one way when it lists it, and in another when it is asked.
+        if size != self.size or (_tag(now) != self.tag if self.tag else changed != self.changed):
             raise BadRequest("it has changed while it was read")
 
     def stream(self) -> Any:
@@ -156,11 +162,20 @@ class File:
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
 
 
+def _is_concurrent(filesystem: Any) -> bool:
+    protocols = [filesystem.protocol] if isinstance(filesystem.protocol, str) else filesystem.protocol
+    return listing.is_local(filesystem) or not _CONCURRENT.isdisjoint(protocols)
+
+
+def _turn_at(filesystem: Any) -> AbstractContextManager[object]:
+    return nullcontext() if _is_concurrent(filesystem) else _TURNS.setdefault(filesystem, threading.RLock())
+
+
 class _InTurn:
     """An open file, each of whose calls has the filesystem to itself."""
 
     def __init__(self, filesystem: Any, path: str) -> None:
-        self._turn = _TURNS.setdefault(filesystem, threading.RLock())
+        self._turn = _turn_at(filesystem)
         with self._turn:
             self._file = filesystem.open(path, "rb")
 
@@ -238,6 +253,8 @@ def find_files(path: PathLike) -> list[Found]:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         is_pattern = glob.has_magic(root) and not (listing.is_web(filesystem) and "?" in root)
+        if tar_files.is_tar(filesystem) and not filesystem.isfile(root):
+            tar_files.check_end(filesystem)
         # A file's own name may hold a "[". A server may answer anything to a "*".
         may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
         if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
@@ -250,7 +267,26 @@ def find_files(path: PathLike) -> list[Found]:
 def find_matches(filesystem: Any, pattern: str) -> list[Found]:
     paths = listing.matches(filesystem, pattern)
     paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
-    return [found_at(filesystem, path) for path in paths]
+    found, hidden = [], set()
+    for path in paths:
+        if start := _hidden_start(filesystem, path, pattern):
+            hidden.add(name_of(filesystem, start))
+        else:
+            found.append(found_at(filesystem, path))
+    return [first._replace(hidden=sorted({*first.hidden, *hidden})) for first in found[:1]] + found[1:]
+
+
+def _hidden_start(filesystem: Any, path: str, pattern: str) -> str | None:
+    """The path up to a hidden part that only a wildcard has matched. A folder would leave that out too."""
+    wanted, parts = pattern.split("/"), path.split("/")
+    fixed = next(at for at, part in enumerate(wanted) if glob.has_magic(part))
+    spelled = [part for part in wanted[fixed:] if part.startswith((".", "_"))]
+    for at, part in enumerate(parts[fixed:], fixed):
+        if part != "." and _HIDDEN_PART.match(f"{part}/") and not any(fnmatchcase(part, s) for s in spelled):
+            is_folder = at + 1 < len(parts) or filesystem.info(path)["type"] == "directory"
+            if is_folder or part.startswith("."):
+                return "/".join(parts[: at + 1])
+    return None
 
 
 def found_at(filesystem: Any, path: str) -> Found:
@@ -285,11 +321,15 @@ def _found(filesystem: Any, root: str, name: str) -> Found:
 def _file(filesystem: Any, path: str, name: str) -> File:
     info, (folder, own) = filesystem.info(path), posixpath.split(path)
     resolved = posixpath.join(os.path.realpath(folder), own) if listing.is_local(filesystem) else path
-    return File(filesystem, path, name, *_version(info), resolved)
+    return File(filesystem, path, name, *_version(info), resolved, _tag(info))
 
 
 def _version(info: listing.Info) -> tuple[int, str]:
     return info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS])
+
+
+def _tag(info: listing.Info) -> str | None:
+    return str(info.get("ETag") or info.get("etag") or "").strip('"') or None
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

@@ -68,7 +68,8 @@ class Layout:
             self.notes += folders.check_versions(own, pool)
         for folder in self._folders:
             folders.refuse_set_apart(folder, partial(self._holds_rows, {*taken, *tables}, readers))
-        self._leave_out(_without(files, taken + paired), readers)
+        hidden = [name for each in found + given for name in each.hidden]
+        self._leave_out(_without(files, taken + paired), readers, hidden)
 
     def _find(self, paths: Paths) -> list[Found]:
         found, named = [], []
@@ -172,7 +173,7 @@ class Layout:
         lists = [file for file in files if file.unnumbered.lower() in ID_NAMES and format_of(file)]
         return [file for file in tables if file.suffix != ".json"] or lists or tables
 
-    def _leave_out(self, files: list[File], readers: list[Reader]) -> None:
+    def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
         unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
         for file in folders.lost_shards(unread, readers):
             raise self._why_not([file], f"{file.name} may hold rows, but its ending is not read; move it")
@@ -180,7 +181,7 @@ class Layout:
         counts = Counter(file.suffix for file in files)
         files = sorted(files, key=lambda file: (counts[file.suffix], file.suffix not in FORMATS))
         names = [file.name for file in files]
-        if names := names + [name for folder in self._folders for name in folder.hidden]:
+        if names := names + list(dict.fromkeys(hidden)):
             self.notes.append(f"left out: {listed(names)}")
 
 

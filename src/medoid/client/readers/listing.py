@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import unquote
 
+from medoid.client.readers import tar_files, web_pages
+
 Info = dict[str, Any]
 
 _QUOTED = re.compile("(%[0-9A-Fa-f]{2})+")
@@ -85,14 +87,22 @@ def matches(filesystem: Any, pattern: str) -> list[str]:
         return not is_lost and any(start.match(unquoted(filesystem, folder)) for start in starts)
 
     try:
-        top = filesystem.ls(f"{root}/" if is_web(filesystem) else root, detail=True)
+        top = _entries(filesystem, root)
     except (FileNotFoundError, NotADirectoryError):
         return []
-    return [
-        path
-        for path, is_folder in _walk(filesystem, root, may_lead_on, top)
-        if whole.match(unquoted(filesystem, path)) and (is_folder or not pattern.endswith("/"))
-    ]
+    found = []
+    for path, is_folder in _walk(filesystem, root, may_lead_on, top):
+        if whole.match(unquoted(filesystem, path)) and (is_folder or not pattern.endswith("/")):
+            found.append(path)
+        elif tar_files.is_tar(filesystem) and may_lead_on(path):
+            tar_files.refuse_link_out(filesystem, path, root)
+    return found
+
+
+def _entries(filesystem: Any, folder: str) -> list[Info]:
+    return (
+        web_pages.entries_at(filesystem, folder) if is_web(filesystem) else filesystem.ls(folder, detail=True)
+    )
 
 
 def _walk(
@@ -107,7 +117,7 @@ def _walk(
     if place in above:
         return
     if entries is None:
-        entries = filesystem.ls(f"{folder}/" if is_web(filesystem) else folder, detail=True)
+        entries = _entries(filesystem, folder)
     for entry in entries:
         path, kind = entry["name"].rstrip("/"), entry["type"]
         name = posixpath.basename(path)
