@@ -60,6 +60,13 @@ def test_segments_stay_few_and_bytes_are_rewritten_few_times(sizes):
     assert written <= 2000 * (32 << 10) + 1.5 * math.log2(2000) * sent
 
 
+def test_a_pruning_leaves_alone_what_the_next_seal_will_fold():
+    """The tombstones are small enough to be a seal's, and hide an eighth of the rows."""
+    segments = segment(300 << 20, 100_000), segment(500_000, 13_000), segment(4000, 1)
+    run = to_merge(Partition((), segments, rows=87_001), [], quiet=False, importing=False)
+    assert run == range(len(segments) - to_fold(segments, 4000)) == range(2)
+
+
 def test_old_versions_are_pruned_again_only_when_their_snapshots_have_gone():
     partition = Partition((), (segment(10**6, 200),), rows=100)
     assert to_merge(partition, [1, 2], quiet=True, importing=False) == range(1)

@@ -39,7 +39,8 @@ def to_merge(partition: Partition, epochs: Sequence[int], quiet: bool, importing
     if not importing and quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]:
         return range(stop)
     # The small ones are left to the seals if that frees enough. But a few tombstones may hide most rows.
-    for end in () if importing else (stop, len(sizes)):
+    # It takes no more than it needs, since the merge is lost if a seal folds one of them meanwhile.
+    for end in () if importing else range(stop, len(sizes) + 1):
         if _may_shrink(partition, dead_before(partition, end), epochs, quiet):
             return range(end)
     start = stop - 1
