@@ -7,10 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from medoid.catalog.data import File, Head, SnapshotRecord
-from medoid.catalog.layout import Segment
+from medoid.catalog.data import HEADS, SnapshotRecord
 from medoid.coordinator.steward import compaction
 from medoid.coordinator.steward.ledger import _Count, kept_by_others
+from medoid.protocol.copies import COPIES
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes
 from tests.data.helpers import Tracked, coordinator
@@ -118,12 +118,34 @@ def test_old_rows_count_against_the_team_whose_snapshots_keep_them():
     assert not kept_by_others("owner", [snapshot("owner", 1, 0), snapshot("reader", 2, 0)], 1000)
 
 
-@pytest.mark.xfail(strict=True, reason="old versions are charged at the mean size of a collection's rows")
-def test_a_reader_pays_for_the_wide_rows_that_only_it_keeps():
-    fields = {"name": "", "digest": "", "created": 0, "used": 0, "request_id": "", "schema": Schema(dim=1)}
-    stock = SimpleNamespace(heads={"uid": Head(schema=Schema(dim=1), rows=1001, died=9)})
-    count = _Count(stock, [SimpleNamespace(uid="uid", owner="owner")])
-    narrow, wide = (Segment(File("", size, "", ()), rows, 0) for size, rows in ((1000, 1000), (10**6, 1)))
-    earlier = [("reader", SnapshotRecord(epoch=turn, rows=1001, died=turn, **fields)) for turn in range(9)]
-    count.add_segments("uid", [narrow, *[wide] * 10], earlier)
-    assert count.held["jobs"]["reader"] > count.held["rows"]["owner"]
+def charges(rows):
+    """By the ledger, if the automatic snapshots were a reader's: the owner's bytes and the reader's."""
+
+    async def read():
+        async with coordinator(rows.cluster) as data:
+            uid = rows.info["uid"]
+            head = (await HEADS.get(data.context.etcd, uid)).record
+            return head, await data.layouts.load(uid, head), await data.snapshots.stored(uid)
+
+    head, layout, snapshots = asyncio.run(read())
+    count = _Count(SimpleNamespace(heads={"uid": head}), [SimpleNamespace(uid="uid", owner="owner")])
+    earlier = [("reader", each.record) for each in snapshots if each.record.epoch < head.epoch]
+    count.add_segments("uid", [segment for segment, _ in layout.stored()], earlier)
+    return count.held["rows"]["owner"] / COPIES, count.held["jobs"]["reader"] / COPIES
+
+
+@pytest.mark.parametrize("churn", ["wide", "narrow", "deleted"])
+def test_a_reader_pays_for_the_bytes_that_only_it_keeps(cluster, churn):
+    rows = Tracked(cluster, partitions=2, dim=2)
+    narrow, wide, text = range(5000), range(-50, 0), {"text": ["t" * 10_000] * 50}
+    rows.insert(narrow)
+    rows.insert(wide, text)
+    rows.snapshot()
+    live = stored(rows)
+    for _ in range(5):
+        if churn == "deleted":
+            rows.delete(narrow)
+            rows.snapshot()
+        rows.insert(*((wide, text) if churn == "wide" else (narrow,)))
+        rows.snapshot()
+    assert charges(rows) == pytest.approx((live, stored(rows) - live), rel=0.05)

@@ -48,6 +48,14 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
         return self.partitions << record.splits
 
 
+class Weights(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Bytes: in the live rows, in all that were ever replaced or deleted, and in all tombstones."""
+
+    live: int
+    died: int = 0
+    tombstones: int = 0
+
+
 class Head(_Splittable, frozen=True, kw_only=True):
     """A collection's last sealed epoch."""
 
@@ -60,6 +68,8 @@ class Head(_Splittable, frozen=True, kw_only=True):
     """The total of the live rows' checksums."""
     died: int = 0
     """How many live rows were ever replaced or deleted."""
+    weights: Weights | None = None
+    """Known from the first seal after the upgrade to 0.4.0."""
     layout: File | None = None
     replaced: dict[int, int] = {}
     """For each unfinished import, its sealed rows whose ID was there already."""
@@ -103,6 +113,7 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     """Stands for the input of its frame, once that is known."""
     died: int | None = None
     """As in its head, if that was noted."""
+    weights: Weights | None = None
 
     @property
     def least_format(self) -> int:

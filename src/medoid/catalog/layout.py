@@ -1,6 +1,6 @@
 """The two records that are too large for etcd, and are kept in files that it points to."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
@@ -59,6 +59,12 @@ class Layout(msgspec.Struct, frozen=True):
                 elif segment.file.name not in shared:
                     shared.add(segment.file.name)
                     yield segment, ()
+
+
+def mean_width(segments: Sequence[Segment]) -> float:
+    """Bytes for each version that is a row."""
+    rows = sum(segment.versions - segment.tombstones for segment in segments)
+    return sum(segment.file.size for segment in segments) / max(rows, 1)
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -33,7 +33,7 @@ async def in_pieces(
 
     def build(opened: list[Opened]) -> Built:
         inputs = [segment.read_segment(each.container.cut(each.mapped.data)) for each in opened]
-        may_be_ragged = ragged or any(map(segment.is_ragged, inputs))
+        may_be_ragged = ragged or any(map(segment.is_after_upgrade, inputs))
         made = write_segment(pieces(opened, inputs), may_be_ragged, output, shelf.disk.draft)
         verify_all([each.container for each in opened])
         tombstones = made.tombstones if may_be_ragged else 0

@@ -68,11 +68,14 @@ class Segments:
                 return Built(versions=0), _NO_FILE
             newest = [segment.read_segment(sections) for sections in folded]
             keys = [decode_table(section) for (section,) in older] + [each.full for each in newest]
-            versions, gained, died, checksum, replaced = writes.apply(tables, keys, order.epoch)
+            keys = [
+                segment.with_widths(own, file.size) for own, file in zip(keys, order.segments, strict=True)
+            ]
+            counts = writes.apply(tables, keys, order.epoch)._asdict()
+            versions = counts.pop("versions")
             if versions and newest:
                 versions = segment.merge([*newest, versions])
             built, file = _pack(segment.with_vectors(versions, order.schema), order.ragged)
-            counts = {"gained": gained, "died": died, "checksum": checksum, "replaced": replaced}
             return msgspec.structs.replace(built, **counts), file
 
         return await self._write(order, *await self._shelf.work(build))
@@ -106,7 +109,7 @@ class Segments:
                 inputs = [segment.read_segment(of_file) for of_file in sections]
                 tables = segment.within(inputs, span)
                 made = _pack(
-                    rewrite(tables) if tables else None, ragged or any(map(segment.is_ragged, inputs))
+                    rewrite(tables) if tables else None, ragged or any(map(segment.is_after_upgrade, inputs))
                 )
                 verify_all(mapped)
                 return made

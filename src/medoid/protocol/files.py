@@ -243,6 +243,9 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     died: int = 0
     checksum: int = 0
     replaced: dict[int, int] = {}
+    born_bytes: int = 0
+    died_bytes: int = 0
+    tombstone_bytes: int = 0
 
 
 PUT = Rpc("put", Put, type(None))

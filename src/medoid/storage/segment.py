@@ -27,7 +27,11 @@ DELETED = "$deleted"
 CHECKSUM = "$checksum"
 """The version's part in the digest of a snapshot that holds it; 0 for a tombstone."""
 KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
+WIDTH = "$width"
+"""About the bytes that the version takes, for quotas. It follows the keys once the upgrade is finished."""
 KEYS_SECTION = 0
+_KEY_BYTES = 32  # of all keys but the ID, with the width
+_PLACE_BYTES = 4  # for a cell of a sparse column, which any may become
 _MOST_PADDING = 1 << 30
 
 
@@ -38,11 +42,43 @@ def pack_segment(versions: Ragged, may_be_ragged: bool = True) -> Packed:
 
 
 def as_stored(versions: Ragged, may_be_ragged: bool) -> Ragged:
-    return _without_padding(versions).tidy() if may_be_ragged else Ragged(padded(versions))
+    versions = versions.select([name for name in versions.names if name != WIDTH])
+    if not may_be_ragged:
+        return Ragged(padded(versions))
+    versions = _without_padding(versions).tidy()
+    return versions.with_column(WIDTH, widths(versions))
+
+
+def widths(versions: Ragged) -> np.ndarray:
+    """They depend on a version's cells alone, so that it takes away what it added, however it is stored."""
+    total = np.full(len(versions), _KEY_BYTES, np.uint32)
+    for name in set(versions.names).difference(KEYS[1:], [WIDTH]):
+        places, values = versions.sparse.get(name) or (slice(None), versions.full[name])
+        kind, size = values.type, _PLACE_BYTES * (name != ID)
+        if pa.types.is_fixed_size_list(kind):
+            size += kind.list_size * kind.value_type.byte_width
+        elif pa.types.is_large_string(kind):
+            size += 8 + pc.binary_length(values).fill_null(0).to_numpy()
+        elif not pa.types.is_null(kind):
+            size += kind.bit_width // 8
+        total[places] += (size * values.is_valid().to_numpy()).astype(np.uint32)
+    return total
+
+
+def with_widths(keys: pa.Table, size: int) -> pa.Table:
+    """The keys of a file of `size` bytes. If it has no widths, its versions count as equally wide."""
+    if WIDTH in keys.column_names:
+        return keys
+    return keys.append_column(WIDTH, pa.array(np.full(len(keys), size // len(keys), np.uint32)))
+
+
+def _keys_in(table: pa.Table) -> list[str]:
+    return [*KEYS, WIDTH] if WIDTH in table.column_names else KEYS
 
 
 def sections_of(stored: Ragged) -> list[pa.Table]:
-    return [stored.full.select(KEYS), Ragged(stored.full.drop_columns(KEYS), stored.sparse).folded()]
+    keys = _keys_in(stored.full)
+    return [stored.full.select(keys), Ragged(stored.full.drop_columns(keys), stored.sparse).folded()]
 
 
 def format_of(stored: Ragged) -> int:
@@ -51,6 +87,11 @@ def format_of(stored: Ragged) -> int:
 
 def is_ragged(versions: Ragged) -> bool:
     return bool(versions.sparse) or VECTOR not in versions.names
+
+
+def is_after_upgrade(versions: Ragged) -> bool:
+    """Whether no release before 0.4.0 can be asked to read these versions again."""
+    return is_ragged(versions) or WIDTH in versions.names
 
 
 def with_vectors(versions: Ragged, schema: Schema) -> Ragged:
@@ -172,7 +213,7 @@ def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> li
         if len(starts):
             counts = np.searchsorted(hashes, hashes[starts], "right") - starts
             firsts = np.repeat(starts - np.cumsum(counts) + counts, counts)
-            found.append(keys.select(KEYS).take(firsts + np.arange(len(firsts))))
+            found.append(keys.select(_keys_in(keys)).take(firsts + np.arange(len(firsts))))
     return found
 
 

@@ -10,7 +10,17 @@ from medoid.rows import ragged
 from medoid.rows.digest import MODULUS, checksums, total
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
-from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, ORIGIN, group_by_id, join, versions_with
+from medoid.storage.segment import (
+    CHECKSUM,
+    DELETED,
+    EPOCH,
+    ORIGIN,
+    WIDTH,
+    group_by_id,
+    join,
+    versions_with,
+    widths,
+)
 
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
@@ -28,6 +38,11 @@ class Applied(NamedTuple):
     """What to add to the total of the live rows' checksums."""
     replaced: dict[int, int]
     """For each import, its rows whose ID was live already."""
+    born_bytes: int
+    """In the rows among the versions."""
+    died_bytes: int
+    """In the rows that died, as far as the older keys have widths."""
+    tombstone_bytes: int
 
 
 def origin_of(import_number: int, part: int) -> int:
@@ -80,16 +95,27 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int) 
         rows = ragged.join([rows, tombstones])
     sources = np.append(by_commit[place[stored]], len(written) + np.arange(len(traces)))
     versions = rows.gather(sources[np.argsort(np.append(stored, traces), kind="stable")])
-    sums = checksums(versions) * ~versions.full[DELETED].to_numpy()
-    old_sums = np.concatenate([np.zeros(0, np.uint64), *(table[CHECKSUM].to_numpy() for table in old)])
+    is_row, sizes = ~versions.full[DELETED].to_numpy(), widths(versions)
+    sums = checksums(versions) * is_row
     superseded = order[previous[firsts[was_live]]]
     return Applied(
         versions.with_column(EPOCH, np.full(len(versions), epoch, np.uint32)).with_column(CHECKSUM, sums),
         int(np.count_nonzero(~deleted[winners])) - len(superseded),
         len(superseded),
-        (total(sums) - total(old_sums[superseded])) % MODULUS,
+        (total(sums) - total(_joined(old, CHECKSUM)[superseded])) % MODULUS,
         {int(number): int(count) for number, count in zip(imports, counts, strict=True) if number},
+        int(sizes[is_row].sum()),
+        int(_joined(old, WIDTH)[superseded].sum()),
+        int(sizes[~is_row].sum()),
     )
+
+
+def _joined(tables: Sequence[pa.Table], name: str) -> np.ndarray:
+    parts = (
+        each[name].to_numpy() if name in each.column_names else np.zeros(len(each), np.uint64)
+        for each in tables
+    )
+    return np.concatenate([np.zeros(0, np.uint64), *parts])
 
 
 def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

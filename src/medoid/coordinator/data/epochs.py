@@ -10,8 +10,8 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import Batch, Collection, File, Head
-from medoid.catalog.layout import Layout, Partition, Segment
+from medoid.catalog.data import Batch, Collection, File, Head, Weights
+from medoid.catalog.layout import Layout, Partition, Segment, mean_width
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
@@ -68,7 +68,8 @@ class Epochs:
         if head.layout is None:
             start = await self._first_layout(collection)
         async with self._clock.stamp() as stamp:
-            sealed = await self._build(collection, head, start, batches, stamp)
+            upgraded = await self._upgraded()
+            sealed = await self._build(collection, head, start, batches, stamp, upgraded)
             built = _with_segments(start, sealed, head.epoch + 1)
             split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
@@ -90,6 +91,7 @@ class Epochs:
                     rows=sum(partition.rows for partition in new.partitions),
                     checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
                     died=now.died + sum(item.built.died for item in sealed),
+                    weights=_weights_after(now, layout, sealed) if upgraded else None,
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 
@@ -102,7 +104,13 @@ class Epochs:
         return Layout(tuple(map(Partition, homes)), fingerprint(nodes))
 
     async def _build(
-        self, collection: Collection, head: Head, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
+        self,
+        collection: Collection,
+        head: Head,
+        layout: Layout,
+        batches: Sequence[Stored[Batch]],
+        stamp: int,
+        ragged: bool,
     ) -> list[_Sealed]:
         ref, count = self._replicas.ref, len(layout.partitions)
         bulk = [
@@ -112,7 +120,6 @@ class Epochs:
         ]
         pulled = sum(batch.file.size << batch.splits_since for batch in bulk) // count
         rpc = SEAL_SPAN if head.splits else SEAL
-        ragged = await self._upgraded()
         inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk], ragged)
         failed, failures = self._failed.pop(collection.uid, (-1, 0))
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
@@ -173,6 +180,15 @@ class Epochs:
             return parts
 
         return await asyncio.to_thread(cut)
+
+
+def _weights_after(head: Head, layout: Layout, sealed: Sequence[_Sealed]) -> Weights:
+    """Rows from before they were noted count at the mean width."""
+    before = head.weights or Weights(round(head.rows * mean_width([each for each, _ in layout.stored()])))
+    died = sum(item.built.died_bytes for item in sealed)
+    live = before.live + sum(item.built.born_bytes for item in sealed) - died
+    tombstones = before.tombstones + sum(item.built.tombstone_bytes for item in sealed)
+    return Weights(max(live, 0), before.died + died, tombstones)
 
 
 def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Layout | None:

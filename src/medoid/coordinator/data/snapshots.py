@@ -354,6 +354,7 @@ def _record(
         schema=head.schema,
         rows=head.rows,
         died=head.died,
+        weights=head.weights,
         digest=rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum),
         created=time.time(),
         used=now,

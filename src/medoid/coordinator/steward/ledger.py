@@ -15,10 +15,11 @@ from medoid.catalog.data import (
     SCHEMAS,
     Collection,
     SnapshotRecord,
+    Weights,
 )
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
-from medoid.catalog.layout import Segment, frame_name
+from medoid.catalog.layout import Segment, frame_name, mean_width
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
@@ -32,6 +33,9 @@ from medoid.protocol.copies import COPIES
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
 _OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, ID_CLAIMS, PURGES)
+
+_Amounts = tuple[int, int | None]
+"""What is live, and what has ever died if that is known."""
 
 
 class _Count:
@@ -90,12 +94,13 @@ class _Count:
         """The owner pays, but for the old versions that only other teams' `earlier` snapshots keep."""
         owner, head = self.owners[uid], self.stock.heads[uid]
         size = sum(segment.file.size for segment in segments)
-        rows = max(sum(segment.versions - segment.tombstones for segment in segments), 1)
-        kept = kept_by_others(owner, earlier, head.died)
-        stored = min(kept.total(), max(rows - head.rows, 0))
-        for team, count in kept.items():
-            self.files("jobs", team, size * stored / rows * count / kept.total())
-        self.files("rows", owner, size * (1 - stored / rows))
+        mean = mean_width(segments)
+        kept = kept_by_others(owner, earlier, head.died, head.weights, mean)
+        live = head.weights.live if head.weights else head.rows * mean
+        stored = min(kept.total(), max(size - live, 0))
+        for team, own in kept.items():
+            self.files("jobs", team, stored * own / kept.total())
+        self.files("rows", owner, size - stored)
 
 
 class Accountant:
@@ -154,23 +159,46 @@ def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: tuple[str, ...]) -> 
     return min(cited_by, default=snapshot.taken_by or owner)
 
 
-def kept_by_others(owner: str, earlier: list[tuple[str, SnapshotRecord]], died: int) -> Counter[str]:
-    """At most how many old rows only each other team's snapshots keep. Doubt never costs the owner.
+def kept_by_others(
+    owner: str,
+    earlier: list[tuple[str, SnapshotRecord]],
+    died: int,
+    weights: Weights | None = None,
+    mean: float = 1,
+) -> Counter[str]:
+    """At most how many bytes of old rows only each other team's snapshots keep. Doubt never costs the owner.
 
-    A snapshot is the last to hold the rows that die before the next one, or before the head, at `died`.
-    The owner's last snapshot before it holds those too, unless they were written in between.
+    `died` and `weights` are the head's. Where no weights were noted, each row counts as `mean` bytes.
     """
     earlier = sorted(earlier, key=lambda each: each[1].epoch)
-    nexts = [*(snapshot.died for _, snapshot in earlier), died][1:]
+    nexts = [*((snapshot.died, snapshot.weights) for _, snapshot in earlier), (died, weights)][1:]
     kept, owners = Counter[str](), None
-    for (team, snapshot), until in zip(earlier, nexts, strict=True):
+    for (team, snapshot), (until, later) in zip(earlier, nexts, strict=True):
         if team == owner:
             owners = snapshot
             continue
-        bounds = [snapshot.rows]
-        if snapshot.died is not None and until is not None:
-            bounds.append(until - snapshot.died)
-        if snapshot.died is not None and owners and owners.died is not None:
-            bounds.append(snapshot.rows + snapshot.died - owners.rows - owners.died)
-        kept[team] += min(bound for bound in bounds if bound >= 0)  # release 0.3.0 sets the count back
+        rows = _last_held(
+            (snapshot.rows, snapshot.died), until, (owners.rows, owners.died) if owners else None
+        )
+        if rows and (own := snapshot.weights) and later:
+            shared = (owners.weights.live, owners.weights.died) if owners and owners.weights else None
+            size = _last_held((own.live, own.died), later.died, shared)
+            # A tombstone stays as long as the row that it hides, and is no wider.
+            kept[team] += size + min(max(later.tombstones - own.tombstones, 0), size)
+        else:
+            kept[team] += round(rows * mean)
     return +kept
+
+
+def _last_held(own: _Amounts, until: int | None, owners: _Amounts | None) -> int:
+    """In rows or in bytes. A snapshot is the last to hold what dies before the next one, or the head.
+
+    The owner's last snapshot before it holds that too, unless it was written in between.
+    """
+    live, died = own
+    bounds = [live]
+    if died is not None and until is not None:
+        bounds.append(until - died)
+    if died is not None and owners and owners[1] is not None:
+        bounds.append(live + died - owners[0] - owners[1])
+    return min(bound for bound in bounds if bound >= 0)  # release 0.3.0 sets the count back
