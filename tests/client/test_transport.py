@@ -1,8 +1,10 @@
 """Failing over, against stand-in coordinators on loopback."""
 
+import ctypes
 import json
 import multiprocessing
 import socket
+import struct
 import sys
 import threading
 import time
@@ -283,3 +285,38 @@ def test_a_reply_that_is_cut_in_its_headers_is_asked_for_again(serve, start):
         call.close_connection = True
 
     assert Transport([serve(in_turn(cut, ok)).url], None).call("GET", "/v1/x") == "ok"
+
+
+def swallow(connection):
+    """The kernel drops whatever comes for this socket, and tells nobody, as a firewall would."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # BPF's "return 0"
+    connection.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+@pytest.mark.parametrize("size", [10, 300_000])
+@pytest.mark.parametrize("lost", ["request", "reply"])
+def test_a_connection_that_is_swallowed_is_given_up_though_pings_are_answered(serve, monkeypatch, lost, size):
+    for name in "_DEAD_AFTER", "_UPLOAD_DEAD_AFTER":
+        monkeypatch.setattr(f"medoid.client.transport.{name}", 2, raising=False)
+    release, connections, answers = threading.Event(), [], []
+
+    def first(call):
+        connections.append(call.connection)
+        if lost == "request":
+            return ok(call)
+        swallow(call.connection)
+        release.wait()
+        call.close_connection = True
+
+    transport = Transport([serve(in_turn(first, ok)).url], None)
+
+    def ask():
+        if lost == "request":
+            transport.call("POST", "/v1/x", body=bytes(size))
+            swallow(connections[0])
+        answers.append(transport.call("POST", "/v1/x", body=bytes(size)))
+
+    (asking := threading.Thread(target=ask, daemon=True)).start()
+    asking.join(60)
+    release.set()
+    assert answers == ["ok"]

@@ -39,10 +39,10 @@ _SLICE = 256 << 10  # 4 s at the least speed that a coordinator accepts
 _TIMEOUT = urllib3.Timeout(connect=30.0, read=900.0)
 _STREAM_TIMEOUT = urllib3.Timeout(connect=30.0, read=None)  # a whole job may run before the first byte
 _STREAM_SILENCE = 60.0  # after that, even if its coordinator answers pings
-# A coordinator that lost power closes nothing, and answers pings once it is back.
-_SOCKET_OPTIONS = [(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1), (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)]
-if hasattr(socket, "TCP_KEEPIDLE"):
-    _SOCKET_OPTIONS.append((socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10))
+# Seconds for which a connection may go unacknowledged. A coordinator that lost power, or a firewall that has
+# forgotten it, closes nothing, and pings on new connections are answered all the same.
+_DEAD_AFTER = 10
+_UPLOAD_DEAD_AFTER = 30  # as long as a send may take: a body that waits for its turn counts as unacknowledged
 
 
 def path_of(*parts: str) -> str:
@@ -81,7 +81,7 @@ class Transport:
         self.patience = patience
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = tls
-        self._pools: dict[int, urllib3.PoolManager] = {}
+        self._pools: dict[tuple[int, bool], urllib3.PoolManager] = {}
         self._turn = random.randrange(len(self.urls))
         self._shunned_until = dict.fromkeys(self.urls, 0.0)
         self._contacted = False
@@ -89,21 +89,21 @@ class Transport:
         self._copying: dict[int, object] = {}  # for each process, the one large request that may be copied
         self._now = LONG_AGO
 
-    @property
-    def _pool(self) -> urllib3.PoolManager:
-        """One for each process: a forked child on its parent's connections would get others' answers."""
-        if (pid := os.getpid()) not in self._pools:
-            self._pools[pid] = urllib3.PoolManager(
+    def _pool(self, for_uploads: bool = False) -> urllib3.PoolManager:
+        """Each process has its own: a forked child on its parent's connections would get others' answers."""
+        if (key := (os.getpid(), for_uploads)) not in self._pools:
+            self._pools[key] = urllib3.PoolManager(
                 len(self.urls),
                 maxsize=64,
                 retries=False,
                 ssl_context=self._tls,
-                socket_options=_SOCKET_OPTIONS,
+                socket_options=_socket_options(_UPLOAD_DEAD_AFTER if for_uploads else _DEAD_AFTER),
             )
-        return self._pools[pid]
+        return self._pools[key]
 
     def close(self) -> None:
-        self._pool.clear()
+        for for_uploads in False, True:
+            self._pool(for_uploads).clear()
 
     def call(self, method: str, path: str, reply: Any = Any, message: Any = None, **options: Any) -> Any:
         """Send `message` as JSON, and return the answer as the type `reply`. For options see `request`."""
@@ -231,7 +231,7 @@ class Transport:
         outcome: BaseHTTPResponse | Exception
         is_long = (size := memoryview(request.body or b"").nbytes) > _SLICE
         try:
-            outcome = self._pool.urlopen(
+            outcome = self._pool(is_long).urlopen(
                 request.method,
                 url + request.target,
                 body=_sliced(request.body) if is_long else request.body,
@@ -283,11 +283,19 @@ class Transport:
 
     def _ping(self, url: str) -> int | None:
         try:
-            return self._pool.urlopen(
-                "GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT)
-            ).status
+            timeout = urllib3.Timeout(total=_PING_TIMEOUT)
+            return self._pool().urlopen("GET", f"{url}/ping", timeout=timeout).status
         except HTTPError:
             return None
+
+
+def _socket_options(dead_after: int) -> list[tuple[int, int, int]]:
+    """Probes also end the idle connections that are dead, so that a retry does not meet those next."""
+    idle = max(dead_after // 2, 1)
+    tcp = {"NODELAY": 1, "KEEPIDLE": idle, "KEEPINTVL": 1, "KEEPCNT": idle, "USER_TIMEOUT": 1000 * dead_after}
+    known = {getattr(socket, f"TCP_{name}", None): value for name, value in tcp.items()}
+    options = [(socket.IPPROTO_TCP, name, value) for name, value in known.items() if name is not None]
+    return [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), *options]
 
 
 def _sliced(body: Any) -> list[Any]:
