@@ -117,6 +117,18 @@ def test_a_list_that_is_read_in_slices_has_the_same_ids(ids, size, indent):
     assert list_digest(read.exclude).startswith(f"{len(set(ids))} IDs")
 
 
+def test_a_long_list_never_becomes_pythons_objects_all_at_once():
+    body = json.dumps({"collection": "c", "exclude": list(range(10**6, 2 * 10**6)), "k": 1}).encode()
+    tracemalloc.start()
+    try:
+        read = messages.read_json(body, Submit)
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert len(read.exclude) == 10**6
+    assert peak < 20 << 20  # as objects they take 40 MB
+
+
 def test_sparse_json_rows_cost_python_only_the_values_that_they_have():
     rows = [{"id": number, "vector": [1.0], f"a{number % 250}": number} for number in range(20_000)]
     tracemalloc.start()

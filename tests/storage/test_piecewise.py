@@ -1,6 +1,7 @@
 """A segment that is written in pieces reads as one that is written whole."""
 
 import asyncio
+import threading
 from functools import partial
 from types import SimpleNamespace
 
@@ -117,6 +118,28 @@ async def test_a_bit_that_flips_on_the_way_fails_the_work(shelf, monkeypatch, dr
     with pytest.raises(Unavailable, match="changed since it was written"):
         async with in_pieces(shelf, files, Span(), segment.merge, True, 1000):
             pass
+
+
+async def test_work_that_is_given_up_stops_at_the_next_piece(shelf):
+    _, files = history(shelf, np.random.default_rng(0), True)
+    begun, go_on, calls = threading.Event(), threading.Event(), []
+
+    def merge(own):
+        calls.append(begun.set())
+        go_on.wait()
+        return segment.merge(own)
+
+    async def run():
+        async with in_pieces(shelf, files, Span(), merge, True, 1000):
+            pass
+
+    task = asyncio.create_task(run())
+    await asyncio.to_thread(begun.wait)
+    task.cancel()
+    await asyncio.wait([task])
+    go_on.set()
+    await asyncio.to_thread(shelf._workers.shutdown)
+    assert len(calls) == 1
 
 
 async def test_a_write_that_is_given_up_does_not_mark_the_disk_as_full(shelf):

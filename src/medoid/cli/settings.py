@@ -1,5 +1,6 @@
 """Options that `up` shares with the foreground commands."""
 
+import math
 import re
 from typing import Any
 
@@ -7,8 +8,19 @@ import click
 
 from medoid.cli.options import together
 
-_SECONDS = click.FloatRange(min=0, max=1e10, min_open=True)
-_LEASED = {"request_ttl": click.FloatRange(min=0, max=9e9, min_open=True)}  # etcd grants no longer lease
+
+class _Seconds(click.FloatRange):
+    def __init__(self, most: float) -> None:
+        super().__init__(min=0, max=most, min_open=True)
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        if math.isnan(seconds := super().convert(value, param, ctx)):  # it passes every range
+            self.fail(f"{value!r} is not a number of seconds", param, ctx)
+        return seconds
+
+
+_SECONDS = _Seconds(1e10)
+_LEASED = {"request_ttl": _Seconds(9e9)}  # etcd grants no longer lease
 _RETENTION = {
     "snapshot_ttl": "Keep automatic snapshots at least this long.  [default: 7 days]",
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 
+from medoid.errors import Unavailable
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Built, FileRef
 from medoid.rows.placement import Span
@@ -26,6 +27,8 @@ async def in_pieces(
 
     def pieces(opened: list[Opened], inputs: list[Ragged]) -> Iterator[Ragged]:
         for own in segment.by_hash(segment.within(inputs, span), count):
+            if output.is_deleted:  # its turn on the box has ended too
+                raise Unavailable("the work was given up")
             if versions := rewrite(own):
                 yield versions
             for each in opened:
