@@ -1,8 +1,9 @@
 """The worst bit to flip on one etcd member's disk: one that turns a record into another valid record."""
 
-import asyncio
+import contextlib
 import re
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -10,12 +11,16 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog.data import HEADS, SEALERS
-from medoid.catalog.etcd import put
+from medoid.catalog.etcd import delete, put
+from medoid.catalog.member import audit
 from medoid.catalog.member.notice import BUSY
+from medoid.catalog.member.program import find_etcd
+from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 from tests.data.helpers import Tracked
 from tests.faults.model import shapes
 from tests.operations.test_etcd_members import member_ids, until
+from tests.support.cluster import eventually
 from tests.support.foreground import Machines
 
 SHAPE = shapes("damage", scale=0)[0]
@@ -122,33 +127,77 @@ async def test_a_head_that_an_earlier_release_took_from_a_damaged_member_drops_n
     points.check()
 
 
-@pytest.mark.xfail(run=False, reason="a member with a new disk copies the leader's, unchecked")
-async def test_a_member_that_lost_its_disk_does_not_copy_anothers_damage(tmp_path):
-    """It needs 10,000 writes, so it runs only with `--runxfail`."""
-    with Machines(tmp_path, count=3) as machines:
+@contextlib.asynccontextmanager
+async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
+    """Member 0 has a bit flipped in the byte that `pattern` captures, and then member 1 loses its disk."""
+    # A member that restarts drops its log up to its last snapshot. A newcomer then gets the leader's database.
+    (program := folder / "etcd").write_text(f'#!/bin/sh\nexec {find_etcd().path} "$@" --snapshot-count=50\n')
+    program.chmod(0o700)
+    monkeypatch.setenv("MEDOID_ETCD", str(program))
+    with Machines(folder, count=3) as machines:
         for i in range(3):
             machines.start("etcd", i)
         async with machines.etcd() as store:
-            ids = await member_ids(store)
+            await member_ids(store)
             await store.txn((), [BUSY.put("", Address("127.0.0.1", 1))])  # a large catalog's audit then waits
+            await store.txn((), [put("rewritten", b"an earlier value")])
             await store.txn((), [put("precious", b"the right value")])
+            await store.txn((), [put("rewritten", b"a later value")])
             for number in range(130):
                 await store.txn((), [put(f"ballast/{number}", bytes(130_000))])
+            for i in (0, 2):
+                await until(partial(store.get_from, store.urls[i], "precious"))
+                machines.kill("etcd", i)
+                machines.start("etcd", i)
+                ids = await member_ids(store)
 
-            async def write():
-                for _ in range(160):
-                    await store.call_member(store.urls[0], "kv/put", {"key": "AA=="}, 60)
+            async def leads():
+                now = (await store.call_member(store.urls[leader], "maintenance/status", {}, 60))["leader"]
+                move = "maintenance/transfer-leadership", {"targetID": ids[leader]}, 10
+                if now in ids and now != ids[leader]:
+                    await store.call_member(store.urls[ids.index(now)], *move)
+                return now == ids[leader]
 
-            await asyncio.gather(*(write() for _ in range(64)))  # so that the log's start is dropped
-            damaged = ids.index(
-                (await store.call_member(store.urls[0], "maintenance/status", {}, 60))["leader"]
+            await until(leads)
+            with (machines.data_dir("etcd", 0) / "member/snap/db").open("r+b") as file:
+                assert (found := list(re.finditer(pattern, file.read(), re.DOTALL)))
+                for match in found:
+                    file.seek(match.start(1))
+                    file.write(bytes([match[1][0] ^ 1]))
+            machines.kill("etcd", 1)
+            shutil.rmtree(machines.data_dir("etcd", 1))
+            machines.start("etcd", 1)
+            yield machines, store
+
+
+@pytest.mark.parametrize(
+    ("pattern", "leader"),
+    [(rb"the (r)ight value", 0), (rb"/medoid/precious\x10(.)", 0), (rb"the (r)ight value", 2)],
+    ids=["the leader's value", "the leader's revision", "a follower's value"],
+)
+async def test_a_member_that_lost_its_disk_does_not_copy_anothers_damage(
+    tmp_path, monkeypatch, pattern, leader
+):
+    async with damaged_beside_an_empty_disk(tmp_path, monkeypatch, pattern, leader) as (_, store):
+        await member_ids(store)
+        right, copied = [await until(partial(store.get_from, store.urls[i], "precious")) for i in (2, 1)]
+        assert right.value == b"the right value"
+        assert copied == right
+
+
+async def test_a_copy_of_one_of_two_that_differ_does_not_decide_between_them(tmp_path, monkeypatch):
+    """The bit makes another revision, at which this record might as well have been created."""
+    pattern = rb"/medoid/rewritten\x10(.)\x18.\x20\x02"
+    async with damaged_beside_an_empty_disk(tmp_path, monkeypatch, pattern) as (machines, store):
+        eventually(
+            lambda: re.search(
+                "nothing shows which|voting again", machines.log("etcd", 1).rpartition("rejoining")[2]
             )
-            with (machines.data_dir("etcd", damaged) / "member/snap/db").open("r+b") as file:
-                for found in re.finditer(b"the right value", file.read()):
-                    file.seek(found.start())
-                    file.write(b"the sight value")
-            machines.kill("etcd", emptied := (damaged + 1) % 3)
-            shutil.rmtree(machines.data_dir("etcd", emptied))
-            machines.start("etcd", emptied)
-            await member_ids(store)
-            assert (await store.get_from(store.urls[emptied], "precious")).value == b"the right value"
+        )
+        status = await until(lambda: store.call_member(store.urls[1], "maintenance/status", {}, 60))
+        assert status.get("isLearner")
+        await store.txn((), [BUSY.delete("")])
+        with pytest.raises(Unavailable, match="learner"):  # or the audit would evict the sound one
+            await audit._hashes([Address.parse(url) for url in store.urls], store, store._session)
+        await store.txn((), [delete("rewritten")])
+        await member_ids(store)

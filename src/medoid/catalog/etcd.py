@@ -213,10 +213,20 @@ def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> O
 _THROUGH_LOG = delete("never-written")
 
 
-def _entry(pair: dict[str, Any], url: str) -> Entry:
+def _unsealed(pair: dict[str, Any]) -> tuple[bytes, bytes | None]:
+    """The key, and the value unless they are damaged."""
     key, stored = b64decode(pair.get("key", "")), b64decode(pair.get("value", ""))
     value = stored[:-_DIGEST_SIZE]
-    if stored != _sealed(key, value):
+    return key, value if stored == _sealed(key, value) else None
+
+
+def matches_digest(pair: dict[str, Any]) -> bool:
+    return _unsealed(pair)[1] is not None
+
+
+def _entry(pair: dict[str, Any], url: str) -> Entry:
+    key, value = _unsealed(pair)
+    if value is None:
         raise Unavailable(f"{url} holds a damaged record, {key[:200]!r}")
     revisions = (int(pair.get(name, 0)) for name in ("mod_revision", "create_revision", "lease"))
     return Entry(key.decode().removeprefix(_ROOT), value, *revisions)
@@ -261,6 +271,11 @@ def _note() -> Op:
 def _fewer(records: int) -> int:
     assert records > 1, "one record always fits a reply, as it did a request"
     return -(-records // 8)
+
+
+def next_page_limit(limit: int, size: int) -> int:
+    """After a full page of that many bytes."""
+    return min(max(1, limit * _PAGE_BYTES // size), 8 * limit, _LONGEST_PAGE)
 
 
 class Etcd:
@@ -435,7 +450,7 @@ class Etcd:
             if len(page) < limit:
                 return entries
             size = sum(len(entry.key) + len(entry.value) for entry in page)
-            limit = self._pages[table] = min(max(1, limit * _PAGE_BYTES // size), 8 * limit, _LONGEST_PAGE)
+            limit = self._pages[table] = next_page_limit(limit, size)
             rest["key"] = _key(page[-1].key + "\0")
 
     async def changes(
@@ -578,6 +593,16 @@ class Etcd:
         )
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
+        reply = await self.call_unchecked(url, path, body, timeout)
+        for found in reply, *_ranges(reply):
+            if "kvs" in found:
+                found["kvs"] = [_entry(pair, url) for pair in found["kvs"]]
+        return reply
+
+    async def call_unchecked(
+        self, url: str, path: str, body: dict[str, Any], timeout: float
+    ) -> dict[str, Any]:
+        """With the records as the member gives them, damaged or not."""
         if len(data := msgspec.json.encode(body)) > _MAX_REQUEST:
             raise TooLarge("a name or a record is too long for the catalog")
         try:
@@ -602,7 +627,4 @@ class Etcd:
             # From 3.5 on a learner says "failed precondition", though any other member would answer.
             final = reply.get("code") in _FINAL_CODES and "not supported for learner" not in message
             raise (Refused if final else Unavailable)(message)
-        for found in reply, *_ranges(reply):
-            if "kvs" in found:
-                found["kvs"] = [_entry(pair, url) for pair in found["kvs"]]
         return reply

@@ -12,7 +12,7 @@ from medoid.catalog.member.config import MemberConfig, client_url, name_of, raft
 from medoid.catalog.member.notice import Notices
 from medoid.catalog.member.program import Version, parse_version
 from medoid.catalog.member.seats import COMMIT, PROGRESS, Seat
-from medoid.errors import Error
+from medoid.errors import Error, Unavailable
 from medoid.net.addresses import Address
 
 _EVERY, _RETRY_AFTER = 10.0, 1.0
@@ -89,7 +89,7 @@ async def _hashes(
     members: list[Address], store: etcd.Etcd, session: aiohttp.ClientSession
 ) -> tuple[list[_Hash], float]:
     """Each one's hash at a revision that all have reached, and the seconds that the first took."""
-    statuses = [await store.call_member(client_url(each), "maintenance/status", {}, 30) for each in members]
+    statuses = await _statuses(members, store)
     revision = min(int(status["header"]["revision"]) for status in statuses)
     hashes, seconds = [], []
     async with Notices(store) as notices:
@@ -99,7 +99,17 @@ async def _hashes(
             began = time.monotonic()
             hashes.append(await _hash_of(member, revision, session))
             seconds.append(time.monotonic() - began)
+    for before, after in zip(statuses, await _statuses(members, store), strict=True):
+        if before["header"]["member_id"] != after["header"]["member_id"]:
+            raise Unavailable("a member has been replaced meanwhile")
     return hashes, seconds[0]
+
+
+async def _statuses(voters: list[Address], store: etcd.Etcd) -> list[dict]:
+    statuses = [await store.call_member(client_url(each), "maintenance/status", {}, 30) for each in voters]
+    if any(status.get("isLearner") for status in statuses):
+        raise Unavailable("a learner is no witness, since it may have copied another's damage")
+    return statuses
 
 
 async def _hash_of(member: Address, revision: int, session: aiohttp.ClientSession) -> _Hash:

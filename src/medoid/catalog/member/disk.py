@@ -65,6 +65,10 @@ class Disk:
         # etcd makes its database before its log, and a founder may have been killed in between.
         return UNUSABLE if (self._folder / "member/snap/db").exists() and not self._is_founding() else None
 
+    def has_snapshot(self) -> bool:
+        """Without one, its database was made from the log alone, and owes nothing to another member's."""
+        return any(self._folder.glob("member/snap/*.snap"))
+
     def _is_founding(self) -> bool:
         with contextlib.suppress(OSError):
             return (self._folder / _FOUNDING).read_bytes() == b"begun"

@@ -47,6 +47,7 @@ from medoid.catalog.member.roster import Roster
 from medoid.catalog.member.seats import Seat, Unseated
 from medoid.catalog.member.spare import Spare
 from medoid.catalog.member.upkeep import Upkeep
+from medoid.catalog.member.vetting import Vetting
 from medoid.errors import Conflict, Error, Unavailable
 from medoid.net.addresses import Address
 from medoid.net.loops import every, first_of, running
@@ -316,7 +317,9 @@ class _Keeper:
         self._disk.note_founded()
         return await asyncio.Future()
 
-    async def _earn_vote(self, learner: str) -> None:
+    async def _earn_vote(self, learner: str) -> str:
+        """Returns why not, if its copy will not do."""
+
         def knows(stance: Stance | None) -> bool:
             return bool(stance and stance.roster and stance.roster.epoch >= self._seat.roster.epoch)
 
@@ -324,7 +327,9 @@ class _Keeper:
             with contextlib.suppress(Unavailable, Refused):
                 await self._seat.check_seated()
             await asyncio.sleep(0.1)
-        await self._seat.promote(learner)
+        if not (fault := await Vetting(self._config, self._seat, self._others, self._disk).fault()):
+            await self._seat.promote(learner)
+        return fault
 
     async def _keep_seated(self) -> str:
         """Ends only by raising `Unseated`."""
