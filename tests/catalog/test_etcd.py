@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from medoid.catalog.etcd import Etcd, Fence, put
+from medoid.catalog.etcd import Etcd, Fence, put, read
 from medoid.errors import TooLarge, Unavailable
 
 SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}] * 2}
@@ -19,7 +19,7 @@ async def members():
     servers, seen = [], []
 
     async def start(*answers):
-        """One member for each function, which maps a request's path to the reply."""
+        """One member for each function, which maps a request's path to the reply. The client is a keeper's."""
         for answer in answers:
 
             async def handle(request, answer=answer):
@@ -50,6 +50,28 @@ async def test_a_read_whose_revision_is_compacted_can_be_tried_again(members):
     store, _ = await members(lambda path: compacted if path.endswith("range") else SOUND)
     with pytest.raises(Unavailable, match="compacted"):
         await store.changes("blobs/", 1)
+
+
+async def test_by_default_one_members_word_is_not_enough_and_a_learner_is_no_second(members, cluster):
+    stand_ins, seen = await members(
+        lambda _: {"code": 9, "message": "etcdserver: rpc not supported for learner"}
+    )
+    async with cluster.etcd() as real:
+        await real.txn((), [put("confirmed", b"value")])
+        alone = Etcd([real.urls[0], *stand_ins.urls], real._session)
+        with pytest.raises(Unavailable):
+            await alone.call("kv/txn", {"success": [read("confirmed")]}, patience=0)
+        assert seen
+        store = Etcd([*stand_ins.urls, *real.urls[:2], *stand_ins.urls], real._session)
+        assert (await store.get("confirmed")).value == b"value"
+
+
+async def test_by_default_too_a_compacted_revision_can_be_tried_again(cluster):
+    async with cluster.etcd() as store:
+        old, new = [(await store.txn((), [put("compacted/key", b"")])).revision for _ in range(2)]
+        await store.call("kv/compaction", {"revision": new})
+        with pytest.raises(Unavailable, match="must start again"):
+            await store.scan("compacted/", old)
 
 
 async def test_a_request_past_the_limit_is_not_sent(members):

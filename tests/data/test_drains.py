@@ -7,7 +7,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog.etcd import put
+from medoid.api.operations import NodeNames
+from medoid.catalog import etcd
+from medoid.catalog.etcd import Fence, put
+from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.coordinator.http.routes import Call
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward import garbage, repair
 from medoid.net.peers import Unreachable
@@ -183,3 +187,50 @@ def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
 
     asyncio.run(scene())
     points.check()
+
+
+def test_a_copy_that_is_not_on_record_holds_up_a_drain_while_its_file_is_short(cluster, steward):
+    stored(cluster, partitions=16)
+
+    async def scene():
+        async with steward.steward() as (data, acting):
+            await data.context.members.set_draining(["node-0"], True)
+            await tick(data, 60)
+            survey, take = acting._health_survey, acting._health_survey.take
+
+            async def without_that_holder(**options):
+                listing = await take(**options)
+                listing.files = [
+                    replace(each, file=replace(each.file, holders=tuple({*each.file.holders} - {"node-0"})))
+                    for each in listing.files
+                ]
+                return listing
+
+            with mock.patch.object(survey, "take", without_that_holder):
+                assert await left_on(acting, "node-0") >= len(copies(cluster, "segment", ["node-0"])) > 0
+
+    asyncio.run(scene())
+
+
+@pytest.mark.parametrize(("verb", "write"), [("drain", "_mark"), ("remove", "remove")])
+async def test_a_node_that_starts_between_a_requests_writes_does_not_cut_it_short(cluster, verb, write):
+    leaving = ["node-0", "node-1"]
+    cluster.kill("coordinator", "node")
+    async with coordinator(cluster) as data:
+        store, members = data.context.etcd, data.context.members
+        unpatched = getattr(members, write)
+
+        async def and_another_starts(*args):
+            done = await unpatched(*args)
+            await asyncio.create_task(store.txn((), [NODES.put("node-4", members.nodes["node-4"])]))
+            return done
+
+        fence = Fence([], [], (await store.txn((), ())).revision)
+        call = Call(None, None, {}, None, NodeNames(names=leaving), fence)
+        with (
+            mock.patch.object(members, write, and_another_starts),
+            mock.patch.object(etcd, "MAX_OPS", 1),
+            fence,
+        ):
+            assert await getattr(NodeRoutes(data.context, None), f"_{verb}")(call) == leaving
+        assert not [name for name in leaving if name in members.nodes and not members.nodes[name].draining]
