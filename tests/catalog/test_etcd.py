@@ -19,7 +19,7 @@ async def members():
     servers, seen = [], []
 
     async def start(*answers):
-        """One member for each function, which maps a request's path to the reply. The client is a keeper's."""
+        """One member for each function, which maps a path to the reply. The client is not wary."""
         for answer in answers:
 
             async def handle(request, answer=answer):

@@ -130,7 +130,7 @@ async def test_a_head_that_an_earlier_release_took_from_a_damaged_member_drops_n
 @contextlib.asynccontextmanager
 async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
     """Member 0 has a bit flipped in the byte that `pattern` captures, and then member 1 loses its disk."""
-    # A member that restarts drops its log up to its last snapshot. A newcomer then gets the leader's database.
+    # A member that restarts drops its log up to its last snapshot. A newcomer then gets a database.
     (program := folder / "etcd").write_text(f'#!/bin/sh\nexec {find_etcd().path} "$@" --snapshot-count=50\n')
     program.chmod(0o700)
     monkeypatch.setenv("MEDOID_ETCD", str(program))
@@ -160,7 +160,8 @@ async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
 
             await until(leads)
             with (machines.data_dir("etcd", 0) / "member/snap/db").open("r+b") as file:
-                assert (found := list(re.finditer(pattern, file.read(), re.DOTALL)))
+                found = list(re.finditer(pattern, file.read(), re.DOTALL))
+                assert found
                 for match in found:
                     file.seek(match.start(1))
                     file.write(bytes([match[1][0] ^ 1]))
