@@ -7,4 +7,4 @@
   whether its name has another address, and then joins again: `status` names it, and it gets the name back when the other stops.
 - **Tests.** `tests/operations/test_node_names.py`: `test_a_waiting_copy_does_not_take_the_name_of_a_paused_original`, and the next.
 - **Cost.** One small call per node every 10 s, answered from memory. A waiting copy must be restarted if the original's host goes silent for good.
-- **Not done:** refusing a copy that starts while the original is silent, or letting none in while the original restarts. Both look just like a move. The original is then named in `status`.
+- **Later,** a copy that starts while the original is silent was refused too, and needs `nodes remove` where it needed a restart: see `three-ways-to-a-wrong-disk`.

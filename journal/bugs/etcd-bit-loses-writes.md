@@ -12,7 +12,7 @@
 - **Test.** `tests/catalog/test_witness.py`, `tests/faults/test_catalog_damage.py`.
 - **Cost.** A second call for every transaction and every page of a scan: on a loaded box a small write took 10 ms where it took 5.6, and twice the
   coordinator's CPU. A failed compare is now a write. A coordinator needs two members within reach, and two that disagree stop what they disagree on
-  while the third is away. Left as it was: if a second member loses its disk before the audit has found the damage, it may copy the damaged one.
+  while the third is away. For a second member that loses its disk meanwhile, see `etcd-copies-damage`.
 - **Tried.** The first test of a full restart passed without the fix, since the audit came before the seal. It now holds the audit back.
 - **Checked** under inserts and snapshots with 14 rounds of flips in the keys or revisions of ten kinds of record, six of them across a full restart of etcd.
   No request failed, no row was lost, and each time only the damaged member was replaced.

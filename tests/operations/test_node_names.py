@@ -1,13 +1,18 @@
 """One name, one disk: nodes that are relabelled, renamed, twinned, or whose folders are copied."""
 
+import asyncio
 import contextlib
 import json
 import shutil
+import socket
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 import medoid
+from medoid.coordinator.members import NODES
+from medoid.protocol.nodes import Join, NodeInfo
 from tests.operations.load import answer, fill
 from tests.support.cluster import eventually, run_medoid
 from tests.support.foreground import Machines
@@ -161,10 +166,13 @@ def test_a_waiting_copy_does_not_take_the_name_of_a_paused_original(site):
     site.wait_for(THREE | {"m3-0": "m3"})
 
 
-def test_a_node_that_lost_its_name_while_paused_is_named_and_gets_it_back(site):
+def test_a_copy_gets_a_silent_nodes_name_only_when_that_is_removed_and_until_it_stops(site):
     site.copy_folder()
     with site.paused(3):
-        site.machines.start("node", 4)  # which looks just like a move
+        site.machines.start("node", 4)
+        assert "medoid nodes remove m3-0" in site.problem("It is silent")
+        assert site.nodes()["m3-0"] is None
+        site.run("nodes", "remove", "m3-0")
         site.wait_for(THREE | {"m3-0": "m4"})
     original, copy = (site.machines.address("node", i) for i in (3, 4))
     site.problem(f"{original} is not let in, since the node at http://{copy} has that name")
@@ -184,3 +192,77 @@ def test_a_node_waits_for_a_folder_that_was_moved_away(site):
     eventually(lambda: "put it back" in site.machines.log("node", 0), what="the node to stop")
     assert not folder.exists()
     moved.rename(folder)
+
+
+def test_a_disk_may_move_once_another_node_has_its_address(site):
+    site.copy_folder()
+    site.restart(3, "--machine", "other", "--data-dir", site.machines.data_dir("node", 3) / "other")
+    site.wait_for(THREE | {"m3-0": None, "other-0": "other"})
+    site.machines.start("node", 4)
+    site.wait_for(THREE | {"m3-0": "m4", "other-0": "other"})
+
+
+def test_an_unmounted_path_is_not_taken_for_a_new_disk(site):
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+    site.machines.kill("node", 3)
+    path = site.machines.data_dir("node", 3).resolve()
+
+    async def as_if_it_was_mounted():
+        async with site.machines.etcd() as store:
+            node = (await NODES.get(store, "m3-0")).record
+            assert path.is_relative_to(node.mount) and node.mount
+            await store.txn((), [NODES.put(node.name, replace(node, mount=str(path)))])
+
+    asyncio.run(as_if_it_was_mounted())
+    disk = path.rename(path.with_name("unmounted"))
+    site.machines.start("node", 3)
+    site.problem(f"its disk is not mounted at {path}")
+    with pytest.raises(ConnectionRefusedError):  # so it is sent no file
+        socket.create_connection((site.machines.host, site.machines.ports["node", 3]))
+    site.machines.kill("node", 3)
+    shutil.rmtree(path)
+    disk.rename(path)
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+
+
+@pytest.mark.parametrize(
+    ("was", "mount", "folder"),
+    [
+        ("/data", "/data", "/data/n-0"),
+        ("/", "/data", "/data/n-0"),
+        ("/data", "/", "/other/n-0"),
+        ("", "/", "/n-0"),
+    ],
+)
+def test_a_new_disk_may_be_mounted_anywhere(was, mount, folder):
+    fields = {"name": "n-0", "machine": "m", "box": "b", "cores": 1, "url": "", "algorithm": 4}
+    join = Join(**fields, disk="new", mount=mount, folder=folder, as_of=0)
+    assert not join.lies_under_mount_of(NodeInfo(**fields, disk="old", mount=was))
+
+
+def test_disks_that_start_elsewhere_after_their_emptied_hosts_lose_nothing(tmp_path):
+    with Machines(tmp_path, count=6) as machines:
+        machines.start("coordinator", 0)
+        for i in range(3):
+            machines.start("etcd", i)
+            machines.start("node", i)
+        site = Site(machines)
+        site.run("status", "--wait", "--nodes", 3)
+        expected = answer(fill(site.client, "rows", rows=500))
+        for i in range(3):
+            machines.kill("node", i)
+        for i in range(3):
+            machines.data_dir("node", i).rename(machines.data_dir("node", i + 3))
+            machines.start("node", i)
+        site.wait_for(THREE)
+        site.problem("no copy within reach")
+        machines.start("node", 3)
+        assert "rename this one's folder" in site.problem("m0-0 at")
+        machines.kill("node", 3)
+        for i in range(3, 6):
+            (machines.data_dir("node", i) / f"m{i - 3}-0").rename(machines.data_dir("node", i) / f"m{i}-0")
+            machines.start("node", i)
+        site.run("status", "--wait", "--nodes", 6)
+        assert answer(site.client.collection("rows")) == expected

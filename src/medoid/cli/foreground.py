@@ -219,7 +219,7 @@ def node(
     """Run this machine's nodes, on --port and the ports after it. One that dies is started again."""
     box.prepare_process()
     from medoid.node.config import NodeConfig
-    from medoid.node.joining import reserve
+    from medoid.node.joining import await_admission, reserve
     from medoid.node.server import run_node
 
     place = _take_place(options)
@@ -247,6 +247,9 @@ def node(
         config = configure(folders.prefix, number)
         start_logging(config.name)
         folders.await_return(number)
+        if folders.is_empty(number):
+            uvloop.run(await_admission(config))
+            folders.await_return(number)  # its disk may have been mounted meanwhile
         make_private_folder(config.box_dir)
         uvloop.run(run_node(config, place.bind.plus(number).listen()))
 

@@ -125,16 +125,24 @@ class Members:
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
-        if not known.url or known.has_address_of(join):
+        if not known.url:
+            return
+        if_gone = f"is gone for good, run `medoid nodes remove {known.name}`"
+        if join.lies_under_mount_of(known):  # what it stored would be hidden by the next mount
+            raise await self._refusal(
+                join,
+                f"its disk is not mounted at {known.mount}. Mount it and restart. If it {if_gone}.",
+            )
+        if known.has_address_of(join):
             return
         if known.disk not in ("", join.disk):
-            remedy = f"If that is gone for good, run `medoid nodes remove {known.name}`. Otherwise give"
-        elif await self._another_answers(known, join.process):
-            remedy = "Stop one of them, or give"
-        elif join.knows_of_twin and not await self._peers.is_gone(known.url):
+            remedy = f"If that {if_gone}. Otherwise rename this one's folder, which keeps its files, and give"
+        elif (answers := await self._another_answers(known, join.process)) is None:
             remedy = (
-                "It is silent. If it is gone for good, restart this one. Otherwise stop this one, or give"
+                f"It is silent, and this may be a copy. If it {if_gone}. Otherwise stop this one, or give"
             )
+        elif answers:
+            remedy = "Stop one of them, or give"
         else:
             return
         raise await self._refusal(
@@ -155,11 +163,12 @@ class Members:
                 [etcd.at_revision(CHANGED, self._revision)], [LEAST_RELEASE.put("", release)]
             )
 
-    async def _another_answers(self, known: NodeInfo, process: str) -> bool:
+    async def _another_answers(self, known: NodeInfo, process: str) -> bool | None:
+        """None if that cannot be told."""
         try:
             return await self._peers.call(known.url, WHO, None) != process
         except Unreachable:
-            return False
+            return False if await self._peers.has_left(known.url) else None
         except Error:  # an earlier release; but at a URL without a name, that may be any node
             return bool(known.disk) and all(
                 other.url != known.url for other in self.nodes.values() if other.name != known.name

@@ -191,6 +191,17 @@ class Peers:
             return getattr(error, "errno", None) == errno.ECONNREFUSED
         return False
 
+    async def has_left(self, url: str) -> bool:
+        """Whether nothing listens there, or another process does. Silence shows neither."""
+        try:
+            async with asyncio.timeout(PATIENCE):
+                await self._exchange(url, PING, Body(None, ()))
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientConnectorCertificateError, Unauthorized):
+            return True
+        except (aiohttp.ClientError, OSError, Error, msgspec.DecodeError) as error:
+            return getattr(error, "errno", None) in (errno.ECONNREFUSED, errno.ECONNRESET)
+        return False
+
     async def probe(self, url: str) -> bool:
         """Whether the peer answers now."""
         return await asyncio.shield(self._start_probe(url))

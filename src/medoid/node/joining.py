@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
 import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -27,13 +29,13 @@ _CHECK_EVERY = 10.0
 
 
 async def stay_joined(config: NodeConfig, peers: Peers, process: str) -> None:
-    """A copy of its folder may take its name while it is silent. It then asks again, so `status` names it."""
-    await _join(config, peers, process, knows_of_twin=False)
+    """Another may get its name while it is silent and removed. It then asks again, so `status` names it."""
+    await _join(config, peers, process)
     message = _introduction(config, process)
     while True:
         await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
         if await _is_displaced(config, peers, message):
-            await _join(config, peers, process, knows_of_twin=True)
+            await _join(config, peers, process)
 
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
@@ -43,21 +45,32 @@ async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool
     return False
 
 
-async def _join(config: NodeConfig, peers: Peers, process: str, knows_of_twin: bool) -> None:
-    """Return once the node is recorded with its disk. If its name is taken, wait until that is free."""
-    recorded, refusal = None, ""
-    while True:
-        if (message := _introduction(config, process)) != recorded:
-            try:
-                await _tell(config, peers, replace(message, knows_of_twin=knows_of_twin))
-                recorded = message
-            except Conflict as error:
-                knows_of_twin = True
-                if str(error) != refusal:
-                    log.error("%s", refusal := str(error))
-        if recorded and recorded.disk:
-            return
+async def _join(config: NodeConfig, peers: Peers, process: str) -> None:
+    """Return once the node is recorded with its disk."""
+    recorded = await _admitted(config, peers, process)
+    while not recorded.disk:
         await asyncio.sleep(_ASK_AGAIN)
+        if _introduction(config, process) != recorded:
+            recorded = await _admitted(config, peers, process)
+
+
+async def _admitted(config: NodeConfig, peers: Peers, process: str) -> Join:
+    """What has been recorded. If it is refused, it waits until that changes."""
+    refusal = ""
+    while True:
+        try:
+            await _tell(config, peers, message := _introduction(config, process))
+            return message
+        except Conflict as error:
+            if str(error) != refusal:
+                log.error("%s", refusal := str(error))
+        await asyncio.sleep(_ASK_AGAIN)
+
+
+async def await_admission(config: NodeConfig) -> None:
+    """For an empty folder, before it listens: at a known address it would be sent files, let in or not."""
+    async with Peers(config.security) as peers:
+        await _admitted(config, peers, "")
 
 
 async def reserve(first: NodeConfig, label: str, unique: str) -> str:
@@ -72,6 +85,7 @@ async def reserve(first: NodeConfig, label: str, unique: str) -> str:
 
 
 def _introduction(config: NodeConfig, process: str) -> Join:
+    folder = Path(os.path.realpath(config.data_dir))
     return Join(
         name=config.name,
         machine=config.machine,
@@ -81,6 +95,8 @@ def _introduction(config: NodeConfig, process: str) -> Join:
         url=config.url,
         algorithm=ALGORITHM_VERSION,
         disk=disk_id(config),
+        mount=next(str(each) for each in (folder, *folder.parents) if os.path.ismount(each)),
+        folder=str(folder),
         process=process,
         as_of=0,
     )

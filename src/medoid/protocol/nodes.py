@@ -2,6 +2,7 @@
 
 import zlib
 from functools import cached_property
+from pathlib import PurePath
 from urllib.parse import urlsplit
 
 import msgspec
@@ -29,10 +30,12 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     memory: int = 0
     """The box's `--memory`; 0 in a record from release 0.1."""
     url: str
-    """Empty if a restore has entered the node, and it has not joined since."""
+    """Empty if a restore has entered the node, and it has not joined since; or if it was turned away."""
     algorithm: int
     disk: str = ""
     """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
+    mount: str = ""
+    """Where the file system of its folder is mounted."""
     draining: bool = False
     """Set by an operator: the node gets no new files, and its copies move away."""
     draining_since: int | None = None
@@ -63,8 +66,13 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     """What it answers to WHO."""
     has_other_name: bool = False
     """So a refusal needs no operator."""
-    knows_of_twin: bool = False
-    """Its name has been another's while it ran. Silence from that one is then no sign of a move."""
+    folder: str = ""
+
+    def lies_under_mount_of(self, known: NodeInfo) -> bool:
+        """Whether its folder is where that disk was mounted, and nothing is now."""
+        was = PurePath(known.mount)
+        is_bare = PurePath(self.mount) in was.parents and PurePath(self.folder).is_relative_to(was)
+        return is_bare and self.disk != known.disk
 
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]

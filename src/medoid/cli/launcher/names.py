@@ -27,6 +27,9 @@ class Folders:
         self.paths = [data_dir / f"{prefix}-{number}" for number in range(count)]
         self._held = list(map(_take, self.paths))
 
+    def is_empty(self, number: int) -> bool:
+        return not any(self.paths[number].glob("files/*"))
+
     def await_return(self, number: int) -> None:
         """A deleted folder is an emptied disk. One that is moved or unmounted still has the node's files."""
         path, held = self.paths[number], self._held[number]
