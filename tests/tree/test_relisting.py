@@ -7,7 +7,12 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
+from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
+from medoid.jobs import sweep
+from medoid.tree import relisting
+from medoid.tree.tuning import TUNING
+from tests.support.tuning import tuned
 
 VECTORS = unit(np.random.default_rng(0).normal(size=(8000, 16)).astype(np.float32))
 OBJECTIVE, LEAST = {"objective": "coverage", "threshold": 0.68}, 16
@@ -29,10 +34,8 @@ def greedys_gains():
     [
         {},
         {"merge_capacity": 6000},
-        pytest.param(
-            {"merge_capacity": 7000, "routing": "hash"},
-            marks=pytest.mark.xfail(strict=True, reason="the mergers drop rows that only a short list needs"),
-        ),
+        {"merge_capacity": 7000, "routing": "hash"},
+        {"merge_capacity": 1500, "balance": "all"},
         {"balance": "all"},
         {"candidates": "all"},
         {"candidates": "all", "balance": "all"},
@@ -45,3 +48,30 @@ def test_a_short_list_is_as_good_as_greedys(options):
     assert min(result.gains) >= LEAST and result.rounds == 3
     assert len(result.ids) == pytest.approx(len(gains), rel=0.07)
     assert result.value >= 0.96 * gains.sum()
+
+
+@pytest.mark.parametrize("options", [{}, {"balance": "all"}], ids=["by-region", "large-group"])
+def test_a_short_list_does_not_rest_on_what_was_sent_for_k_picks(options):
+    with tuned(TUNING, rows=(2000, 2000), judge_rows=1000):
+        result = points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE, **options)
+    assert result.value >= 0.96 * greedys_gains().sum()
+
+
+def test_rows_that_are_too_many_to_hold_are_read_in_pieces(monkeypatch):
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 3000)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 17)
+    vectors, options = LongTail(8000, 64, 7)[:], {"objective": "coverage", "threshold": 0.7}
+    rows = medoid.Points(vectors, partitions=8, threads=2)
+    gains = np.array(rows.score(greedy(vectors, vectors, 12, **options), **options).gains)
+    away = {"avoid": "id < 3", "avoid_threshold": 0.999}
+    result = rows.select(1000, min_gain=gains[-1], merge_capacity=1500, **options, **away)
+    assert result.value >= 0.96 * gains.sum() and min(result.ids) >= 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sample cannot tell gains that differ so little"
+)
+def test_a_short_list_where_all_gains_are_near_the_least_and_the_rows_are_sampled(monkeypatch):
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
+    result = points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE)
+    assert result.value >= 0.96 * greedys_gains().sum()

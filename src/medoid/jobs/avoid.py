@@ -2,7 +2,7 @@
 
 A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
 only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them
-only to fill the places of idle picks.
+only to fill the places of idle picks, or to pick anew for a least gain.
 """
 
 from collections.abc import Callable
@@ -49,7 +49,7 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
 
     def with_rows(task: Task) -> Task:
         if task.partition is None and not (stage.name == "root" and allotted_by(job.request)):
-            if stage.name != "root" or job.request.objective != "coverage":
+            if stage.name != "root" or not (job.request.objective == "coverage" or job.request.min_gain):
                 return task
             # By then its search is over, and what it pulled for that is at most half of its memory.
             rows = min(max(piece_rows(job), *job.rows), sum(job.rows))
@@ -81,8 +81,7 @@ def screen_of(
 ) -> Screen:
     if not job.request.avoid:
         return Screen.of(is_open)
-    passes = check(job, inputs)
-    return Screen(is_open, is_open.copy(), lambda rows: ~passes(vectors(rows)))
+    return Screen.checking(vectors, is_open, check(job, inputs))
 
 
 def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:

@@ -42,6 +42,7 @@ from medoid.jobs.select.common import (
     given_pulls,
     on_partitions,
     problem_of,
+    relisting_memory,
     scans,
 )
 from medoid.jobs.select.for_target import as_table
@@ -115,7 +116,10 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         if buckets and _may_have_target(job):
             cost = cost[0] + costs.leaf(max(piece_rows(job), *largest), 0)[0] // 2, cost[1]
         if buckets and job.request.min_gain:
-            cost = least_gain.cost(job, cost, found.picks // len(picks), sum(sizes), max(largest))
+            k = found.picks // len(picks)
+            anew = relisting_memory(job, cost[0], k, max(sizes), max(largest))
+            cost = least_gain.cost(job, cost, k, sum(sizes), max(largest))
+            cost = max(cost[0], anew), cost[1]
         if job.request.objective == "coverage":
             # `_pieces_of` holds one source while it pulls the next.
             cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), 2 * max(largest, default=0))
@@ -299,7 +303,8 @@ def _picks(
                 if group.is_whole
                 else partial(_pieces_of, job, inputs, place)
             )
-            picks = _without_idle(job, inputs, problem, picks, held)
+            every_row, passes = partial(_rows_in, job, held), avoid.check(job, inputs)
+            picks = idle.replaced(problem, picks, every_row, idle_picks.room(job), passes)
         if len(picks) != group.picks:
             raise Error(f"a group got {len(picks):,} picks where its allotment is {group.picks:,}")
         tables.append(picks.to_table())
@@ -318,9 +323,9 @@ def _of_large(
 
     if has_target(job.request):
         return as_target(part())
-    if not is_uneven(job):
-        return _of_coresets(job, inputs, problem, part(), None)
-    heavy, left, unsearched = (math.fsum(column.to_pylist()) for column in part(".stake").columns)
+    heavy, left, unsearched = (
+        (math.fsum(column.to_pylist()) for column in part(".stake").columns) if is_uneven(job) else (0, 0, 0)
+    )
     if lies_in_few(problem.k, heavy, left):
         return as_target(part(".heavy"))
 
@@ -332,18 +337,15 @@ def _of_large(
             )
             yield unsent.Piece(rows, piece["twin"].to_numpy(), screen, len(rows) / group.rows)
 
-    return _of_coresets(job, inputs, problem, part(), others() if unsearched else None)
+    picks = _of_coresets(job, inputs, problem, part(), others() if unsearched else None)
+    rows = partial(_rows_in, job, partial(_pieces_of, job, inputs, place))
+    return relisting.chosen_from(problem, picks, rows, group.rows, avoid.check(job, inputs))
 
 
-def _without_idle(
-    job: Job, inputs: Inputs, problem: Problem, picks: Candidates, tables: Callable[[], Iterable[pa.Table]]
-) -> Candidates:
-    def rows() -> Iterator[idle.Rows]:
-        for each in tables():
-            own = idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
-            yield from idle_picks.sliced(job, own)
-
-    return idle.replaced(problem, picks, rows, idle_picks.room(job), avoid.check(job, inputs))
+def _rows_in(job: Job, tables: Callable[[], Iterable[pa.Table]]) -> Iterator[idle.Rows]:
+    for each in tables():
+        own = idle.Rows(Candidates.of(each), each["weight"].to_numpy(), each["allowed"].to_numpy())
+        yield from idle_picks.sliced(job, own)
 
 
 def _in_one_call(
@@ -402,5 +404,5 @@ def _of_coresets(
     picks = root.of_coresets(problem, pool, twins := wire.twins_in(received), sample)
     judges = root.Judges.of(problem, sample)
     if others is not None:
-        picks, pool = unsent.with_hubs(problem, picks, pool, twins, sample, judges, others)
-    return relisting.chosen(problem, ranked(problem, picks, judges), pool, sample)
+        picks = unsent.with_hubs(problem, picks, pool, twins, sample, judges, others)
+    return ranked(problem, picks, judges)

@@ -4,69 +4,126 @@ So if many would go, picks are chosen anew for the length that stays, and added 
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.kernels.codes import total
 from medoid.kernels.exact import cover
-from medoid.tree import root
-from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree import root, target
+from medoid.tree.coreset import Candidates
 from medoid.tree.finalists import filled, ranked
+from medoid.tree.idle import Check, Pieces
 from medoid.tree.problem import Problem
+from medoid.tree.screen import Screen
 from medoid.tree.target import Target
 
 NAME = "relisted"
 _MOST_TURNS = 8
-_MOST_NUMBERS = 1 << 25  # of a sample, once it is decoded
+_MOST_NUMBERS = 1 << 25  # of a sample, as vectors
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
-_ROWS_PER_GAIN = 16  # with fewer sampled rows, a list that is fitted to them only seems better
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
+
+_Gains = Callable[[Problem, Candidates], np.ndarray]
 
 
 def with_relisted(
-    problem: Problem, sets: dict[str, Candidates], candidates: Candidates, rows: Target | Sample
+    problem: Problem, sets: dict[str, Candidates], candidates: Candidates, rows: Target
 ) -> dict[str, Candidates]:
     """The ranked sets, and one more if the least gain calls for it. It is as long as they are."""
     first = next(iter(sets.values()))
     if not problem.least_gain or not len(rows) or not len(first):
         return sets
-    rows = rows if isinstance(rows, Target) else _decoded(problem, rows)
-    gains = _gains(problem, first, rows)
-    stays = gains >= problem.least_gain
-    if stays.sum() >= _NEARLY_ALL * len(first) or not gains[~stays].any():
+    if not (count := _length(problem, _gains(problem, first, rows))):
         return sets
-    head, count = first[np.arange(0)], int(stays.sum()) * 5 // 4 + 1
+    return sets | {NAME: _relisted(problem, first, count, candidates, rows, partial(_gains, rows=rows))}
+
+
+def room(k: int, dim: int) -> int:
+    """The candidates that `with_relisted_from` holds, and as many rows of the demand."""
+    return max(_MOST_NUMBERS // max(dim, 64), 2 * k)
+
+
+def with_relisted_from(
+    problem: Problem, sets: dict[str, Candidates], pieces: Pieces, size: int, passes: Check
+) -> dict[str, Candidates]:
+    """The same, from so many rows that are read in pieces.
+
+    What was sent up for k picks may lack the rows that a short list needs. And where gains are all near the
+    least, a sample or rounded rows would not tell which picks stay.
+    """
+
+    first = next(iter(sets.values()))
+    if not problem.least_gain or not len(first):
+        return sets
+    if not (count := _length(problem, _summed(problem, first, pieces, _NEARLY_ALL * len(first)))):
+        return sets
+    short = replace(problem, k=min(count, len(first)))
+    share, stand_ins = room(short.k, first.vectors.shape[1]) / size, first.vectors[: short.k]
+    wholes = (Target(piece.points.vectors, piece.weight) for piece in pieces())
+    parts = [each.take(*each.draw(short, math.ceil(share * len(each)), 10)) for each in wholes]
+    rows = Target(np.concatenate([p.vectors for p in parts]), np.concatenate([p.weight for p in parts]))
+    del parts
+    evidence = short.pooled(*target.trial(short, rows, stand_ins, np.zeros(len(rows), bool)))
+    kept = [first[np.arange(short.k * (share < 1))].to_table()]
+    for piece in filter(len, pieces()):
+        vectors = piece.points.vectors
+        screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), passes)
+        wanted = math.ceil(share * len(piece)), -(-size // len(piece)), evidence, screen
+        kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
+    pool = Candidates.of(pa.concat_tables(kept))
+    pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
+    return sets | {NAME: _relisted(problem, first, count, pool, rows, partial(_summed, pieces=pieces))}
+
+
+def _length(problem: Problem, gains: np.ndarray) -> int:
+    """To pick anew for, if a list has those gains. Zero if it is good as it is."""
+    stays = gains >= problem.least_gain
+    is_good = stays.sum() >= _NEARLY_ALL * len(gains) or not gains[~stays].any()
+    return 0 if is_good else int(stays.sum()) * 5 // 4 + 1
+
+
+def _relisted(
+    problem: Problem,
+    first: Candidates,
+    count: int,
+    candidates: Candidates,
+    rows: Target,
+    gains_of: _Gains,
+) -> Candidates:
+    head = first[np.arange(0)]
     for _ in range(_MOST_TURNS):
         given = head.vectors if problem.given is None else np.concatenate([problem.given, head.vectors])
         step = replace(problem, k=min(count, len(first) - len(head)), given=given if len(given) else None)
         opening, space = rows.opening(step, len(candidates))
         more = ranked(step, root.of_demand(step, candidates, opening, space), root.Judges(opening, space))
         is_new = ~pc.is_in(more.ids, head.ids).to_numpy(zero_copy_only=False)
-        kept = more[np.flatnonzero(is_new & (_gains(step, more, rows) >= problem.least_gain))]
+        kept = more[np.flatnonzero(is_new & (gains_of(step, more) >= problem.least_gain))]
         head = Candidates.of(pa.concat_tables([head.to_table(), kept.to_table()]))
         if not len(kept) or len(head) == len(first):
             break
         count = len(head) // (2 if len(kept) == len(more) else 8) + 1
-    return sets | {NAME: filled(head, first)}
+    return filled(head, first)
 
 
-def chosen(problem: Problem, picks: Candidates, candidates: Candidates, rows: Target | Sample) -> Candidates:
+def chosen(problem: Problem, picks: Candidates, candidates: Candidates, rows: Target) -> Candidates:
     """For a job that scores only one set: the `winner` on those rows."""
-    if not problem.least_gain or not len(rows):
-        return picks
-    if isinstance(rows, Sample):
-        rows = _decoded(problem, rows)
-        if problem.least_gain * len(rows) < _ROWS_PER_GAIN * total(rows.weight):
-            return picks
-    if len(sets := with_relisted(problem, {"": picks}, candidates, rows)) == 1:
-        return picks
-    return sets[
-        winner({name: _gains(problem, each, rows) for name, each in sets.items()}, problem.least_gain)
-    ]
+    sets = with_relisted(problem, {"": picks}, candidates, rows)
+    return _better(problem, sets, partial(_gains, rows=rows))
+
+
+def chosen_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int, passes: Check) -> Candidates:
+    sets = with_relisted_from(problem, {"": picks}, pieces, size, passes)
+    return _better(problem, sets, partial(_summed, pieces=pieces))
+
+
+def _better(problem: Problem, sets: dict[str, Candidates], gains_of: _Gains) -> Candidates:
+    if NAME not in sets:
+        return sets[""]
+    return sets[winner({name: gains_of(problem, each) for name, each in sets.items()}, problem.least_gain)]
 
 
 def winner(gains: Mapping[str, np.ndarray], least_gain: float) -> str:
@@ -91,8 +148,11 @@ def _gains(problem: Problem, picks: Candidates, rows: Target) -> np.ndarray:
     return gains[len(centres) - len(picks) :]
 
 
-def _decoded(problem: Problem, sample: Sample) -> Target:
-    is_home = sample.rows["role"] == Role.HOME  # those are more, but a root over regions has only judges
-    demand, space = (sample.where(is_home) if is_home.any() else sample).demand(problem)
-    demand = demand.drawn(_MOST_NUMBERS // demand.codes.values.shape[1], problem.salt(10))
-    return Target(space.decode(demand.codes), demand.weight.astype(np.float64) * demand.unit)
+def _summed(problem: Problem, picks: Candidates, pieces: Pieces, enough: float = math.inf) -> np.ndarray:
+    """The gains, or a part of them if that shows `enough` picks to stay."""
+    gains = np.zeros(len(picks))
+    for piece in pieces():
+        gains += _gains(problem, picks, Target(piece.points.vectors, piece.weight))
+        if np.count_nonzero(gains >= problem.least_gain) >= enough:
+            break
+    return gains

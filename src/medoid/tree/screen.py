@@ -29,6 +29,15 @@ class Screen:
     def of(may_be_picked: np.ndarray) -> "Screen":
         return Screen(may_be_picked, np.zeros(len(may_be_picked), bool))
 
+    @staticmethod
+    def checking(
+        vectors: Callable[[np.ndarray], np.ndarray],
+        is_open: np.ndarray,
+        passes: Callable[[np.ndarray], np.ndarray],
+    ) -> "Screen":
+        """For rows whose `vectors` have yet to pass."""
+        return Screen(is_open, is_open.copy(), lambda rows: ~passes(vectors(rows)))
+
     @property
     def has_passed(self) -> np.ndarray:
         return self.is_open & ~self.is_unchecked

@@ -39,15 +39,15 @@ def with_hubs(
     sample: Sample,
     judges: root.Judges,
     pieces: Iterable[Piece],
-) -> tuple[Candidates, Candidates]:
-    """Picks that are no worse than those from the pool, and about as large a pool that has them."""
+) -> Candidates:
+    """Picks that are no worse than those from the pool. It holds about as many other candidates."""
 
     def share_of(each: Candidates) -> float:
         return earned(problem.encode(judges.space, each.vectors), judges.demand, problem.threads)
 
     evidence = problem.evidence(share_of(picks), judges.demand.mean_score)
     if evidence.is_safe:
-        return picks, pool
+        return picks
     own = pc.index_in(picks.ids, pool.ids).to_numpy()
     tables, numbers = [picks.to_table()], [twins[own]]
     home = sample.where(sample.rows["role"] == Role.HOME)
@@ -67,4 +67,4 @@ def with_hubs(
         numbers.append(piece.twins[found])
     more = Candidates.of(pa.concat_tables(tables))
     better = root.of_coresets(problem, more, np.concatenate(numbers), sample)
-    return (better, more) if share_of(better) > evidence.earned else (picks, pool)
+    return better if share_of(better) > evidence.earned else picks

@@ -12,7 +12,6 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.tree import merge, root, wire
 from medoid.tree.coreset import Candidates, Sample
 from medoid.tree.finalists import finalists
-from medoid.tree.relisting import with_relisted
 
 
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="hash"):
@@ -35,7 +34,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="hash"):
             "leaf": wire.candidates_in(finalist, job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
-        return for_scoring(with_relisted(problem, sets, candidates, sample), self.candidates, 3)
+        return for_scoring(sets, self.candidates, 3)
 
 
 def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:

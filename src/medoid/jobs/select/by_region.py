@@ -20,7 +20,6 @@ from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
 from medoid.tree.finalists import finalists
 from medoid.tree.packing import Load, best_first, dues, evened, parted, sliced
-from medoid.tree.relisting import with_relisted
 from medoid.tree.tuning import TUNING
 
 _MOST_HUBS = 3  # from one merger, for each of the k: other regions may serve its best offers' rows
@@ -45,13 +44,13 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
             losses, facts = losses * np.float32(scale), facts.copy()
             facts["weight"] *= scale
         packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
-        judges = root.Judges.of(problem, sample := wire.sample_in(packed, space, job.schema.dim))
+        judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
         sets = {
             "root": root.of_edges(problem, offers, facts, counts, rows, losses, judges.space),
             "merger": offers[best_first(facts["worth"].astype(np.float32))[: problem.k]],
             "leaf": wire.candidates_in(inputs.pulled[self.mergers][0], job.schema),
         }
-        sets = with_relisted(problem, finalists(problem, sets, judges), offers, sample)
+        sets = finalists(problem, sets, judges)
         return for_scoring(sets, self.candidates, 3)
 
 

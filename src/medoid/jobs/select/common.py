@@ -14,9 +14,10 @@ from medoid.jobs import eligible, lookup
 from medoid.jobs.parts import pack
 from medoid.jobs.request import objective_of
 from medoid.jobs.score import Round
-from medoid.jobs.sweep import check_whole
+from medoid.jobs.sweep import check_whole, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Task
 from medoid.rows.schema import VECTOR, to_matrix
+from medoid.tree import relisting
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import Costs
 from medoid.tree.flat import Flat
@@ -77,6 +78,12 @@ def flat_sizes(job: Job, k: int, rows: int, largest: int) -> Flat:
 
 def costs_of(job: Job) -> Costs:
     return Costs(job.schema.dim, job.attachments.get("given", 0), np.dtype(job.schema.vector_type).itemsize)
+
+
+def relisting_memory(job: Job, picking: int, k: int, points: int, largest: int) -> int:
+    """Of a root that may pick anew from rows in pieces. It still holds a third of that for `picking`."""
+    held = min(relisting.room(k, job.schema.dim), points)
+    return picking // 3 + costs_of(job).picking(held, held, 1)[0] + share_bytes(job, largest)
 
 
 def task_of(

@@ -41,7 +41,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
             "leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
-        return for_scoring(with_relisted(problem, sets, candidates, sample), self.candidates, 2)
+        return for_scoring(sets, self.candidates, 2)
 
 
 def takes_rows(job: Job, leaves: Leaves) -> bool:

@@ -103,7 +103,7 @@ class LeafReport(Scan, frozen=True):
     packed_counts: bytes = b""
     packed_needs: bytes = b""
     keeps_rows: bool = False
-    """Whether ROWS is filled for `idle_picks`."""
+    """Whether ROWS is filled for `idle_picks`, or for a least gain."""
 
     @property
     def counts(self) -> np.ndarray:
@@ -179,7 +179,7 @@ class Leaves:
 
     @property
     def kept_rows(self) -> Pull | None:
-        """For `idle_picks`."""
+        """For `idle_picks`, or for a least gain."""
         return (
             msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True) if self.all("keeps_rows") else None
         )
@@ -233,6 +233,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     heavy, times, in_few = heavy_rows(job, problem, core)
     keeps_rows = idle_picks.needs_rows(job, core.evidence.earned, core.opening.urn.count * (not has_rows))
+    keeps_rows |= bool(job.request.min_gain)
     if keeps_rows and not has_rows:
         signed = np.copysign(weight, screen.is_open - 0.5)
     finalist = core.finalist if task.partition == 0 else _NONE

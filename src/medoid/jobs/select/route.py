@@ -10,16 +10,19 @@ For a least gain, the mergers are `folded` into their root.
 
 from dataclasses import replace
 from enum import Enum
+from functools import partial
 
 import msgspec
 
-from medoid.jobs import idle_picks
-from medoid.jobs.parts import pack, unpack
+from medoid.jobs import avoid, idle_picks
+from medoid.jobs.parts import unpack
 from medoid.jobs.request import has_target
+from medoid.jobs.score import Round
 from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
-from medoid.jobs.select.common import costs_of, sizes_of
+from medoid.jobs.select.common import costs_of, for_scoring, problem_of, relisting_memory, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.tree import relisting
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
@@ -71,7 +74,11 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if stage.name == "root" and route is not Route.FOR_TARGET and (rows := totals.kept_rows):
         (task,), counts = stage.tasks, [leaf.candidates for leaf in totals.reports]
         memory, seconds = idle_picks.cost(job, (task.memory, task.seconds), sum(counts), max(counts))
-        params = msgspec.msgpack.encode(_ThenIdle(task.params))
+        relists = bool(job.request.min_gain) and not direct.takes_rows(job, totals)
+        if relists:
+            sizes = job.request.k, sum(counts), max(counts)
+            memory = max(memory, relisting_memory(job, task.memory, *sizes))
+        params = msgspec.msgpack.encode(_ThenRows(task.params, sum(counts) * relists))
         task = msgspec.structs.replace(
             task, pulls=(rows, *task.pulls), params=params, memory=memory, seconds=seconds
         )
@@ -88,17 +95,25 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return order.run(job, inputs)
 
 
-class _ThenIdle(msgspec.Struct, frozen=True, array_like=True, tag="idle"):
-    """A root that first pulls the leaves' rows, for `idle_picks`."""
+class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
+    """A root that first pulls the leaves' rows, for `relisting` and `idle_picks`."""
 
     params: bytes
+    rows: int
+    """How many, if it is to relist from them."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         order = msgspec.msgpack.decode(self.params, type=_Order)
         output: Output = order.run(job, replace(inputs, pulled=inputs.pulled[1:]))
+        sets = {name: Candidates.of(picks) for name, picks in unpack(output.table).items()}
+        if self.rows:
+            rows, passes = partial(idle_picks.rows_in, job, inputs.pulled[0]), avoid.check(job, inputs)
+            sets = relisting.with_relisted_from(problem_of(job, inputs), sets, rows, self.rows, passes)
         mended = idle_picks.replacing(job, inputs, inputs.pulled[0])
-        sets = {name: mended(Candidates.of(picks)).to_table() for name, picks in unpack(output.table).items()}
-        return replace(output, table=pack(sets))
+        round = msgspec.msgpack.decode(output.report, type=Round)
+        return for_scoring(
+            {name: mended(each) for name, each in sets.items()}, round.candidates, round.number
+        )
 
 
 _Order = (
@@ -108,7 +123,7 @@ _Order = (
     | by_hash.RootOrder
     | for_target.RootOrder
     | folded.RootOrder
-    | _ThenIdle
+    | _ThenRows
 )
 
 
