@@ -11,3 +11,6 @@
 - **Tried.** Past the sample, the gentler of the last two doublings: still a guess. Taking out thousands of small piles pass by pass: what is left
   looks like lone rows, and the threshold merged distinct items.
 - **Later** the sample was cut to 448 MiB: see [coverage-refused-for-memory](coverage-refused-for-memory.md).
+- **Second fix.** Past that size, as for 149,000 picks of 768, the number was still that of fewer picks. Each share now sends its further random picks
+  apart, and the last task compares the probes with them in pieces. `test_random_picks_that_one_task_has_no_room_for_count_too` shows it, in place of a
+  test that wanted the wide number. It costs such a job one more stage.

@@ -8,3 +8,6 @@
 - **Cost.** None.
 - **Tried.** The slow job did not repeat. With k = n = 128,891, on normal rows of 1 to 64 dimensions, copies and a long tail, eight jobs took 4 to 10
   s on two or three threads.
+- **A third lead** was idle picks under `auto` with a target and many given points. It repeats, and is harmless. With 10,000 rows to represent, 5,000
+  earlier picks and k = 1,000, 879 were idle, but no candidate could cover a row that was left, and the result warns. Nine thresholds from 0.76 to 0.86
+  left 847 to 970 idle. With 15,000 other given rows `auto` left 165, and those nine 178 or more. `tests/client/test_auto_measures.py` has a small case.

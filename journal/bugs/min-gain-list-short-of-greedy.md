@@ -9,6 +9,11 @@
 - **Test.** `tests/tree/test_relisting.py`. The test of the length by hash is back at 7%. Two tests that wanted just the plain job's picks now also
   accept a list that is clearly better.
 - **Cost.** Such a job on 200,000 rows with k = 3,000 takes 5 to 13 s, where the plain one takes 2.4 to 3.5. It scores one more finalist.
-- **Tried.** Still open with mergers on rows without clusters: the root has only the offers for k picks, and by region only the judges. By hash 0.95
-  (an expected failure); by region, on 200,000 normal rows, 12 picks where one task finds 51. A long tail had 0.97. Mergers could offer other rows,
-  but then a job would not have the plain job's picks when none is weak.
+- **Second fix.** With mergers the root had only the offers for k picks, and rounded or sampled rows: 0.80 to 0.95 on normal rows, and 0.95 on a
+  long tail. Now the leaves keep their rows. The root, or a large group's, draws its candidates and demand from those in pieces, and sums exact gains.
+  The same jobs, on 8,000 to 30,000 rows, have 0.96 to 1.03. In `tests/client/test_curating.py`, "clearly better" is now judged for each group, as it is decided.
+  A list also grew by only an eighth in each of eight turns once any pick had failed, and so stopped short. It now grows by half while most stay, for up to 16.
+- **Its cost.** The leaves store every row once more. The root reads them until four picks in five are seen to stay, and up to 18 times more if they do not.
+- **Tried.** Giving the root all the leaves' picks and their sample: by hash still 0.89, as rounded rows tip picks to either side of the least gain.
+- **Open.** Where the best rows gain only a fifth more than the least, and the root can hold only a sample, it cannot tell which they are. With room for a third
+  of 30,000 normal rows it had 0.63 to 0.90; a long tail kept 0.98. Only all pairs would tell. `test_relisting.py` has that as expected to fail.

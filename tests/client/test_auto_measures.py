@@ -5,7 +5,8 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
-from medoid.jobs import parameter
+from medoid.jobs import parameter, sweep
+from medoid.kernels.exact import has_neighbour
 
 AUTO = {"objective": "coverage", "threshold": "auto"}
 
@@ -24,10 +25,15 @@ def test_random_picks_cover_half_at_a_large_k(given):
     assert 0.4 < result.value / 30_000 - 1 < 0.6
 
 
-def test_a_sample_that_is_cut_short_never_gives_too_narrow_a_number(monkeypatch):
+@pytest.mark.parametrize("options", [{}, {"balance": "g"}, {"candidates": "true"}], ids=str)
+def test_random_picks_that_one_task_has_no_room_for_count_too(monkeypatch, options):
+    vectors, label = unit(np.random.default_rng(0).normal(size=(60_000, 4))), np.arange(60_000) % 3
+    points = medoid.Points(vectors, attributes={"g": label}, partitions=4, threads=2)
+    whole = 1 - points.score(range(30_000), **AUTO, **options).request.threshold
     monkeypatch.setattr(parameter, "_SAMPLE_BYTES", 1)
-    points = medoid.Points(unit(np.random.default_rng(0).normal(size=(60_000, 4))), partitions=4, threads=2)
-    assert points.score(range(30_000), **AUTO).value / 30_000 - 1 > 0.7
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 18)
+    cut = 1 - points.score(range(30_000), **AUTO, **options).request.threshold
+    assert cut == pytest.approx(whole, rel=0.15)
 
 
 def test_small_groups_are_measured_at_their_own_allotments():
@@ -68,3 +74,11 @@ def test_small_topics_get_picks_beside_loose_piles():
 
 def test_two_picks_in_each_loose_pile_are_crowded():
     assert medoid.select(loose_piles()[0], 20, threads=2).crowded
+
+
+def test_picks_for_a_target_beside_many_given_points_are_idle_only_when_no_candidate_could_gain():
+    vectors, options = topics(12_000, 100, 0.6), {"represent": "id < 2000", "candidates": "@rest"}
+    points = medoid.Points(vectors, partitions=4, threads=2)
+    result = points.select(400, given=points.select(1000, **options).ids, **options, **AUTO)
+    reached = has_neighbour(vectors[:2000], vectors[2000:], result.request.threshold)
+    assert 0 in result.gains and result.value == reached.sum()

@@ -6,23 +6,29 @@ candidate nearest to a random point. The "spacing" job measures it on a sample, 
 """
 
 import math
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, strata
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, allotted_by, has_target, objective_of
-from medoid.jobs.sweep import Sweep, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.jobs.sweep import Sweep, piece_rows, pieces, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import scramble, total
 from medoid.kernels.exact import Cover, Groups, cover, cover_bytes
 from medoid.kernels.objectives import Cosine, Objective, Rbf
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
 from medoid.tree.costs import TASK_MEMORY
+
+FURTHER = "sample"
+"""The stage before the sweep, if one task has no room for all the random picks."""
 
 _PROBES = 1024
 _LEAST_SAMPLE = 9 * _PROBES
@@ -70,11 +76,21 @@ def with_number(request: Request, report: bytes | None) -> Request:
 
 
 def sample_size(job: Job) -> int:
-    """Points, and as many candidates: the probes, and a random pick for each pick and given point."""
+    """Points, and as many candidates. If that is not all that is wanted, the rest is read in pieces."""
+    most = _SAMPLE_BYTES // share_bytes(job, 1 + has_target(job.request))
+    return max(min(_wanted(job), most), _LEAST_SAMPLE)
+
+
+def _wanted(job: Job) -> int:
+    """The probes, and a random pick for each pick and given point."""
     chosen = job.attachments.get("ids", job.request.k) + job.attachments.get("given", 0)
     chosen *= 4 if allotted_by(job.request) else 1  # a group may have less of the sample than of the picks
-    most = _SAMPLE_BYTES // share_bytes(job, 1 + has_target(job.request))
-    return max(min(chosen + _PROBES, most), _LEAST_SAMPLE)
+    return chosen + _PROBES
+
+
+def _part(job: Job, rows: int, size: int) -> int:
+    """Of a sample of that size, for a share of so many rows."""
+    return -(-size * rows // max(sum(job.rows), 1))
 
 
 def memory(job: Job) -> int:
@@ -94,13 +110,34 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
             index=partition, partition=partition, attachments=lists, memory=memory, seconds=rows * 5e-8
         )
 
+    is_cut = sample_size(job) < min(_wanted(job), sum(job.rows))
+    if is_cut and FURTHER not in reports:
+        return Stage(name=FURTHER, round=0, tasks=tuple(map(scan_task, range(len(job.rows)))))
     last_task = Task(
         index=0,
+        pulls=tuple(
+            Pull(FURTHER, (0, len(job.rows)), (b, b + 1), True) for b in range(2 * _buckets(job) * is_cut)
+        ),
         attachments=("ids",) if "ids" in job.attachments else (),
         memory=memory(job) + list_bytes,
         seconds=0.05,
     )
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
+
+
+def _buckets(job: Job) -> int:
+    """Of a share's further rows, so that none has more than a piece."""
+    return _part(job, max(job.rows), min(_wanted(job), sum(job.rows))) // max(piece_rows(job), 1) + 1
+
+
+def further_rows(job: Job, inputs: Inputs) -> Output:
+    """A share's points that come after its part of the sample, and then its candidates that do."""
+    assert inputs.share is not None
+    first, stop = (_part(job, len(inputs.share), size) for size in (sample_size(job), _wanted(job)))
+    marks = eligible.weighty(job, inputs), eligible.allowed(job, inputs) & has_target(job.request)
+    buckets = [b for each in marks for b in np.array_split(np.flatnonzero(each)[first:stop], _buckets(job))]
+    table = strata.columns(inputs.share, HASH, VECTOR).take(np.concatenate(buckets))
+    return Output(table, offsets=np.cumsum([0, *map(len, buckets)]))
 
 
 def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
@@ -109,7 +146,7 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
     points, allowed = eligible.weighty(job, inputs), eligible.allowed(job, inputs)
 
     def part(size: int) -> int:
-        return -(-size * len(share) // max(sum(job.rows), 1))
+        return _part(job, len(share), size)
 
     def first(marks: np.ndarray) -> pa.Table:
         # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
@@ -150,7 +187,13 @@ def _bands(
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     ids = inputs.attachments.get("ids")
     k = job.request.k if ids is None else len(ids.column(0).unique())
-    return Output(pa.table({}), msgspec.msgpack.encode(_auto(job.request, k, replies, inputs)))
+    largest = _part(job, max(job.rows), _wanted(job)) // _buckets(job) + 1
+
+    def further(name: str) -> Iterator[pa.Table]:
+        for pull in inputs.pulled[:-1][_buckets(job) * (name == "candidates") :][: _buckets(job)]:
+            yield from filter(len, pieces(job, pull, largest))
+
+    return Output(pa.table({}), msgspec.msgpack.encode(_auto(job.request, k, replies, inputs, further)))
 
 
 def covered_points(request: Request, result: Cover) -> float:
@@ -208,7 +251,13 @@ def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
     return bool(np.mean(apart < near) > 0.5)
 
 
-def _auto(request: Request, k: int, sample: Parts, inputs: Inputs) -> float | None:
+def _auto(
+    request: Request,
+    k: int,
+    sample: Parts,
+    inputs: Inputs,
+    further: Callable[[str], Iterable[pa.Table]] = lambda _: (),
+) -> float | None:
     """With k random picks, half of the points would be covered, or would score 1/e or more.
 
     None if there is no distance to measure.
@@ -225,10 +274,28 @@ def _auto(request: Request, k: int, sample: Parts, inputs: Inputs) -> float | No
     def groups(table: pa.Table) -> np.ndarray:
         return np.zeros(len(table), int) if values is None else strata.numbers(table, values).astype(int)
 
-    picks, rows = points, np.arange(len(points))
-    if has_target(request):
-        nearest = strata.cover(objective, points, candidates, None, threads).nearest
-        picks, rows = candidates.take(nearest[nearest >= 0]), rows[nearest >= 0]
+    def picks_for(some: pa.Table) -> tuple[np.ndarray, np.ndarray]:
+        """The random picks that they make, and those that make one."""
+        picks = to_matrix(some[VECTOR])
+        if not has_target(request):
+            return picks, np.arange(len(some))
+        picks, closeness = np.empty_like(picks), np.full(len(some), -np.inf)
+        for offered in chain([candidates], further("candidates")):
+            found = strata.cover(objective, some, offered, None, threads)
+            rows = np.flatnonzero((found.nearest >= 0) & (found.closeness > closeness))
+            picks[rows], closeness[rows] = (
+                to_matrix(offered[VECTOR])[found.nearest[rows]],
+                found.closeness[rows],
+            )
+        return picks[rows := np.flatnonzero(closeness > -np.inf)], rows
+
+    def further_picks() -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray]]:
+        for piece in further("points"):
+            piece = piece.filter(pc.invert(pc.is_in(piece[HASH], points[HASH].combine_chunks())))
+            picks, rows = picks_for(piece)
+            yield to_matrix(piece[VECTOR])[rows], picks, groups(piece)[rows]
+
+    picks, rows = picks_for(points)
     if len(rows) < 2:
         return None
     own, pool = (groups(each.filter(~each[_IS_EXTRA].to_numpy())) for each in (points, candidates or points))
@@ -236,7 +303,7 @@ def _auto(request: Request, k: int, sample: Parts, inputs: Inputs) -> float | No
     room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
     allotment = np.maximum(apportion.allotments(k + given, seen > 0 if request.balance else seen, room), 1)
     points = points.take(rows)
-    distance = _spacing(objective, points, to_matrix(picks[VECTOR]), groups(points), allotment, threads)
+    distance = _spacing(objective, points, picks, groups(points), allotment, threads, further_picks())
     if distance is None:
         return None
     return (
@@ -290,8 +357,12 @@ def _spacing(
     group: np.ndarray,
     allotment: np.ndarray,
     threads: int,
+    further: Iterable[tuple[np.ndarray, np.ndarray, np.ndarray]],
 ) -> float | None:
-    """`picks` has a random pick for each point. Near copies of one make way for the extra rows."""
+    """`picks` has a random pick for each point. Near copies of one make way for the extra rows.
+
+    `further` has more points, picks and groups, for the allotments that those cannot fill.
+    """
     vectors, times = to_matrix(points[VECTOR]), points[_TIMES].to_numpy()
 
     def distances(rows: np.ndarray, centres: np.ndarray, groups: Groups | None = None) -> np.ndarray:
@@ -315,6 +386,7 @@ def _spacing(
 
     rows, drawn = np.arange(len(points)), np.flatnonzero(~points[_IS_EXTRA].to_numpy())
     least, widest = 0.0, _widest_pile(objective, vectors)
+    piles: list[tuple[np.ndarray, float]] = []
     while True:
         spare = max(len(drawn) - allotment.sum(), len(drawn) // 8, 1)
         probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2, spare)])
@@ -333,7 +405,8 @@ def _spacing(
         if 2 * np.count_nonzero(found <= near) <= len(found):
             break
         # Most random picks are spent on copies of a few rows, where the job should spend one on each.
-        apart = distances(rows, vectors[probes[found <= near]])
+        piles.append((vectors[probes[found <= near]], near))
+        apart = distances(rows, piles[-1][0])
         spread, is_kept = float(found[found <= near].max()), apart > near
         if not objective.unit and is_kept.any():  # every copy's score rises with each further pick
             ratio = total(times[rows]) / total(times[rows[is_kept]])
@@ -347,6 +420,17 @@ def _spacing(
                 return apart_from_copies()
         rows = rows[is_kept]
         drawn = rows[np.argsort(scramble(rows))]  # or the extra rows would all be picks, and none a probe
+
+    before, lacking = found, np.append(np.maximum(allotment - have, 0), 0)
+    for more, more_picks, own_group in further:
+        own_group, kept = np.minimum(own_group, len(allotment)), np.arange(len(more))
+        for centres, radius in piles:
+            kept = kept[_distances(objective, more[kept], centres, threads) > radius]
+        kept = kept[strata.ranks(own_group[kept]) < lacking[own_group[kept]]]
+        lacking -= np.bincount(own_group[kept], minlength=len(lacking))
+        found = np.minimum(found, distances(probes, more_picks[kept], (group[probes], own_group[kept])))
+    if not (found > near).any():
+        found = before
 
     # A probe may be among the rows that are drawn for picks. With a target it then has its nearest candidate.
     drawn_too = probes[: int(len(probes) * _chance(allotment.sum() / total(times[rows])))]

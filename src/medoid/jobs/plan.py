@@ -9,7 +9,7 @@ select     [find ... find.end,] [avoid ... avoid.end,] leaf, [merge,] root, scor
 score      find ... find.end, score ... score.end
 assign     find ... find.end, assign
 describe   describe ... describe.end
-spacing    spacing ... spacing.end
+spacing    [sample,] spacing ... spacing.end
 """
 
 from dataclasses import replace
@@ -77,6 +77,8 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         inputs = replace(inputs, pulled=inputs.pulled[:-1], avoided=inputs.pulled[-1])
     if stage_name == "assign":
         return score.assign(job, inputs)
+    if stage_name == parameter.FURTHER:
+        return parameter.further_rows(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
     return picker_of(job).run_task(job, stage_name, task, inputs)

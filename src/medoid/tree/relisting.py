@@ -22,7 +22,7 @@ from medoid.tree.screen import Screen
 from medoid.tree.target import Target
 
 NAME = "relisted"
-_MOST_TURNS = 8
+_MOST_TURNS = 16
 _MOST_NUMBERS = 1 << 25  # of a sample, as vectors
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
@@ -103,9 +103,10 @@ def _relisted(
         is_new = ~pc.is_in(more.ids, head.ids).to_numpy(zero_copy_only=False)
         kept = more[np.flatnonzero(is_new & (gains_of(step, more) >= problem.least_gain))]
         head = Candidates.of(pa.concat_tables([head.to_table(), kept.to_table()]))
-        if not len(kept) or len(head) == len(first):
+        is_rich = 2 * len(kept) > len(more)
+        if len(head) == len(first) or not (is_rich or len(kept) > _SAME_VALUE / 2 * len(head)):
             break
-        count = len(head) // (2 if len(kept) == len(more) else 8) + 1
+        count = len(head) // (2 if is_rich else 8) + 1
     return filled(head, first)
 
 
