@@ -86,8 +86,6 @@ class Eraser:
         user, rows = self._user, self._shape.make(PURGED, 0)
 
         def matched():
-            with contextlib.suppress(medoid.Conflict):  # its ticket is from before the restore
-                user.collection.delete(self._shape.ids(PURGED))
             user.collection.insert(self._shape.ids(PURGED), rows.vectors, **rows.attributes())
             self._purges = [self._begin_purge()]
             return self._erased().matched

@@ -9,10 +9,11 @@ import pytest
 from medoid.catalog.backups import RESTORE, Progress, decode, write_collection
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS
-from medoid.errors import Conflict, NotFound, Unauthorized
+from medoid.errors import Conflict, NotFound, Unauthorized, Unavailable
 from tests.data.helpers import copies
 from tests.operations.load import DIM, answer, fill, under_load
 from tests.support.cluster import eventually
+from tests.support.post import intercepting
 
 BACKUPS = "/v1/catalog/backups"
 
@@ -319,17 +320,19 @@ def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(
     eventually(lambda: not own(), timeout=180, what="garbage collection")
 
 
-def test_a_client_from_before_a_restore_has_one_write_refused_and_goes_on(start_cluster, tmp_path):
+def test_a_client_from_before_a_restore_goes_on(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     inserter, deleter = (
         fill(cluster.client(), "kept", rows=100, partitions=1),
         cluster.client().collection("kept"),
     )
+    unsure = cluster.client().collection("kept")
     cluster.run("catalog", "backup", tmp_path / "backup.json")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "backup.json")
-    for write in lambda: inserter.insert([-1, -2], np.ones((2, DIM))), lambda: deleter.delete([0]):
-        with pytest.raises(Conflict, match="no longer known"):
-            write()
-        write()
+    inserter.insert([-1, -2], np.ones((2, DIM)))
+    deleter.delete([0])
+    is_lost = iter([True])  # the answer to its first copy, which may thus be in the backup
+    with intercepting(lambda *_: next(is_lost, False)), pytest.raises(Unavailable, match="no longer known"):
+        unsure.delete([1])
     assert inserter.snapshot().rows == 101

@@ -71,6 +71,10 @@ def checked_name(name: str) -> str:
     return name
 
 
+class _Once(dict[str, Any]):
+    """The query of a write whose ID this client has made, and so no other call has sent."""
+
+
 class Collection:
     """Safe to share between threads. It never stands for a later collection that is given the same name."""
 
@@ -203,7 +207,7 @@ class Collection:
         """What makes a new write take effect once, however often it is sent."""
         if time.monotonic() - self._ticket[1] > self.info.request_window / 10:
             self.refresh()
-        return {"request_id": new_id(), "ticket": self._ticket[0]}
+        return _Once(request_id=new_id(), ticket=self._ticket[0])
 
     def snapshot(self, name: str | None = None, *, partial: bool = False) -> SnapshotInfo:
         """Name the rows as they are now. A snapshot without a name is automatic, and expires."""
@@ -317,11 +321,17 @@ class Collection:
 
     def _call(self, method: str, *parts: str, **options: Any) -> Any:
         options["headers"] = self._headers | options.get("headers", {})
+        path, began, in_doubt = path_of("collections", self.name, *parts), time.monotonic(), set[object]()
         try:
-            return self._transport.call(method, path_of("collections", self.name, *parts), **options)
-        except Conflict:
-            self._ticket = self._ticket[0], -math.inf  # a restore ends every ticket, however new
-            raise
+            return self._transport.call(method, path, in_doubt=in_doubt, **options)
+        except Conflict as refusal:
+            window, query = self.info.request_window, options.get("query")
+            if not isinstance(query, _Once) or self.refresh().ticket - query["ticket"] < window:
+                raise
+            # A restore ends every ticket, however new. A copy that got no answer may be in its backup.
+            if in_doubt or time.monotonic() - began > window / 2:
+                raise Unavailable(refusal) from None
+        return self._call(method, *parts, **options | {"query": self._once()})
 
 
 def _last_of_each_id(rows: pa.Table) -> pa.Table:

@@ -61,6 +61,7 @@ class _Request:
     headers: Mapping[str, str]
     stream: bool
     stays: bool
+    in_doubt: set[object]
 
 
 class Transport:
@@ -129,12 +130,14 @@ class Transport:
         limit: float = math.inf,
         expect: float = math.inf,
         stays: bool = False,
+        in_doubt: set[object] | None = None,
     ) -> BaseHTTPResponse:
         """The first successful answer. A refusal is raised as its own kind of error.
 
         Failures are retried for `patience` seconds. A live coordinator may work for up to `limit` seconds,
         but after `expect` seconds another one is asked as well. One that `stays` goes first to the
-        coordinator that answered last, which is known to be alive.
+        coordinator that answered last, which is known to be alive. `in_doubt` gains a member for each copy
+        that was sent and has not been refused, and so may take effect.
         """
         fields = {name: _text(value) for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(fields, errors='replace')}" if fields else path
@@ -142,7 +145,9 @@ class Transport:
         for turn in itertools.count():
             name = {} if method == "GET" else {REQUEST: f"{self._now}.{secrets.token_hex(12)}"}
             sent = {**self._headers, **name, **(headers or {})}
-            request = _Request(method, target, body, sent, stream, stays)
+            request = _Request(
+                method, target, body, sent, stream, stays, set() if in_doubt is None else in_doubt
+            )
             try:
                 return self._race(request, patience, limit, expect)
             except Stale:  # only a sender who is still here can ask anew, so a late copy never does
@@ -164,7 +169,10 @@ class Transport:
         while True:
             if ask_another and self._may_send(request, running) and (url := self._next_url(request, running)):
                 running[url] = time.monotonic()
-                threading.Thread(target=self._attempt, args=(url, request, outcomes), daemon=True).start()
+                request.in_doubt.add(copy := object())
+                threading.Thread(
+                    target=self._attempt, args=(url, request, copy, outcomes), daemon=True
+                ).start()
             try:
                 url, outcome = outcomes.get(timeout=_CHECK_EVERY)
             except queue.Empty:
@@ -227,7 +235,7 @@ class Transport:
         if pushed_back or failures >= len(self.urls):
             time.sleep(min(0.05 * failures, 1.0) * random.uniform(0.5, 1.0))
 
-    def _attempt(self, url: str, request: _Request, outcomes: queue.SimpleQueue) -> None:
+    def _attempt(self, url: str, request: _Request, copy: object, outcomes: queue.SimpleQueue) -> None:
         outcome: BaseHTTPResponse | Exception
         is_long = (size := memoryview(request.body or b"").nbytes) > _SLICE
         try:
@@ -252,6 +260,8 @@ class Transport:
                 outcome = BadRequest(f"the certificate of {url} is not trusted: {error}")
         if not isinstance(outcome, NewConnectionError):
             self._contacted = True
+        if isinstance(outcome, NewConnectionError | BadRequest | Busy):
+            request.in_doubt.remove(copy)
         outcomes.put((url, outcome))
 
     @contextlib.contextmanager
