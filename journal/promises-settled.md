@@ -36,7 +36,7 @@ No fix was tried for these. None loses a row or gives a wrong figure.
 | | |
 |---|---|
 | D1 | The brief asks for a tree "that keeps the guarantee". The proofs assume exact greedy and k picks a leaf, so for the program as it runs half of greedy is measured. Only `certified_share` is proved for every result |
-| D4 | An accepted job can be refused for size once its leaves have reported, by the rules in limits.md and curating.md; promises.md now says "within the limits". A running client's first write after a restore fails with `Conflict`, and not `Unavailable` |
+| D4 | An accepted job can be refused for size once its leaves have reported, by the rules in limits.md and curating.md; promises.md now says "within the limits". A running client's first write after a restore failed with `Conflict`, [and no longer does](bugs/first-write-after-restore.md) |
 | D12 | [A merge can pass `--memory`](bugs/merge-passes-memory.md), and files in transit do not wait for it |
 | D14 | "Two or three rounds" does not count round 0. That makes a snapshot's frame once. But with given points, `auto` or `--avoid` it is a further pass over the partitions in each job |
 
@@ -53,9 +53,9 @@ These stay, and excuse a loss, a wrong answer or a leak under default settings:
 | H3 | A restore deletes the files that were written after the backup | Without their catalog nothing can read them |
 | H3 | Backups that a purge by 0.2.0 broke stay broken | No: their files are gone |
 | H6 | Purged rows return if every disk that knew of the purge is lost or put back. They can be read until a late machine that knew of it joins | [Not the first](bugs/old-disk-undoes-purge.md#what-can-be-known). The second only by refusing restores |
-| H7 | A purge does not reach a dropped collection of the same name in a backup, results on a dropped collection, IDs in filters and in other jobs' lists, or imports' paths | Yes. No fix was tried |
+| H7 | A purge does not reach a dropped collection of the same name in a backup, results on a dropped collection, IDs in filters and in other jobs' lists, or imports' paths | [The backup and the lists are now reached](bugs/purge-misses-some-places.md). No fix was tried for the rest |
 | H7 | Nor copies, exports, removed disks or freed blocks | No |
-| H8 | A stream that has begun goes on for half a minute after a purge. An absent node keeps the rows, with exit 0 | Yes for the stream. No fix was tried |
+| H8 | A stream that has begun goes on for half a minute after a purge. An absent node keeps the rows, with exit 0 | [The stream is now cut off](bugs/purge-misses-some-places.md) |
 | H9 | What 0.1.0 and 0.2.0 left in backups and logs | No: the changelog has the steps |
 | H9 | A removed node joins again if it is started, since it still holds the secret | New credentials shut it out |
 | H10 | Teams can read each other's rows, and every machine's secret is an admin's token | Yes, with features that medoid does not have |

@@ -16,3 +16,13 @@ A later backup does show it, since no roll in sight is as late as it is, and tha
 
 With one such disk left but late, the same holds until it joins. Refusing while any machine is away was considered and not done: a dead machine would send
 every restore to `--skip-lost`, with no more known. From the moment that it joins, the purge is known, and so are its IDs if a mend of the restored backup is within reach.
+
+A second look found that the refusal at two silent machines did not cover all it should, and [mended that](stale-roll-outlives-later-ones.md). What it covers now: a purge is
+acknowledged only once its roll is on two machines. A new node gets no other file before a roll names it, and no roll is deleted while a member is silent. So if the latest roll in sight
+is not the last, its successor is on two disks that are out of reach, and if it names both, the restore is refused. With at most one named machine away, that leaves three histories:
+
+- A disk that had the later roll is back as an image from before it.
+- The roll that first named some new nodes went to them, because all but one of the old machines were down. Now just those that were down are running.
+- A disk with an earlier roll was removed from the cluster, and was started again without being wiped.
+
+In each, the running disks are byte for byte those of a history with no purge and at most one dead machine, which a restore must accept.

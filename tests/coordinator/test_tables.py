@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
 import pytest
@@ -23,7 +24,7 @@ async def ask():
 
     async def handle(request):
         try:
-            return await stream_tables(request, tables())
+            return await stream_tables(request, tables(), AsyncMock())
         finally:
             ended.set()
 

@@ -1,4 +1,4 @@
-"""A download that has begun ends whole."""
+"""A download that has begun ends whole, unless a purge reaches it."""
 
 import json
 import socket
@@ -15,12 +15,6 @@ from tests.support.cluster import eventually
 ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take
 
 
-def purge(cluster, points, job):
-    message = {"ids": job.wait().ids[:1], "purge": True}
-    cluster.transport().call("POST", f"/v1/collections/{points.name}/deletes", message=message)
-    eventually(lambda: not points.snapshots() and job.poll().state == "refused", what="the purge")
-
-
 def drop(cluster, points, _):
     cluster.client().drop_collection(points.name)
 
@@ -31,7 +25,7 @@ def delete(cluster, points, job):
     eventually(lambda: not stored_snapshots(cluster), what="expiry")
 
 
-@pytest.mark.parametrize("remove", [delete, drop, purge])
+@pytest.mark.parametrize("remove", [delete, drop])
 def test_a_download_outlasts_its_snapshot(cluster, remove):
     random = np.random.default_rng(0)
     points = cluster.client().create_collection(remove.__name__, 2, id_type="string", partitions=2)

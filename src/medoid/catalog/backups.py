@@ -15,12 +15,14 @@ from medoid.api.operations import DEFAULT_KEEP, TokenInfo
 from medoid.catalog import etcd, records
 from medoid.catalog.clock import Time
 from medoid.catalog.data import (
+    BATCHES,
     BLOBS,
     BY_UID,
     COLLECTIONS,
     HEADS,
     ID_CLAIMS,
     IMPORTS,
+    PARTS,
     RETIRED,
     RETIRED_BY_PURGE,
     SCHEMAS,
@@ -29,12 +31,13 @@ from medoid.catalog.data import (
     File,
     Head,
     Import,
+    Receipt,
     SnapshotRecord,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN
-from medoid.catalog.holds import HOLDS, Label, Since
+from medoid.catalog.holds import HOLDS, Identity, Label, Since
 from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import MENDS, Mend
@@ -60,6 +63,8 @@ class Saved(msgspec.Struct, kw_only=True):
     snapshots: dict[str, SnapshotRecord] = {}
     retired: dict[str, str] = {}
     imports: dict[str, Import] = {}
+    parts: dict[str, Receipt] = {}
+    """Those of the imports whose rows it has."""
     blobs: dict[str, File] = {}
     """Its manifests, and its kept jobs' files."""
     jobs: list[JobRecord] = []
@@ -92,7 +97,8 @@ class Backup(msgspec.Struct, kw_only=True):
     def label(self) -> Label:
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
-        return Label(epochs, purges)
+        identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
+        return Label(epochs, purges, collections=identities)
 
 
 class _Sealed(msgspec.Struct):
@@ -142,7 +148,7 @@ def decode(file: bytes) -> Backup:
 
 async def read_collections(store: Etcd) -> list[Saved]:
     """All of them as they are at one moment."""
-    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS, ID_CLAIMS, PURGES]
+    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS, ID_CLAIMS, PURGES, PARTS]
     # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
     revision = (await store.txn((), ())).revision
     prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
@@ -155,10 +161,18 @@ async def read_collections(store: Etcd) -> list[Saved]:
     saved = {
         each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
     }
-    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "blobs"
+    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "parts", "blobs"
+    # A part's receipt is written with its batch.
+    unsealed = {
+        batch.created
+        for batch in await BATCHES.scan(store, revision=revision)
+        if (head := head_of.get(batch.key.partition("/")[0])) and batch.created > head.sealed_through
+    }
     for field, part in zip(fields, parts, strict=True):
         for stored in part:
             owner = saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
+            if field == "parts" and stored.created in unsealed:
+                continue
             if owner and (field != "purges" or stored.record.is_sealed_by(owner.head.epoch)):
                 getattr(owner, field)[stored.key] = stored.record
     for job in await read_kept(store, revision):
@@ -191,7 +205,7 @@ def mended(saved: Saved, mend: Mend) -> Saved:
         result, lists = job_blob(job.info, "result"), [job_blob(job.info, name) for name in job.attachments]
         if result not in blobs:
             job, lists = erased(job), [*lists, job_blob(job.info, "request")]
-        elif any(saved.blobs[key] != blobs.get(key) for key in (result, *lists)):
+        elif saved.blobs[result] != blobs[result] or not blobs.keys() >= set(lists):
             job = unrepeatable(job)
         else:
             lists = []
@@ -269,6 +283,7 @@ async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int 
         (SNAPSHOTS, snapshots),
         (RETIRED, saved.retired),
         (IMPORTS, saved.imports),
+        (PARTS, saved.parts),
         (ID_CLAIMS, saved.claims),
     ]
     for table, part in parts:

@@ -11,10 +11,11 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BLOBS, Collection
 from medoid.catalog.etcd import MAX_OPS, Etcd
 from medoid.catalog.tables import Table
 from medoid.errors import NotFound
+from medoid.rows.schema import IdType
 
 HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
@@ -35,6 +36,21 @@ class Since(msgspec.Struct, frozen=True):
     """The files of the kept jobs on later snapshots."""
 
 
+class Identity(msgspec.Struct, frozen=True, array_like=True):
+    """What a purge must know of a collection that only a backup has."""
+
+    name: str
+    owner: str
+    id_type: IdType
+    placement_key: int
+
+    @staticmethod
+    def of(collection: Collection) -> "Identity":
+        return Identity(
+            collection.name, collection.owner, collection.schema.id_type, collection.placement_key
+        )
+
+
 class Label(msgspec.Struct, frozen=True):
     """What must be known of a backup that is not at hand. Up to release 0.2.0 a hold had none."""
 
@@ -46,6 +62,15 @@ class Label(msgspec.Struct, frozen=True):
     """Those whose files are among the UNKNOWN ones. Any other must be looked at before it loses a file."""
     others: dict[str, int] = {}
     """Backups, or parts, that only the UNKNOWN files keep, with the clock before which purges mended each."""
+    collections: dict[str, Identity] = {}
+    """By uid. Release 0.3.0 did not say."""
+
+    def namesakes(self, name: str, owner: str, uid: str) -> dict[str, Identity]:
+        """The team's other collections of that name."""
+        found = self.collections.items()
+        return {
+            other: each for other, each in found if (each.name, each.owner) == (name, owner) and other != uid
+        }
 
     @property
     def is_given(self) -> bool:

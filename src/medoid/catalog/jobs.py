@@ -29,6 +29,7 @@ from medoid.errors import Busy, NotFound
 MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
 _END_OF_TIME = 10**13  # milliseconds
+REQUEST, REASON = "request", "reason"  # among a job's files: a long request, and why it was refused
 ERASED = Failure("the job's result was erased by a purge, as its snapshot held purged rows", NotFound.status)
 
 

@@ -39,6 +39,12 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     ids_file: str = ""
     """The file of its IDs, once that is no longer needed or listed."""
     remade: Remade | None = None
+    formers: list[str] = []
+    """Dropped collections of this name and owner that backups hold, by uid. Each has a purge with this ID."""
+    part_of: str = ""
+    """In the purge of such a one, the key of the purge that was asked for."""
+    is_name_reused: bool = False
+    """A collection of this name may have been dropped before."""
 
     @property
     def key(self) -> str:

@@ -1,7 +1,11 @@
 """A segment's name tells its collection, so one whose layout is out of reach casts no doubt on the others."""
 
+from medoid.catalog.tables import Table
+
 _KIND = "segment"
 _DIGITS = 8  # of the uid. Two collections that share them only wait for each other
+_TAIL = 16  # random digits, so no two names share them
+OLD_SEGMENTS = Table("old-segments/", list[str])  # uid: `tail_of` each old one that its layout may list
 
 
 def segment_kind(uid: str) -> str:
@@ -11,6 +15,15 @@ def segment_kind(uid: str) -> str:
 
 def is_segment(name: str) -> bool:
     return f"-{_KIND}-" in name
+
+
+def is_old_segment(name: str) -> bool:
+    """Release 0.3.0 or an earlier one wrote it."""
+    return is_segment(name) and name.count("-") == 2
+
+
+def tail_of(name: str) -> str:
+    return name[-_TAIL:]
 
 
 def is_anothers_segment(name: str, uid: str) -> bool:

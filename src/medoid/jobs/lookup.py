@@ -17,6 +17,8 @@ from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR
 
+NOT_THERE = "not in the snapshot"
+
 
 class Found(msgspec.Struct, frozen=True):
     """The report of the last task."""
@@ -104,7 +106,7 @@ def _unknown(name: str, ids: pa.Array) -> str:
     examples = ", ".join(map(repr, ids[:5].to_pylist())) + (", ..." if len(ids) > 5 else "")
     subject = "given ID" if name == "given" else "listed ID"
     advice = ". If that is expected, add --allow-missing-given (allow_missing_given in Python and over HTTP)"
-    problem = f"{len(ids):,} {subject}{' is' if len(ids) == 1 else 's are'} not in the snapshot: {examples}"
+    problem = f"{len(ids):,} {subject}{' is' if len(ids) == 1 else 's are'} {NOT_THERE}: {examples}"
     return problem + advice if name == "given" else problem
 
 

@@ -3,25 +3,28 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
 import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import Write
-from medoid.api.purges import PurgeInfo
+from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
-from medoid.catalog.data import HEADS, Collection
+from medoid.catalog.data import BLOBS, HEADS, USED_NAMES, Collection, File, name_bucket
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.gaps import ASK_AGAIN
+from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, Remade, ids_name
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
+from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
-from medoid.coordinator.upgrade import RELEASE_0_3, require_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded, require_upgraded
 from medoid.errors import Busy, NotFound, Unavailable
+from medoid.rows.ids import usable_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
@@ -29,6 +32,9 @@ from medoid.rows.schema import ID
 MAX_UNFINISHED = 100
 _STARTING = Table("starting-purges/", str)  # uid/purge/lease, until its commit is made or given up
 _CLAIMED_FOR = 120  # seconds
+_MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
+_STATES = "erasing", "collecting", "waiting", "done"
+_WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
 
 
 def purge_id(write: Write, body: str) -> str:
@@ -45,12 +51,30 @@ async def new_purge(
     return Purge(info=info, uid=collection.uid, owner=collection.owner, through=through, at=0), wanted
 
 
+async def former_purges(
+    purge: Purge, wanted: pa.Table, formers: Mapping[str, Identity]
+) -> list[tuple[Purge, pa.Table]]:
+    """As `new_purge`, for each dropped collection that could have had any of the IDs."""
+
+    def arranged(former: Identity) -> pa.Table:
+        ids = usable_ids(wanted[ID].combine_chunks(), former.id_type).drop_null().unique()
+        return arrange(pa.table({ID: ids}), 1, former.placement_key)[0]
+
+    tables = {uid: await asyncio.to_thread(arranged, former) for uid, former in formers.items()}
+    return [
+        (Purge(info=purge.info, uid=uid, owner=purge.owner, through=0, at=0, part_of=purge.key), ids)
+        for uid, ids in tables.items()
+        if len(ids)
+    ]
+
+
 class Purges:
     def __init__(self, context: Context, blobs: Blobs, quota: Quota) -> None:
         self._context = context
         self._etcd = context.etcd
         self._blobs = blobs
         self._quota = quota
+        self._labels: Cache[Label] = Cache(500_000, lambda label: len(label.epochs) + 100)
 
     @contextlib.asynccontextmanager
     async def starting(
@@ -60,17 +84,37 @@ class Purges:
         await require_upgraded(self._context, "a purge", RELEASE_0_3, nodes=True)
         key = f"{collection.uid}/{purge}"
         async with self._place(collection, key) as still_claimed:
-            await self._quota.reserve(collection.owner, catalog=RECORD_BYTES)
-            self._quota.tally(collection.owner, RECORD_BYTES)
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-            record = replace(record, remade=remade)
-            file = encode_table(wanted.replace_schema_metadata({RECORD_KEY: records.encode(record)}))
-            async with self._blobs.staged({ids_name(key): file}) as (in_time, named):
-                yield (
-                    [still_claimed, *in_time],
-                    [PURGES.put(key, record), ASK_AGAIN.delete(record.uid), *named],
-                )
+            record, formers = (replace(record, remade=remade), {}) if remade else await self.widened(record)
+            files, ops = {}, []
+            for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
+                labelled = its_ids.replace_schema_metadata({RECORD_KEY: records.encode(each)})
+                files[ids_name(each.key)] = encode_table(labelled)
+                ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]
+            await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
+            self._quota.tally(collection.owner, RECORD_BYTES * len(files))
+            async with self._blobs.staged(files) as (in_time, named):
+                yield [still_claimed, *in_time], [*ops, *named]
+
+    async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
+        """A new record with its `formers`. The steward names a backup with one that is missed here."""
+        name, formers = purge.info.collection, dict[str, Identity]()
+        # An earlier release would erase every result on a dropped collection.
+        if not await not_upgraded(self._context, RELEASE_0_4):
+            for hold in await BLOBS.scan(self._etcd, HOLDS):
+                with contextlib.suppress(Unavailable, NotFound):
+                    formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
+        formers = dict(list(formers.items())[:_MOST_FORMERS])
+        used = await USED_NAMES.get(self._etcd, name_bucket(name))
+        is_reused = used is not None and used.record in (name, "")
+        return replace(purge, formers=list(formers), is_name_reused=is_reused), formers
+
+    async def _label(self, hold: Stored[File]) -> Label:
+        async def read() -> Label:
+            return (await asyncio.to_thread(decode_hold, await self._blobs.read(hold.key))).label
+
+        return await self._labels.get(hold.record.name, read)
 
     @contextlib.asynccontextmanager
     async def _place(self, collection: Collection, key: str) -> AsyncIterator[Compare]:
@@ -91,5 +135,16 @@ class Purges:
         key = f"{uid}/{purge}"
         unfinished, finished = (await self._etcd.txn((), [PURGES.read(key), FINISHED_PURGES.read(key)])).reads
         if stored := PURGES.one(unfinished or finished):
-            return stored.record.info
+            keys = [f"{former}/{purge}" for former in stored.record.formers]
+            parts = await PURGES.get_many(self._etcd, keys) if keys else []
+            return _joined([each.record.info for each in (stored, *parts)])
         raise NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")
+
+
+def _joined(parts: list[PurgeInfo]) -> PurgeInfo:
+    """The first has counted for all, and is no further than any."""
+    waits = {
+        name: sorted({one for each in parts for one in getattr(each, name)})[:MOST_NAMED] for name in _WAITS
+    }
+    state = min((each.state for each in parts), key=_STATES.index)
+    return replace(parts[0], state=state, **waits) if parts[1:] else parts[0]

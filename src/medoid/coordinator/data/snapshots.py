@@ -9,6 +9,7 @@ import msgspec
 from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import UNREPEATABLE
 from medoid.catalog import records
+from medoid.catalog.backups import LEAP
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
     BATCHES,
@@ -347,15 +348,17 @@ def _readers(partition: Partition, index: int) -> tuple[str, ...]:
 def _record(
     collection: Collection, name: str | None, head: Head, now: int, request_id: str, team: str
 ) -> SnapshotRecord:
+    digest = rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum)
+    mark = f"-{digest[:8]}" if now >= LEAP else ""  # a restore gives an epoch's number to other rows
     return SnapshotRecord(
-        name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}",
+        name=name or f"{AUTOMATIC}{collection.uid[:6]}-{head.epoch}{mark}",
         epoch=head.epoch,
         splits=head.splits,
         schema=head.schema,
         rows=head.rows,
         died=head.died,
         weights=head.weights,
-        digest=rows_digest(head.schema, collection.partitions_of(head), head.rows, head.checksum),
+        digest=digest,
         created=time.time(),
         used=now,
         request_id=request_id,

@@ -22,13 +22,14 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.data.purges import purge_id
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import stream_parquet, stream_tables
+from medoid.coordinator.http.tables import Guard, stream_parquet, stream_tables
 from medoid.errors import BadRequest, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
@@ -243,18 +244,18 @@ class _Handlers:
 
     async def stream_rows(self, call: Call) -> web.StreamResponse:
         """Stream a snapshot's rows, or one partition's."""
-        async with self._exporting(call) as (_, tables):
-            return await stream_tables(call.request, tables)
+        async with self._exporting(call) as (_, tables, check):
+            return await stream_tables(call.request, tables, check)
 
     async def export_snapshot(self, call: Call) -> web.StreamResponse:
         """A snapshot's rows, or one partition's, as a Parquet file. All of them import to the same digest."""
-        async with self._exporting(call) as (snapshot, tables):
+        async with self._exporting(call) as (snapshot, tables, check):
             rows, schema = snapshot.rows, snapshot.schema
             stamp = Stamp.of(schema, snapshot.digest, sum(rows), len(rows), snapshot.placement_key)
-            return await stream_parquet(call.request, tables, schema, stamp)
+            return await stream_parquet(call.request, tables, schema, stamp, check)
 
     @contextlib.asynccontextmanager
-    async def _exporting(self, call: Call) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table]]]:
+    async def _exporting(self, call: Call) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table], Guard]]:
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.path["snapshot"], uid=call.uid
         )
@@ -262,9 +263,14 @@ class _Handlers:
         if only is not None and only not in partitions:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
         wanted = partitions if only is None else [only]
+        watch = PurgeWatch.of_snapshot(self._data, snapshot.uid, snapshot.name)
         located = await self._data.snapshots.partitions(snapshot)
         with DOWNLOADS.hold(call.caller.team, export_memory(located[index] for index in wanted)):
-            yield snapshot, export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted)
+            yield (
+                snapshot,
+                export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted),
+                watch.check,
+            )
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""

@@ -13,10 +13,11 @@ from medoid.api.jobs import JobInfo, Result, Submit
 from medoid.api.results import outline_of, read_result, rescored, with_public_names
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import send_result, stream_tables
+from medoid.coordinator.http.tables import Guard, send_bytes, send_result, stream_tables
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
@@ -118,21 +119,22 @@ class JobRoutes:
     async def _result(self, call: Call) -> web.StreamResponse:
         """A finished job's result, as JSON or Arrow."""
         record = await self._own(call)
-        async with self._stored(record, call) as stored:
+        async with self._stored(record, call) as (stored, check):
             if call.query.columns is None:
-                return await send_result(call.request, stored)
+                return await send_result(call.request, stored, check)
             columns = list(filter(None, call.query.columns.split(",")))
             table = await self._with_columns(record, decode_table(stored), columns)
             with DOWNLOADS.hold(call.caller.team, 2 * table.nbytes):
-                return await send_result(call.request, await asyncio.to_thread(encode_table, table))
+                return await send_result(call.request, await asyncio.to_thread(encode_table, table), check)
 
-    async def _report(self, call: Call) -> web.Response:
+    async def _report(self, call: Call) -> web.StreamResponse:
         """A finished job as one HTML page. For a column that the job did not return, it is scored again."""
         record = await self._own(call)
-        async with self._stored(record, call) as stored:
-            return await self._render(call, record, decode_table(stored))
+        async with self._stored(record, call) as (stored, check):
+            page = await self._render(call, record, decode_table(stored))
+            return await send_bytes(call.request, page.encode(), "text/html; charset=utf-8", check)
 
-    async def _render(self, call: Call, record: JobRecord, table: pa.Table) -> web.Response:
+    async def _render(self, call: Call, record: JobRecord, table: pa.Table) -> str:
         options = msgspec.structs.asdict(call.query)
         named = [name for name in options.values() if name is not None]
         result = await asyncio.to_thread(read_result, table, Result)
@@ -144,17 +146,18 @@ class JobRoutes:
             result = reports.completed(
                 result, wider, [call.query.image_column, call.query.text_column], call.query.group_column
             )
-        return web.Response(text=await asyncio.to_thread(render, result, **options), content_type="text/html")
+        return await asyncio.to_thread(render, result, **options)
 
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call)
-        async with self._stored(record, call) as stored:
+        watch = PurgeWatch.of_snapshot(self._data, record.collection_uid, record.info.snapshot)
+        async with self._stored(record, call) as (stored, _):
             outputs = await self._on_picks("assign", record, decode_table(stored), ())
         del stored  # the stream may last long
         async with contextlib.aclosing(outputs):
             return await stream_tables(
-                call.request, (with_public_names(output.table) async for output in outputs)
+                call.request, (with_public_names(output.table) async for output in outputs), watch.check
             )
 
     async def _describe(self, call: Call) -> Description:
@@ -175,7 +178,7 @@ class JobRoutes:
         return record
 
     @contextlib.asynccontextmanager
-    async def _stored(self, record: JobRecord, call: Call) -> AsyncIterator[pa.Buffer]:
+    async def _stored(self, record: JobRecord, call: Call) -> AsyncIterator[tuple[pa.Buffer, Guard]]:
         """The result table's bytes, which count against the caller's team meanwhile."""
         info = record.info
         if failure := await self._jobs.requests.reason(info):
@@ -183,8 +186,9 @@ class JobRoutes:
         if info.state == "running":
             raise Conflict(f"the job {info.job!r} is still running")
         file = await self._data.blobs.find(name := job_blob(info, "result"))
+        watch = PurgeWatch.of_blob(self._data, record.collection_uid, name, file.name if file else "")
         with DOWNLOADS.hold(call.caller.team, 2 * file.size if file else 0):
-            yield await self._data.blobs.read(name)
+            yield await self._data.blobs.read(name), watch.check
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import io
 import itertools
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -23,8 +23,13 @@ _STALLED = 120.0  # seconds for a reader to take one slice
 # Making JSON holds the GIL. With one thread and small pieces, the event loop never waits long for it.
 _ENCODER = ThreadPoolExecutor(1, "json")
 
+Guard = Callable[[], Awaitable[None]]
+"""Raises if no more may be sent."""
 
-async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -> web.StreamResponse:
+
+async def stream_tables(
+    request: web.Request, tables: AsyncIterator[pa.Table], check: Guard
+) -> web.StreamResponse:
     """Send one or more tables as one Arrow stream if the client accepts that, else as JSON lines.
 
     Nothing is sent before the first table is there, so an early error is an ordinary reply.
@@ -35,40 +40,48 @@ async def stream_tables(request: web.Request, tables: AsyncIterator[pa.Table]) -
     response = web.StreamResponse(headers={"Content-Type": ARROW if as_arrow else "application/jsonl"})
     await response.prepare(request)
     if as_arrow:
-        await _send(request, response, table.schema.serialize())
+        await _send(request, response, check, table.schema.serialize())
     while table is not None:
         if as_arrow:
             for batch in table.to_batches(_ROWS_AT_ONCE):
-                await _send(request, response, batch.serialize())
+                await _send(request, response, check, batch.serialize())
         else:
-            await _send_json(request, response, map(json_lines, slices(table)))
+            await _send_json(request, response, check, map(json_lines, slices(table)))
         table = await anext(tables, None)
     return response
 
 
-async def send_result(request: web.Request, stored: pa.Buffer) -> web.StreamResponse:
+async def send_bytes(
+    request: web.Request, data: pa.Buffer | bytes, kind: str, check: Guard
+) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": kind, "Content-Length": str(len(data))})
+    await response.prepare(request)
+    await _send(request, response, check, data)
+    return response
+
+
+async def send_result(request: web.Request, stored: pa.Buffer, check: Guard) -> web.StreamResponse:
     """A result table's bytes, as they are if the client accepts Arrow, else as one JSON object."""
     if ARROW in request.headers.get("Accept", ""):
-        response = web.StreamResponse(headers={"Content-Type": ARROW, "Content-Length": str(len(stored))})
-        await response.prepare(request)
-        await _send(request, response, stored)
-        return response
+        return await send_bytes(request, stored, ARROW, check)
     pieces = json_pieces(decode_table(stored))
     first = await asyncio.get_running_loop().run_in_executor(_ENCODER, next, pieces)
     response = web.StreamResponse(headers={"Content-Type": "application/json"})
     await response.prepare(request)
-    await _send_json(request, response, itertools.chain([first], pieces))
+    await _send_json(request, response, check, itertools.chain([first], pieces))
     return response
 
 
-async def _send_json(request: web.Request, response: web.StreamResponse, pieces: Iterator[bytes]) -> None:
+async def _send_json(
+    request: web.Request, response: web.StreamResponse, check: Guard, pieces: Iterator[bytes]
+) -> None:
     loop = asyncio.get_running_loop()
     while piece := await loop.run_in_executor(_ENCODER, next, pieces, b""):
-        await _send(request, response, piece)
+        await _send(request, response, check, piece)
 
 
 async def stream_parquet(
-    request: web.Request, tables: AsyncIterator[pa.Table], schema: Schema, stamp: Stamp
+    request: web.Request, tables: AsyncIterator[pa.Table], schema: Schema, stamp: Stamp, check: Guard
 ) -> web.StreamResponse:
     """Send a snapshot's rows as one file of an export. Errors go as in `stream_tables`."""
     table = await _first(request, tables)
@@ -79,7 +92,7 @@ async def stream_parquet(
 
     async def send_after(step: Callable[[], None]) -> None:
         await asyncio.to_thread(step)
-        await _send(request, response, unsent.getvalue())
+        await _send(request, response, check, unsent.getvalue())
         unsent.seek(0)  # Arrow counts the file's offsets itself
         unsent.truncate()
 
@@ -96,11 +109,14 @@ async def _first(request: web.Request, tables: AsyncIterator[pa.Table]) -> pa.Ta
     return await anext(tables)
 
 
-async def _send(request: web.Request, response: web.StreamResponse, data: pa.Buffer | bytes) -> None:
+async def _send(
+    request: web.Request, response: web.StreamResponse, check: Guard, data: pa.Buffer | bytes
+) -> None:
     """aiohttp would wait for ever for a reader, who meanwhile holds memory and a place among the jobs."""
     view = memoryview(data)
     try:
         for start in range(0, len(view), SLICE):
+            await check()
             async with asyncio.timeout(_STALLED):
                 await response.write(view[start : start + SLICE])
     except TimeoutError:

@@ -8,15 +8,12 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.api.jobs import Failure, JobInfo
-from medoid.catalog.jobs import JobRecord, job_blob
+from medoid.catalog.jobs import REASON, REQUEST, JobRecord, job_blob
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.errors import BadRequest, NotFound, Unavailable
 from medoid.jobs.request import Request
 
-REQUEST = "request"
-"""The name of that file among a job's."""
-REASON = "reason"
 REFUSED = Failure("the job was refused, and `medoid jobs show` tells why", BadRequest.status)
 """In the record, in place of a reason that may quote a row: no purge reaches etcd's log."""
 _LONGEST_IN_RECORD = 768  # bytes of JSON

@@ -15,7 +15,7 @@ from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare
-from medoid.catalog.jobs import JobCatalog, JobRecord, driven_by, job_blob
+from medoid.catalog.jobs import REASON, JobCatalog, JobRecord, driven_by, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -23,7 +23,7 @@ from medoid.coordinator.jobs import adopting
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
-from medoid.coordinator.jobs.requests import REASON, REFUSED, Requests
+from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
 from medoid.jobs import parameter
 from medoid.jobs.request import resolve

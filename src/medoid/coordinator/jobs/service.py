@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
-from medoid.catalog.jobs import DELETED_JOBS, JOBS, JobCatalog, JobRecord, driving, job_blob
+from medoid.catalog.jobs import DELETED_JOBS, JOBS, REQUEST, JobCatalog, JobRecord, driving, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -26,7 +26,7 @@ from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
-from medoid.coordinator.jobs.requests import REQUEST, Requests, set_aside
+from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable

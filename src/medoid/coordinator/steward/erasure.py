@@ -69,7 +69,11 @@ class Erasure:
             await clock.refresh()
             info = replace(self._stored.record.info, state="collecting")
             await self._note(info=info, at=await clock.now(), erased=self._etcd.revision)
-        return bool(rewritten) or self._stored.record != purge or any([reach.snapshots, reach.kept, *mended])
+        return (
+            bool(rewritten)
+            or self._stored.record != purge
+            or any([reach.snapshots, reach.kept, reach.lists, *mended])
+        )
 
     async def _retire(self) -> None:
         holding, uid = self._reach.snapshots, self._stored.record.uid
@@ -95,6 +99,9 @@ class Erasure:
             else:
                 async with self._data.blobs.staged({result.key: rest}) as (in_time, named):
                     await jobs.mark_unrepeatable(job, [BLOBS.unchanged(result), *in_time], named)
+        for blob, content in reach.lists:
+            async with self._data.blobs.staged({blob.key: content}) as (in_time, named):
+                await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)
 
     async def _rewrite(self, stamp: int) -> Rewritten:
         """A wave of whole partitions. A file is written once, however many layouts list it."""

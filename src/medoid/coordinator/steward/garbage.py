@@ -8,6 +8,7 @@ from collections.abc import Container
 
 from medoid.catalog.clock import Clock
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.roll import is_roll
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
@@ -49,10 +50,15 @@ class Garbage:
         ours = self._clock.time.catalog + "-"
         abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
+        # A silent disk may have an earlier roll. With the later ones gone from the nodes that it names, a
+        # restore would take it for the last, and not know that newer nodes are missing.
+        keeps_rolls = not all(held.answers for held in survey.holdings.values())
         for node, held in survey.holdings.items():
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
             if not survey.nodes[node].is_named:  # this may be a holder's own disk, under another name
                 stray -= listed
+            if keeps_rolls:
+                stray = {name for name in stray if not is_roll(name)}
             since = self._unlisted_since[node] = {
                 name: before.get(node, {}).get(name, now)
                 for name in stray

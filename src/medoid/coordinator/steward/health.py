@@ -119,9 +119,9 @@ async def check_health(
         if node.draining:
             left = len(listing.unreadable) + sum(each.left_on(node) for each in counts)
             held = survey.holdings[name]
-            left += len(
-                foreign.catalogs_with_rows(held.names).intersection(others) if held.answers else others
-            )
+            if others:  # a restore needs their layouts, results and rolls too, under whichever name
+                writers = set(map(foreign.writer, held.names)) - {listing.catalog} - listing.abandoned
+                left += len(writers if held.answers else others)
             health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
     return health
 

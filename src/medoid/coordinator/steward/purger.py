@@ -1,8 +1,10 @@
 """Carrying every unfinished purge a step further."""
 
 import logging
+import math
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
@@ -13,16 +15,17 @@ from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purges import new_purge
+from medoid.coordinator.data.purges import former_purges, new_purge
 from medoid.coordinator.steward.erasure import Erasure
-from medoid.coordinator.steward.held import HeldFiles
-from medoid.coordinator.steward.reach import Look, uncleared
+from medoid.coordinator.steward.held import Held, HeldFiles
+from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
 from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
 from medoid.errors import Error, NotFound
 from medoid.rows.ipc import decode_table
+from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 
@@ -53,8 +56,11 @@ class Purger:
         # A restore by release 0.3.0 may have left this catalog's rows under another name, and no word of it.
         is_restored = await RESTORE.get(self._etcd, "") is not None
         others = await self._survey.other_catalogs(listing) if listing and is_restored else []
+        uncounted = {stored.key for stored in purges if stored.record.is_uncounted}
         for stored in purges:
             purge = stored.record
+            if purge.part_of in uncounted:  # that one counts its rows too
+                continue
             try:
                 if purge.info.state == "erasing":
                     # One at a time, so that whatever has lost its snapshot is older than this purge.
@@ -76,11 +82,30 @@ class Purger:
         await require_upgraded(self._data.context, "a purge", RELEASE_0_3, nodes=True)
         await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
-        reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, await self._held.read())
+        (purge, _), holds = await self._data.purges.widened(purge), await self._held.read()
+        reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
+        await self._count_formers(reach, purge, wanted, holds)
+        live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
+        reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
         return reach.told(replace(purge.info, state="dry-run"))
 
+    async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, holds: list[Held]) -> None:
+        """Add what the backups have of earlier collections of its name."""
+        formers = {
+            each.uid: identity
+            for each in holds
+            if each.uid in purge.formers and (identity := each.label.collections.get(each.uid))
+        }
+        for former, ids in await former_purges(purge, wanted, formers):
+            look = Look(self._data, replace(former, through=EVERY_EPOCH), ids, set())
+            its = await look.take(self._stocktaker, holds)
+            found = ids[ID].filter(its.matched).cast(wanted[ID].type).combine_chunks()
+            reach.matched |= pc.is_in(wanted[ID], found).to_numpy()
+            reach.formers_in |= {each.held.backup for each in its.backups if not each.is_clear}
+
     async def notes(self) -> list[str]:
-        infos = [stored.record.info for stored in await PURGES.scan(self._etcd)]
+        found = {stored.key: stored.record for stored in await PURGES.scan(self._etcd)}
+        infos = [each.info for each in found.values() if each.part_of not in found]
         if not infos:
             return []
         collections = sorted({info.collection for info in infos})
@@ -106,7 +131,9 @@ class Purger:
                 raise NotFound("another steward has finished it")
             return decode_table(await self._data.replicas.read(blob.record))
 
-        look = Look(self._data, stored.record, await self._ids.get(stored.key, read), self._clean[stored.key])
-        return await Erasure(
-            self._data, stored, await look.take(self._stocktaker, await self._held.read())
-        ).step()
+        purge, wanted, holds = stored.record, await self._ids.get(stored.key, read), await self._held.read()
+        look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
+        reach = await look.take(self._stocktaker, holds)
+        if purge.is_uncounted:
+            await self._count_formers(reach, purge, wanted, holds)
+        return await Erasure(self._data, stored, reach).step()

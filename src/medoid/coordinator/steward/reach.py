@@ -3,7 +3,10 @@
 Looking changes nothing, and nothing is concluded from anything else: each layout and each result is searched.
 """
 
+import asyncio
 import logging
+import math
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,7 +23,7 @@ from medoid.api.results import picks_alone
 from medoid.catalog import records
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
-from medoid.catalog.jobs import ERASED, job_blob
+from medoid.catalog.jobs import ERASED, REASON, REQUEST, job_blob
 from medoid.catalog.layout import FRAMES, Layout, frame_name
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
@@ -28,6 +31,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.search import Findings, live_at
 from medoid.coordinator.data.whereabouts import Whereabouts, identify, whereabouts
 from medoid.coordinator.steward.held import Held
+from medoid.coordinator.steward.job_lists import list_without, reason_without
 from medoid.coordinator.steward.stock import Stock, Stocktaker
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
@@ -64,14 +68,19 @@ class Reach:
     """Jobs that have only a reason, which may quote a row."""
     kept: dict[str, tuple[Stored[File], pa.Buffer | None]] = field(default_factory=dict)
     """For each kept job that must change, its result, and what may stay of that."""
+    lists: list[tuple[Stored[File], pa.Buffer | bytes]] = field(default_factory=list)
+    """The files of jobs on snapshots that stay which name the IDs, each with what takes its place."""
     backups: list[InBackup] = field(default_factory=list)
+    formers_in: set[str] = field(default_factory=set)
+    """The backups that have the rows in an earlier collection of this name."""
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
 
     @property
     def in_catalog(self) -> bool:
         """Whether the catalog still lists anything with the rows."""
-        return any([self.segments.files, self.snapshots, self.frames, self.results, self.refusals, self.kept])
+        of_jobs = self.results, self.refusals, self.kept, self.lists
+        return any([self.segments.files, self.snapshots, self.frames, *of_jobs])
 
     def told(self, info: PurgeInfo) -> PurgeInfo:
         names = [each.record.name for each in self.snapshots]
@@ -80,7 +89,7 @@ class Reach:
             "named": [name for name in names if not name.startswith(AUTOMATIC)],
             "kept_erased": erased,
             "kept_unrepeatable": self.kept.keys() - erased,
-            "backups": [each.held.backup for each in self.backups if not each.is_clear],
+            "backups": {each.held.backup for each in self.backups if not each.is_clear} | self.formers_in,
             "waits_for_backups": self.unsearched,
         }
         return replace(
@@ -104,10 +113,26 @@ def uncleared(purge: Purge, holds: list[Held]) -> list[Held]:
     ]
 
 
+def strangers(purge: Purge, asked_at: float, holds: list[Held], live: Container[str]) -> set[str]:
+    """The backups that may have an earlier collection of its name which the purge does not reach."""
+
+    def is_former(held: Held) -> bool:
+        if held.uid in held.label.collections:
+            return held.uid in held.label.namesakes(purge.info.collection, purge.owner, purge.uid)
+        return purge.is_name_reused and held.uid not in live
+
+    reached = {UNKNOWN, purge.uid, *purge.formers}
+    others = [] if purge.remade or purge.part_of else [each for each in holds if each.uid not in reached]
+    return {each.backup for each in others if each.since <= asked_at and is_former(each)}
+
+
 class Look:
     """One look at what a purge reaches. `clean` has files that are known to lack the rows, and gains more."""
 
-    def __init__(self, data: Data, purge: Purge, wanted: pa.Table, clean: set[str]) -> None:
+    def __init__(
+        self, data: Data, purge: Purge, wanted: pa.Table, clean: set[str], asked_at: float = math.inf
+    ) -> None:
+        self._asked_at = asked_at
         self._data = data
         self._purge = purge
         self._wanted = wanted
@@ -153,14 +178,19 @@ class Look:
         self._staying = {each.name: each.digest for each in staying}
         frames = {frame_name(uid, each.frame) for each in staying}
         frames |= {f"frames/{uid}/{each.epoch}" for each in staying}  # as release 0.1.0 named them
-        blobs, innocent = {blob.key: blob async for blob in breathing(stock.blobs)}, set()
+        blobs = {blob.key: blob async for blob in breathing(stock.blobs)}
+        innocent, earlier = set[str](), set[str]()
+        before = {each.name for each in staying if each.epoch <= self._purge.through}
+        # Results outlive their collection, and those of a dropped one are not known to have held the rows.
+        spares_jobs = self._purge.erased or (self._purge.part_of and not reach.collection)
         async for stored in breathing(stock.jobs):
             job, info = stored.key, stored.record.info
             if stored.record.collection_uid != uid:
                 continue
             if info.snapshot in self._staying:
-                innocent.add(job_blob(info, ""))
-            elif self._purge.erased or info.state == "cancelled" or info.failure == ERASED:
+                is_earlier = info.snapshot in before and stored.created < self._asked_at
+                (earlier if is_earlier else innocent).add(job_blob(info, ""))
+            elif spares_jobs or info.state == "cancelled" or info.failure == ERASED:
                 continue
             elif not info.kept:
                 (reach.refusals if info.state == "refused" else reach.results).append(job)
@@ -170,11 +200,27 @@ class Look:
             else:  # it has ended since the blobs were read
                 raise Unavailable(f"the result of job {job} has yet to be searched")
         async for key, blob in breathing(blobs.items()):
-            folder = key.rpartition("/")[0]
-            if folder + "/" in innocent:
+            folder, _, part = key.rpartition("/")
+            if folder + "/" in earlier and part not in ("result", REQUEST):
+                if not self._purge.erased:
+                    await self._in_list(blob, part)
+            elif folder + "/" in innocent or folder + "/" in earlier:
                 self._clean.add(blob.record.name)
             elif key.startswith((FRAMES + uid, f"frames/{uid}")) and frames.isdisjoint((key, folder)):
                 reach.frames += [] if self._purge.erased else [blob]
+
+    async def _in_list(self, blob: Stored[File], part: str) -> None:
+        if blob.record.name in self._clean:
+            return
+        content, ids = await self._data.replicas.read(blob.record), self._wanted[ID]
+        if part == REASON:
+            rest = await asyncio.to_thread(reason_without, bytes(content), ids)
+        else:
+            rest = await asyncio.to_thread(list_without, decode_table(content), ids)
+        if rest is None:
+            self._clean.add(blob.record.name)
+        else:
+            self._reach.lists.append((blob, rest))
 
     async def _in_backup(self, held: Held, places: Whereabouts) -> InBackup:
         """A hold has only names, so the digests of its layout and blobs are those of most of their copies."""
@@ -182,16 +228,17 @@ class Look:
         blobs: dict[str, pa.Buffer | None] = {}
         # A restore of an earlier backup makes the delete again, at another epoch than this backup has it.
         since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
-        for name in sorted(held.files.difference(self._clean, since.results)):
-            if "-blob-" in name:
-                blobs |= await self._in_blob(await identify(context, name, places.get(name, ())))
-            elif "-layout-" in name:
-                file = await identify(context, layout := name, places.get(name, ()))
-                content = await self._data.replicas.read(file)
-                found = await self._search(places.moved_layout(_layout_of(held, content)), since.through)
+        names = sorted(held.files.difference(self._clean, since.results))
+        for layout in (name for name in names if "-layout-" in name):
+            content = await self._data.replicas.read(await identify(context, layout, places.get(layout, ())))
+            found = await self._search(places.moved_layout(_layout_of(held, content)), since.through)
+        # No snapshot of a dropped collection is left to ask, but none had rows that the segments lack.
+        retires = bool(found.files) or not self._purge.part_of
+        for name in (name for name in names if "-blob-" in name):
+            blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires)
         return InBackup(held, layout, found, blobs)
 
-    async def _in_blob(self, file: File) -> dict[str, pa.Buffer | None]:
+    async def _in_blob(self, file: File, retires: bool = True) -> dict[str, pa.Buffer | None]:
         """Nothing, if a job's file may stay as it is. Else, under its name, what may stay of it."""
         if file.name in self._clean:
             return {}
@@ -200,12 +247,15 @@ class Look:
             table = decode_table(content)
             stored = (table.schema.metadata or {}).get(RESULT_KEY)
             result = stored and msgspec.json.decode(stored, type=Result)
-            if not result or self._staying.get(result.snapshot) != result.snapshot_digest:
+            if not result:  # a list. If the job's snapshot is retired, its result says so
+                if (rest := list_without(table, self._wanted[ID])) is not None:
+                    return {file.name: rest}
+            elif self._staying.get(result.snapshot) != result.snapshot_digest:
                 named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
                 if named.any():
                     self._reach.matched |= named
                     return {file.name: None}
-                if result and result.repeatable:
+                if retires and result.repeatable:
                     return {file.name: encode_table(picks_alone(table))}
         self._clean.add(file.name)
         return {}

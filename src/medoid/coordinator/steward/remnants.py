@@ -20,7 +20,7 @@ from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.held import Held
-from medoid.coordinator.steward.reach import uncleared
+from medoid.coordinator.steward.reach import strangers, uncleared
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
@@ -75,7 +75,9 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
-        kept_by = [LOST_CATALOG + name for name in others] + sorted({each.backup for each in keeping})
+        live = {each.uid for each in (*listing.unreadable, *(each for each, _ in listing.layouts))}
+        backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)
+        kept_by = [LOST_CATALOG + name for name in others] + sorted(backups)
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
         info = replace(
             purge.info,
@@ -107,7 +109,10 @@ class Remnants:
                         for name in there
                         if name.startswith(kinds) and not is_anothers_segment(name, stored.record.uid)
                     }
-                watch.suspects[node] = ((watch.suspects[node] | watch.lasting) & there) - innocent
+                left = ((watch.suspects[node] | watch.lasting) & there) - innocent
+                watch.suspects[node] = {
+                    name for name in left if not listing.is_anothers(name, stored.record.uid)
+                }
                 suspects |= watch.suspects[node].difference(held.stuck)
                 if not watch.suspects[node].isdisjoint(held.stuck):
                     away.append(node)

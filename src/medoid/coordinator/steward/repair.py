@@ -148,6 +148,8 @@ class Repair:
         """The nodes that must copy the file or vouch for their copy, those that lack it first."""
         file, survey = listed.file, self._survey
         wanted: dict[str, str] = {}
+        # Silent holders get their time, unless that would leave the file unreadable beside unlisted copies.
+        awaited = file.holders if survey.copies(file) else ()
 
         def spares() -> Iterator[str]:
             yield from (target.name for target in self._replicas.targets(key=file.name))
@@ -165,7 +167,7 @@ class Repair:
             node, held = survey.nodes.get(name), survey.holdings.get(name)
             if node is None or held is None or node.draining or name in gone:
                 continue
-            if (file.name in held.names or not held.full) if held.answers else name in file.holders:
+            if (file.name in held.names or not held.full) if held.answers else name in awaited:
                 wanted.setdefault(node.machine, name)
             if len(wanted) == COPIES:
                 break

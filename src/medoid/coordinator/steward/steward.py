@@ -23,6 +23,7 @@ from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.latecomers import Latecomers
 from medoid.coordinator.steward.ledger import Accountant
+from medoid.coordinator.steward.old_segments import note_old_segments
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
@@ -73,6 +74,7 @@ class Steward:
             every(0.2, self._purge),
             every(60, self._forget_dropped),
             every(10, self._erase_credentials),
+            every(5, self._note_old_segments),
         )
 
     async def health(self) -> Health:
@@ -150,6 +152,12 @@ class Steward:
     async def _erase_credentials(self) -> None:
         if self.elected:
             await erase_credentials(self._context.etcd)
+
+    async def _note_old_segments(self) -> None:
+        start = time.monotonic()
+        if await self._is_on_duty():
+            await note_old_segments(self._data)
+            await asyncio.sleep(_rest_since(start, 0))
 
     async def _purge(self) -> None:
         start = time.monotonic()

@@ -13,11 +13,18 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
-from medoid.catalog.segment_names import is_anothers_segment, is_segment
+from medoid.catalog.segment_names import (
+    OLD_SEGMENTS,
+    is_anothers_segment,
+    is_old_segment,
+    is_segment,
+    tail_of,
+)
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.steward.held import Held, HeldFiles
+from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.peers import Unreachable
@@ -49,6 +56,8 @@ class Listing:
     layouts: list[tuple[Collection, Layout]] = field(default_factory=list)
     unreadable: list[Collection] = field(default_factory=list)
     """Collections whose layout could not be read: their segments are missing here."""
+    old_segments: dict[str, set[str]] = field(default_factory=dict)
+    """For those of them that have one, by uid, the note of their segments whose names do not tell."""
     unsealed: list[Batch] = field(default_factory=list)
     exposed: list[Listed] = field(default_factory=list)
     """Files that only backups need, and that lack copies on nodes that stay. A backup knows only their names,
@@ -58,11 +67,18 @@ class Listing:
 
     def may_have_missed(self, name: str) -> list[str]:
         """The unreadable collections that may need this file."""
-        return [
-            each.name
-            for each in self.unreadable
-            if is_segment(name) and not is_anothers_segment(name, each.uid)
-        ]
+        return [each.name for each in self.unreadable if self._may_list(each.uid, name)]
+
+    def _may_list(self, uid: str, name: str) -> bool:
+        if is_old_segment(name) and uid in self.old_segments:
+            return tail_of(name) in self.old_segments[uid]
+        return is_segment(name) and not is_anothers_segment(name, uid)
+
+    def is_anothers(self, name: str, uid: str) -> bool:
+        """Whether an unreadable collection, other than this one, is known to have listed that segment."""
+        return is_old_segment(name) and any(
+            tail_of(name) in tails for other, tails in self.old_segments.items() if other != uid
+        )
 
 
 @dataclass
@@ -205,6 +221,9 @@ class Survey:
                 listing.layouts.append((collection, layout))
                 async for segment, homes in breathing(layout.stored()):
                     listing.files.append(Listed(segment.file, collection, homes))
+        if listing.unreadable and not await not_upgraded(self._context, RELEASE_0_4):
+            notes = await OLD_SEGMENTS.get_many(store, [each.uid for each in listing.unreadable])
+            listing.old_segments = {stored.key: set(stored.record) for stored in notes}
         return listing
 
     async def _ask(self, node: NodeInfo, held: Holdings) -> None:

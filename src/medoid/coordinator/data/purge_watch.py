@@ -1,0 +1,65 @@
+"""Stopping a download once a purge has taken away what it is of. One that is only deleted may end whole."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from medoid.catalog.data import BLOBS, SNAPSHOTS
+from medoid.catalog.etcd import Entry, Op
+from medoid.catalog.purges import ERASED_BY, PURGES, erased_by, mark_of
+from medoid.coordinator.data.plane import Data
+from medoid.errors import NotFound, Unavailable
+
+_REST = 10  # times as long as a look took
+_BRIEF = 1.0  # seconds
+_UNSURE_FOR = 20.0  # seconds without the catalog, which is less than any purge takes
+
+
+class PurgeWatch:
+    def __init__(self, data: Data, uid: str, read: Op, is_there: Callable[[list[Entry]], bool]) -> None:
+        """`read` gives the download's source. Make this before any of its rows is read."""
+        self._etcd = data.context.etcd
+        self._uid = uid
+        self._read = read
+        self._is_there = is_there
+        self._began = int(data.clock.time.now)
+        self._sure_at = self._due = time.monotonic()
+
+    @classmethod
+    def of_snapshot(cls, data: Data, uid: str, name: str) -> "PurgeWatch":
+        return cls(data, uid, SNAPSHOTS.read(f"{uid}/{name}"), bool)
+
+    @classmethod
+    def of_blob(cls, data: Data, uid: str, key: str, file: str) -> "PurgeWatch":
+        def is_same(found: list[Entry]) -> bool:
+            return any(BLOBS.decode(entry).record.name == file for entry in found)
+
+        return cls(data, uid, BLOBS.read(key), is_same)
+
+    async def check(self) -> None:
+        """Call it before each piece is sent."""
+        if (start := time.monotonic()) < self._due:
+            return
+        if start - self._sure_at > _UNSURE_FOR:
+            await self._look()
+        else:
+            with contextlib.suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(_BRIEF):
+                    await self._look()
+        now = time.monotonic()
+        self._due = now + min(_REST * (now - start), _BRIEF)
+
+    async def _look(self) -> None:
+        start = time.monotonic()
+        if not self._is_there((await self._etcd.txn((), [self._read])).reads[0]) and await self._has_purged():
+            raise NotFound("a purge has stopped this download")
+        self._sure_at = start
+
+    async def _has_purged(self) -> bool:
+        # In this order, since a purge leaves its mark before its record goes.
+        purges = [stored.record for stored in await PURGES.scan(self._etcd, self._uid + "/")]
+        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(self._uid))}
+        return erased_by(marks, self._uid) >= self._began or any(
+            each.info.state == "erasing" or each.at >= self._began for each in purges
+        )

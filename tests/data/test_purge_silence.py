@@ -1,0 +1,103 @@
+"""Purges while a list of files is out of reach, and restores while the machines that know of one are."""
+
+import asyncio
+import shutil
+from unittest.mock import patch
+
+import pytest
+
+from medoid.cli.launcher.planning import Wishes, plan
+from medoid.coordinator.data import builds
+from tests.data.helpers import coordinator, copies
+from tests.data.test_purge_orders import Crowd
+from tests.data.test_purge_restores import stop_without
+from tests.data.test_restore_doubts import await_copies, collect_garbage, come_back, restore
+from tests.data.test_restore_nodes import lose_catalog_without, nodes
+from tests.operations.test_backups import back_up
+from tests.support.cluster import eventually
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, coordinators=1)
+
+
+class Stalled(AssertionError):
+    pass
+
+
+def seal_as_release_3_did(cluster, name):
+    async def seal():
+        async with coordinator(cluster) as data:
+            await data.context.lease.renew()
+            await data.sealer.seal((await data.collections.get(name)).record)
+
+    cluster.kill("coordinator")
+    with patch.object(builds, "segment_kind", lambda _: "segment"):
+        asyncio.run(seal())
+    cluster.up()
+
+
+_UNNOTED = pytest.mark.xfail(strict=True, raises=Stalled, reason="nothing tells whose the segments are")
+
+
+@pytest.mark.parametrize("is_noted", [True, pytest.param(False, marks=_UNNOTED)])
+def test_segments_of_release_3_do_not_stall_a_purge_for_anothers_layout(cluster, steward, is_noted):
+    seal_as_release_3_did(cluster, (crowd := Crowd(cluster)).name)
+    before, broken = {path.name for path in copies(cluster)}, Crowd(cluster)
+    seal_as_release_3_did(cluster, broken.name)
+    assert {path.name.count("-") for path in copies(cluster, "segment")} == {2}
+    if is_noted:
+        steward.do("note_old_segments")
+    bring_back = stop_without(cluster, lambda path: "-layout-" in path.name and path.name not in before)
+    cluster.up()
+    state = crowd.purge(crowd.names[:1])
+    steward.until("collecting")
+    collect_garbage(steward)
+    steward.do("purge")
+    if state()["waits_for_collections"]:
+        raise Stalled
+    steward.until()
+    assert not crowd.left_of(crowd.names[:1])
+
+    collect_garbage(steward)
+    bring_back()
+    cluster.up()
+    assert broken.ids() == set(broken.names)
+
+
+def test_a_restore_without_the_listed_holders_is_readable_from_other_copies(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.down()
+    plan(cluster.home, Wishes(nodes=6))
+    for number in range(3):  # as repair moves them after a backup
+        folders = (cluster.data_dir(f"node-{each}") / "files" for each in (number, number + 3))
+        shutil.copytree(*folders)
+    lose_catalog_without(cluster, "node-0", "node-1", "node-2")
+    restore(cluster, crowd, file, "--skip-lost")
+    steward.do("mend", "mend")
+    assert crowd.ids() == set(crowd.names)
+
+
+def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):
+    crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.kill("node-0")  # its roll names none of the new nodes
+    plan(cluster.home, Wishes(nodes=6))
+    cluster.start(*new)
+    eventually(lambda: all(map(nodes(cluster).get, new)), what="the new nodes")
+    steward.do("purge")
+    cluster.kill("node-1", "node-2")
+    crowd.purge(crowd.names[:1])
+    cluster.start("node-1", "node-2")
+    eventually(lambda: sum(nodes(cluster).values()) == 5, what="the old nodes")
+    collect_garbage(steward)
+
+    lose_catalog_without(cluster, *new)
+    assert "node-3, node-4" in cluster.run("catalog", "restore", file, code=2).stderr
+    come_back(cluster)
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names[1:])
