@@ -61,6 +61,6 @@ These stay, and excuse a loss, a wrong answer or a leak under default settings:
 | H10 | Teams can read each other's rows, and every machine's secret is an admin's token | Yes, with features that medoid does not have |
 | H12 | The finalist that is dropped is the better one about once in 30,000 times. Given points are not checked by `--avoid` | Values stay exact, and given points are not picks |
 | H13 | A shortfall of counted shards is only reported. A snapshot cannot know of an import that has not begun | A machine's share of the shards looks like a shortfall. `--replace` left the rows past a new file's end, which is [fixed](bugs/replace-leaves-rows.md) |
-| H15 | The repeat of a request whose answer was over 4 KB, and cannot be made again, gets 412, "not carried out", though it was | Yes. Its message says that the answer was too large. No fix was tried |
+| H15 | The repeat of a request whose answer was over 4 KB, and cannot be made again, gets 412, "not carried out", though it was | Yes. [Fixed](bugs/long-answer-repeats-as-412.md), but for large backups |
 
 The rest excuse waiting or a refusal (H1, H4, H5), a weaker subset with an exact value (H11), a 64-bit digest (H14), or say what was not tested (H16).

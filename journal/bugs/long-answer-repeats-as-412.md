@@ -1,7 +1,9 @@
-# The repeat of a request with a long answer can get 412 (open)
+# The repeat of a request with a long answer got 412
 
 - **Found by** a model listing the promises (H15 in [promises-settled.md](../promises-settled.md)). It has no script.
-- **Shows** as 412, which elsewhere means "not carried out", for the repeat of a request that made a snapshot with 80 attributes. The message names the cause.
-- **Cause.** `Once` keeps no answer over 4 KB. The repeat may not write, so it has one only if its handler finds the earlier work by itself.
-- **Test.** `tests/data/test_open_bugs.py`: `test_the_repeat_of_a_request_with_a_long_answer_gets_that_answer`, expected to fail.
-- **Tried.** No fix.
+- **Showed** as 412, which means "not carried out", for the repeat of a request that made a snapshot with 80 attributes. A client then asks anew.
+- **Cause.** `Once` kept no answer over 4 KB. The repeat may not write, so it had one only if its handler found the earlier work by itself.
+- **Fix.** A long answer is kept compressed, in a field that 0.3.0 passes over. A record holds 768 KiB of that, which the widest schema fits.
+- **Test.** `tests/data/test_long_answers.py`.
+- **Cost.** Long answers count against the 32 MB that a coordinator records for a team in a window: about 800 jobs with 64 KB of random text as a filter.
+- **Left.** A catalog backup that passes 768 KiB compressed is not kept. Its repeat gets 412 and says why. Asking anew is right there: a backup releases nothing until it is said to be saved.

@@ -6,6 +6,8 @@ receipts/TICKET/answers/REQUEST/acted   put by each write that a copy makes befo
 Both go when the horizon passes the ticket, and from then on the horizon itself stops every copy.
 """
 
+import zlib
+
 import msgspec
 
 from medoid.catalog import etcd
@@ -15,11 +17,29 @@ from medoid.catalog.etcd import Etcd, Fence
 from medoid.catalog.tables import Table
 from medoid.errors import Stale
 
+LONGEST_TEXT = 4096  # bytes
+_LONGEST_PACKED = 768 << 10  # encoded twice, it still fits one request to etcd. Only a backup can be longer
+_LONGEST_TO_PACK = 8 << 20
 
-class Answer(msgspec.Struct, frozen=True):
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     status: int
     text: str | None
-    """A reply's JSON or a refusal's message; None for a reply that is too large to keep."""
+    """A reply's JSON or a refusal's message; None for a long reply."""
+    packed: bytes = b""
+    """A long reply, compressed, if a record can hold it. Release 0.3.0 does not look here."""
+
+    @classmethod
+    def of_reply(cls, body: bytes) -> "Answer":
+        if len(body) <= LONGEST_TEXT:
+            return cls(200, body.decode())
+        packed = zlib.compress(body) if len(body) <= _LONGEST_TO_PACK else b""
+        return cls(200, None, packed if len(packed) <= _LONGEST_PACKED else b"")
+
+    def reply(self) -> bytes | None:
+        if self.packed:
+            return zlib.decompress(self.packed)
+        return None if self.text is None else self.text.encode()
 
 
 _ANSWERS = Table(RECEIPTS.prefix, Answer)

@@ -1,5 +1,6 @@
 """Serving a request that may also arrive elsewhere, again, or after its sender has gone on."""
 
+import asyncio
 import contextlib
 import re
 import time
@@ -10,13 +11,12 @@ from aiohttp import web
 from xxhash import xxh3_128
 
 from medoid.api import headers
-from medoid.catalog.answers import Answer, Copy
+from medoid.catalog.answers import LONGEST_TEXT, Answer, Copy
 from medoid.catalog.clock import Clock
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.coordinator.context import Context
 from medoid.errors import BadRequest, Busy, Error, Stale, TooLarge, from_status
 
-_LARGEST_KEPT = 4096  # bytes of one answer
 _RECORD_BYTES = 200  # that an answer costs etcd beside its text
 _TEAM_BYTES = 32 << 20  # of answers that one coordinator records for a team in a request window
 _STALE = (
@@ -63,16 +63,21 @@ class Once:
             try:
                 with copy.fence:
                     reply = await handle(copy.fence)
-                answer = Answer(200, _text(reply))
+                answer = await _success(reply)
             except (Fenced, BadRequest) as error:
                 answer = _refusal(error)
             standing = await self._settle(copy, team, answer)
         if standing.status != 200:
             raise from_status(standing.status, standing.text or "")
-        if standing.text is not None:
-            return web.Response(body=standing.text.encode(), content_type="application/json")
+        if standing is answer and reply is not None:
+            return reply
+        if (first := standing.reply()) is not None:
+            return web.Response(body=first, content_type="application/json")
         if reply is None:
-            raise Stale(f"the answer to this request was too large to keep: use a new {headers.REQUEST}")
+            raise Stale(
+                "an earlier copy of this request was carried out, and its answer was too large to keep: "
+                f"to do it once more, use a new {headers.REQUEST}"
+            )
         return reply
 
     async def _unless_refused(self, copy: Copy, team: str, handle: Handle) -> web.StreamResponse:
@@ -87,7 +92,8 @@ class Once:
         raise from_status(standing.status, standing.text or "")
 
     async def _settle(self, copy: Copy, team: str, answer: Answer) -> Answer | None:
-        seconds = self._window * (_RECORD_BYTES + len(answer.text or "")) / _TEAM_BYTES
+        size = _RECORD_BYTES + len(answer.text or "") + len(answer.packed) * 4 // 3  # as base64
+        seconds = self._window * size / _TEAM_BYTES
         self._paid_until[team] = max(self._paid_until.get(team, 0), time.monotonic()) + seconds
         return await copy.settle(answer)
 
@@ -95,9 +101,12 @@ class Once:
 def _refusal(error: Error) -> Answer:
     if isinstance(error, Fenced):
         return Answer(Stale.status, _STALE)
-    return Answer(error.status, str(error)[:_LARGEST_KEPT])
+    return Answer(error.status, str(error)[:LONGEST_TEXT])
 
 
-def _text(reply: web.StreamResponse) -> str | None:
-    body = getattr(reply, "body", None)
-    return body.decode() if isinstance(body, bytes) and len(body) <= _LARGEST_KEPT else None
+async def _success(reply: web.StreamResponse) -> Answer:
+    if not isinstance(body := getattr(reply, "body", None), bytes):
+        return Answer(200, None)
+    if len(body) <= LONGEST_TEXT:
+        return Answer.of_reply(body)
+    return await asyncio.to_thread(Answer.of_reply, body)
