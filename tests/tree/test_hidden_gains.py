@@ -1,6 +1,7 @@
 """Data on which samples and made-up neighbours hide most of what greedy gains."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,9 +14,11 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs import by_group, sweep
 from medoid.jobs.select import common
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
+from medoid.tree import costs
 from medoid.tree.tuning import TUNING as TREE
 from tests.support.tuning import tuned
 from tests.tree.test_tree_plan import job_of
@@ -141,6 +144,39 @@ def test_given_points_do_not_make_a_large_group_send_every_row():
     points = medoid.Points(vectors, attributes={"one": 1}, partitions=20, threads=2)
     (root,) = (stage for stage in points.select(30, balance="one", **options).trace if stage.name == "root")
     assert root.picks < 40_000
+
+
+def with_no_room_for_a_group(monkeypatch):
+    for module in by_group, costs:
+        monkeypatch.setattr(module, "TASK_MEMORY", 350 << 20)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 21)
+
+
+@pytest.mark.parametrize(
+    "objective",
+    [{"objective": "coverage", "threshold": 0.5}, {"objective": "rbf", "gamma": 4.0}],
+    ids=["coverage", "rbf"],
+)
+def test_a_group_whose_task_cannot_take_all_its_rows_is_searched_in_pieces(monkeypatch, objective):
+    with_no_room_for_a_group(monkeypatch)
+    vectors, k = unit(normal(0, 150_000, 32)), 100
+    plant_stars(vectors, k, 600, 0.55 if objective["objective"] == "coverage" else 0.7)
+    options = {"balance": "one", "merge_capacity": 5000} | objective
+    with tuned(TREE, least_candidates=2048):
+        assert share(vectors, np.arange(k), {"one": 1}, 100, **options) >= 0.9
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the leaves tell what a group's task must take"
+)
+def test_a_group_is_not_refused_for_size_once_its_leaves_have_run(monkeypatch):
+    with_no_room_for_a_group(monkeypatch)
+    monkeypatch.setattr(by_group, "coreset", leaves := mock.Mock(wraps=by_group.coreset))
+    points = medoid.Points(normal(0, 150_000, 32), attributes={"one": 1}, partitions=10, threads=2)
+    try:
+        points.select(20, balance="one", merge_capacity=5000, objective="coverage", threshold=0.99)
+    except medoid.TooLarge:
+        leaves.assert_not_called()
 
 
 def test_a_small_k_finds_the_same_content_from_several_sources():

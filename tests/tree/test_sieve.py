@@ -105,9 +105,6 @@ def test_too_many_rows_for_all_the_mergers_are_refused_and_either_advice_works(m
     assert len(points.select(20, threshold="auto", **options).ids) == 20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the leaves tell how many mergers it needs"
-)
 def test_a_job_is_not_refused_for_size_once_its_leaves_have_run(monkeypatch):
     with_little_room(monkeypatch.setattr, 5000)
     monkeypatch.setattr(mergers, "MAX_MERGERS", 4)
@@ -117,6 +114,15 @@ def test_a_job_is_not_refused_for_size_once_its_leaves_have_run(monkeypatch):
         medoid.select(Corpus(30_000)[:], 20, partitions=10, threads=2, **options)
     except TooLarge:
         after_leaves.assert_not_called()
+
+
+def test_a_job_that_passes_its_trial_gets_the_mergers_that_it_needs(monkeypatch):
+    with_little_room(monkeypatch.setattr, 5000)
+    monkeypatch.setattr(mergers, "MAX_MERGERS", 9)
+    options = {"objective": "coverage", "threshold": 0.99, "merge_capacity": 5000, "where": "id < 11000"}
+    trace = medoid.select(Corpus(30_000)[:], 20, partitions=10, threads=2, **options).trace
+    tasks = {stage.name: stage.tasks for stage in trace}
+    assert tasks["trial"] == 1 and tasks["merge"] > 9
 
 
 @pytest.mark.parametrize("objective", [Cosine(), Coverage(0.9)], ids=str)

@@ -4,8 +4,8 @@ census ... census.end   fixes each group's allotment
 leaf                    a core-set of each large group, or a sample of its target, and every row of the others
 root                    several tasks, each of which picks for some of the groups
 
-A leaf has a bucket for each task of the root. If that task may need all the rows of a large group, the leaf
-has a bucket for that group too, which the task reads in pieces.
+A leaf has a bucket for each task of the root, and one for each large group. If the task may need all the rows
+of that group, they are there, and it reads them in pieces.
 """
 
 import math
@@ -66,10 +66,12 @@ _WHOLE = "whole"
 
 
 class _Sent(Scan, frozen=True):
-    """A leaf's report. Each list has a count for each task of the root."""
+    """A leaf's report. Each list has an item for each task of the root."""
 
     picks: list[int]
     rows: list[int]
+    is_unsearched: list[bool]
+    """Whether it leaves that task a search for hubs."""
 
 
 def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
@@ -105,7 +107,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         np.sum([getattr(each, name) for each in sent], axis=0).tolist() for name in ("picks", "rows")
     )
     large: list[list[tuple[int, int, int]]] = [[] for _ in picks]
-    for bucket, (index, size, largest) in enumerate(found.large * _reads_pieces(job), len(picks)):
+    for bucket, (index, size, largest) in enumerate(found.large, len(picks)):
         large[index].append((bucket, size, largest))
 
     def task(index: int) -> Task:
@@ -113,7 +115,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.output(reports)
         later = (Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True) for each in buckets)
         cost = census.root_memory(job, picks[index], rows[index]), found.seconds[index]
-        if buckets and _may_have_target(job):
+        if buckets and (_may_have_target(job) or any(each.is_unsearched[index] for each in sent)):
             cost = cost[0] + costs.leaf(max(piece_rows(job), *largest), 0)[0] // 2, cost[1]
         if buckets and job.request.min_gain:
             k = found.picks // len(picks)
@@ -122,6 +124,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
             cost = max(cost[0], anew), cost[1]
         if job.request.objective == "coverage":
             # `_pieces_of` holds one source while it pulls the next.
+            sizes, largest = (each * _reads_pieces(job) for each in (sizes, largest))
             cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), 2 * max(largest, default=0))
         pulls_in_all = (*pulls, *later, *given_pulls(job))
         return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
@@ -168,12 +171,11 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     task_of = np.append(np.where(is_whole, groups["task"].to_numpy(), tasks), tasks)
     buckets: list[Parts] = [{_WHOLE: rows.take(own)} for own in strata.members(task_of[number], tasks)]
     picks = [len(bucket[_WHOLE]) for bucket in buckets]
-    demand = picks.copy()
+    demand, is_unsearched = picks.copy(), [False] * tasks
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
         own = np.flatnonzero(number == place)
-        if _reads_pieces(job):
-            buckets.append({_WHOLE: rows.take(own)})
         if has_target(job.request):
+            buckets.append({_WHOLE: rows.take(own)})
             sampled = target_in_groups.sample(job, problem, group, rows.take(own))
             buckets[group.task][str(place)] = sampled
             picks[group.task] += -(-group.sizes(job).pool // len(job.rows))
@@ -189,7 +191,13 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             avoid.screen(job, inputs, number == place),
         )
         room = -(-group.sizes(job).room * len(own) // group.rows)
-        core = coreset(problem, candidates.vectors, own_weight, budget, *leaf, room)
+        core = coreset(
+            problem, candidates.vectors, own_weight, budget, *leaf, room, census.can_take_all(job, group.rows)
+        )
+        kept = len(own) * (_reads_pieces(job) or core.is_unsearched)
+        buckets.append({_WHOLE: rows.take(own[:kept]).append_column("twin", [core.twins[:kept]])})
+        buckets[group.task][f"{place}.unsearched"] = pa.table({"leaf": [core.is_unsearched]})
+        is_unsearched[group.task] |= core.is_unsearched
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)
         buckets[group.task][str(place)] = packer.bucket(core.picks, has_sample=True)
         picks[group.task] += len(core.picks)
@@ -199,14 +207,12 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             left = core.opening.left * core.opening.unit
             drawn = target.Target(candidates.vectors, weight[own]).take(heavy, times)
             buckets[group.task][f"{place}.heavy"] = as_table(drawn)
-            stake = {"heavy": [in_few], "left": [left], "is_unsearched": [core.is_unsearched]}
-            buckets[group.task][f"{place}.stake"] = pa.table(stake)
-            buckets[-1][_WHOLE] = buckets[-1][_WHOLE].append_column("twin", [core.twins])
+            buckets[group.task][f"{place}.stake"] = pa.table({"heavy": [in_few], "left": [left]})
             demand[group.task] += len(heavy)
     table = pa.table(
         {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
     )
-    report = _Sent(task.partition, len(share), picks, demand)
+    report = _Sent(task.partition, len(share), picks, demand, is_unsearched)
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(buckets) + 1))
 
 
@@ -323,10 +329,7 @@ def _of_large(
 
     if has_target(job.request):
         return as_target(part())
-    heavy, left, unsearched = (
-        (math.fsum(column.to_pylist()) for column in part(".stake").columns) if is_uneven(job) else (0, 0, 0)
-    )
-    if lies_in_few(problem.k, heavy, left):
+    if is_uneven(job) and lies_in_few(problem.k, *(math.fsum(c.to_pylist()) for c in part(".stake").columns)):
         return as_target(part(".heavy"))
 
     def others() -> Iterator[unsent.Piece]:
@@ -337,7 +340,8 @@ def _of_large(
             )
             yield unsent.Piece(rows, piece["twin"].to_numpy(), screen, len(rows) / group.rows)
 
-    picks = _of_coresets(job, inputs, problem, part(), others() if unsearched else None)
+    is_unsearched = any(part(".unsearched")["leaf"].to_pylist())
+    picks = _of_coresets(job, inputs, problem, part(), others() if is_unsearched else None)
     rows = partial(_rows_in, job, partial(_pieces_of, job, inputs, place))
     return relisting.chosen_from(problem, picks, rows, group.rows, avoid.check(job, inputs))
 

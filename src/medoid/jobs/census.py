@@ -198,7 +198,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
             pool, demand, searched = flat.pool, min(weighty, flat.room), rows
         else:
             pool = searched = budget.picks * flat.leaves
-            demand = min(weighty, flat.room) if job.attachments.get("given") else flat.sampled
+            may_search = job.attachments.get("given") or not can_take_all(job, rows)
+            demand = min(weighty, flat.room) if may_search else flat.sampled
         is_whole[number], sent[number] = budget is None, (pool, demand)
         seconds[number] = costs_of(job).picking(searched, demand, effort=1.5)[1] + 0.001
     counts_of = served["rows"].to_numpy(), served["picks"].to_numpy()
@@ -230,6 +231,11 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 def root_memory(job: Job, picks: int, rows: int) -> int:
     return costs_of(job).picking(picks, rows, 1.5)[0] + share_bytes(job, picks)
+
+
+def can_take_all(job: Job, rows: int) -> bool:
+    """Whether a group's task could, if its leaves sent every row as a candidate and as demand."""
+    return root_memory(job, rows, rows + costs.judge_rows(job.schema.dim)) <= costs.TASK_MEMORY
 
 
 def _dealt(job: Job, seconds: np.ndarray, sent: np.ndarray) -> np.ndarray:

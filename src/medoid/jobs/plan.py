@@ -2,7 +2,7 @@
 
 frame      draw, frame
 frame-input   draw, reporting only digests: snapshots with the same ones have the same frame
-select     [find ... find.end,] [avoid ... avoid.end,] leaf, [merge,] root, score ... score.end
+select     [find ... find.end,] [avoid ... avoid.end,] [trial,] leaf, [merge,] root, score ... score.end
            [, rescore ... rescore.end]
            with a target or groups, the stages up to root are those of `select.for_target` or `by_group`
            `rescaling` may add range ... range.end at the start, and [draw,] frame before the leaves

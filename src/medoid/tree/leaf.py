@@ -72,11 +72,12 @@ def coreset(
     leaves: int,
     screen: Screen | None = None,
     room: int = 0,
+    can_take_all: bool = True,
 ) -> Coreset:
     """Of that one of so many leaves.
 
-    A root that can read all the rows in pieces has `room` for so many sampled ones. Where given points serve
-    the rows well, the search for hubs is left to it.
+    A root that can read all the rows in pieces has `room` for so many sampled ones. The search for hubs is
+    left to it where given points serve the rows well, or if it could not take all but that sample will do.
     """
     threads, size = problem.threads, len(vectors)
     opening, space = problem.fitted_opening(vectors, weight, frame.space)
@@ -95,8 +96,10 @@ def coreset(
     tried = finalist if len(picks) == count else usual
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
     evidence = problem.evidence(share, opening.mean_score)
-    is_unsearched = room > 0 and budget.picks < size and evidence.is_served and not evidence.is_safe
     cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
+    is_seen = evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
+    is_unsearched = room > 0 and budget.picks < size and not evidence.is_safe
+    is_unsearched = is_unsearched and (evidence.is_served or (cannot_judge and is_seen and not can_take_all))
     if budget.picks >= size or (cannot_judge and not is_unsearched):
         picks = screen.passing(np.arange(size))
     elif evidence.radius and not is_unsearched:

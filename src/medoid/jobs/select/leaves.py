@@ -36,7 +36,7 @@ from medoid.tree.problem import Problem
 from medoid.tree.regions import Router, Visits
 from medoid.tree.tuning import TUNING
 
-NAME, AGAIN = "leaf", "leaf.again"
+NAME, AGAIN, TRIAL = "leaf", "leaf.again", "trial"
 
 HEAVY_ROWS = 65_536
 """Demand that lies in no more rows can go to every leaf."""

@@ -10,10 +10,11 @@ import pyarrow as pa
 
 from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs.select.common import frame_of, joined, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import costs_of, frame_of, joined, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake
-from medoid.jobs.select.leaves import Leaves
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Stage
+from medoid.jobs.select.leaves import TRIAL, LeafReport, Leaves
+from medoid.jobs.select.leaves import stage as leaf_stage
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import encode_table
 from medoid.tree import edge_wire, merge, wire
 from medoid.tree.coreset import Role, Sample
@@ -123,8 +124,6 @@ def loads_of(job: Job, leaves: Leaves, picks: np.ndarray) -> list[Load]:
         # What leaves could not judge is never dropped to fit. The mergers take more instead.
         capacity = min(2 * capacity, most)
         loads = deal(picks, capacity, capacity)
-    if len(loads) > MAX_MERGERS:
-        raise _too_many(job, leaves, MAX_MERGERS * most // 2)
     return loads
 
 
@@ -153,10 +152,28 @@ def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], r
     return Stage(name="merge", round=2, tasks=tasks, picks=picks, demand=demand, reason=reason)
 
 
-def _too_many(job: Job, leaves: Leaves, rows: int) -> TooLarge:
+def trial(job: Job, reports: Reports) -> Stage | None:
+    """If the leaves could send more than the mergers should take, one leaf goes first and stands for all.
+
+    That is the only check: a job that passes it gets as many mergers as it needs.
+    """
+    costs, largest = replace(costs_of(job), bits=wire.FLOAT_BITS), int(np.argmax(job.rows))
+    if sum(job.rows) <= MAX_MERGERS * costs.most_picks:
+        return None
+    if TRIAL not in reports:
+        task = msgspec.structs.replace(leaf_stage(job).tasks[largest], index=0)
+        return Stage(name=TRIAL, round=0, tasks=(task,), reason="one leaf shows how much all would send")
+    leaf = Leaves(job, TRIAL, [msgspec.msgpack.decode(reports[TRIAL][0], type=LeafReport)])
+    times, most = sum(job.rows) / job.rows[largest], MAX_MERGERS * leaf.costs.most_picks
+    if leaf.count("picks") * times > most:
+        raise _too_many(job, leaf, round(leaf.count("candidates") * times), most // 2)
+    return None
+
+
+def _too_many(job: Job, leaves: Leaves, candidates: int, rows: int) -> TooLarge:
     wider = {"coverage": "a lower threshold (or auto), or ", "rbf": "a lower gamma (or auto), or "}
     return TooLarge(
-        f"the leaves could not narrow {leaves.count('candidates'):,} rows down to what {MAX_MERGERS:,} "
+        f"the leaves cannot narrow about {candidates:,} rows down to what {MAX_MERGERS:,} "
         f"mergers can take, as ordinary picks earn {leaves.evidence.earned:.2g} of what there is to gain; "
         f"try {wider.get(str(job.request.objective), '')}a filter that keeps at most {rows:,} rows"
     )

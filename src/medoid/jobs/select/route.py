@@ -60,7 +60,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if has_target(job.request):
         return for_target.next_stage(job, reports)
     if leaves.NAME not in reports:
-        return leaves.stage(job)
+        return mergers.trial(job, reports) or leaves.stage(job)
     totals = Leaves.of(job, reports)
     budget = sizes_of(job).budget(len(job.rows)).picks
     has_more = any(budget <= leaf.picks < leaf.candidates for leaf in totals.reports)
@@ -89,7 +89,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if has_target(job.request) or stage_name in for_target.STAGES:
         return for_target.run_task(job, stage_name, task, inputs)
-    if stage_name in (leaves.NAME, leaves.AGAIN):
+    if stage_name in (leaves.NAME, leaves.AGAIN, leaves.TRIAL):
         return leaves.run_task(job, task, inputs)
     order = msgspec.msgpack.decode(task.params, type=_Order)
     return order.run(job, inputs)
