@@ -1,7 +1,13 @@
-# A job can be refused for size after its leaves have run (open)
+# A job could be refused for size after its leaves had run (partly open)
 
 - **Found by** a model listing the promises (D4 in [promises-settled.md](../promises-settled.md)). It has no script.
-- **Shows** as `TooLarge` for an accepted job under a high threshold. The leaves' time is lost, and nothing else.
-- **Cause.** Only the leaves tell how many candidates can be dropped, and so how many mergers the job needs, or how large a group's task is.
-- **Test.** `tests/tree/test_sieve.py`: `test_a_job_is_not_refused_for_size_once_its_leaves_have_run`, expected to fail. It lowers the limit to 4 mergers.
-- **Tried.** No fix.
+- **Showed** as `TooLarge` for an accepted job under a high threshold. The leaves' time was lost, and nothing else.
+- **Cause.** Only a leaf tells how many candidates can be dropped, and so how many mergers the job needs, or how large a group's task is.
+- **Fix.** If a plain job could need too many mergers, one leaf runs first and stands for all. A job that passes gets as many mergers as it needs.
+  A group's task that could not hold every row searches them in pieces, if a hub would have 12 rows in the sample that it can hold. Forced onto four planted
+  instances of 1M rows, that gave 0.85 to 1.00 of the planted value.
+- **Tests.** `tests/tree/test_sieve.py`: `test_a_job_is_not_refused_for_size_once_its_leaves_have_run`, and the one after it.
+  `tests/tree/test_hidden_gains.py`: `test_a_group_whose_task_cannot_take_all_its_rows_is_searched_in_pieces`.
+- **Cost.** One more leaf's time, from about 400M rows of 768 or 3,000M of 64. Such a group's search is all in one task. Neither was run at that size.
+- **Open.** A group or a target whose picks reach too little for any such sample is still refused late. A trial would delay every job with a group past
+  1M rows of 768 by a leaf's time, and was not built. For a target only the root's own picks tell. `test_a_group_is_not_refused_for_size_once_its_leaves_have_run` is expected to fail.
