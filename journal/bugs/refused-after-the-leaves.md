@@ -8,6 +8,6 @@
   instances of 1M rows, that gave 0.85 to 1.00 of the planted value.
 - **Tests.** `tests/tree/test_sieve.py`: `test_a_job_is_not_refused_for_size_once_its_leaves_have_run`, and the one after it.
   `tests/tree/test_hidden_gains.py`: `test_a_group_whose_task_cannot_take_all_its_rows_is_searched_in_pieces`.
-- **Cost.** One more leaf's time, from about 400M rows of 768 or 3,000M of 64. Such a group's search is all in one task. Neither was run at that size.
+- **Cost.** One more leaf's time, from about 400M rows of 768 or 3,300M of 64. Such a group's search is all in one task. Neither was run at that size.
 - **Open.** A group or a target whose picks reach too little for any such sample is still refused late. A trial would delay every job with a group past
   1M rows of 768 by a leaf's time, and was not built. For a target only the root's own picks tell. `test_a_group_is_not_refused_for_size_once_its_leaves_have_run` is expected to fail.

@@ -6,6 +6,7 @@ import pytest
 from medoid.errors import BadRequest, Error, TooLarge
 from medoid.jobs import local, plan
 from medoid.jobs.request import Request, resolve
+from medoid.jobs.select.leaves import LeafReport
 from medoid.jobs.sweep import FAN_IN
 from medoid.jobs.tasks import Job
 from medoid.rows.schema import Schema
@@ -67,8 +68,10 @@ def test_a_plan_that_cannot_fit_is_refused_with_the_memory_it_needs():
 
 
 def test_the_largest_planned_job_fits():
-    stage = plan.next_stage(job_of("select", (200_000,) * 10_000, dim=768, k=50_000), {})
-    assert len(stage.tasks) == 10_000
+    job = job_of("select", (200_000,) * 10_000, dim=768, k=50_000)
+    assert plan.next_stage(job, {}).name == "trial"
+    report = LeafReport(0, 200_000, 200_000, False, picks=1250, bits=4)
+    assert len(plan.next_stage(job, {"trial": [msgspec.msgpack.encode(report)]}).tasks) == 10_000
 
 
 def test_a_score_job_needs_its_list():
