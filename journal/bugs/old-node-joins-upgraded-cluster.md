@@ -6,5 +6,5 @@
 - **Fix.** Before the first file in format 2 is ordered, the catalog records the least release. An earlier node's join is then refused by name, and
   `status` shows it.
 - **Test.** `tests/cluster/test_mixed_releases.py`.
-- **Cost.** A coordinator of 0.3.0 does not know the record, and would still let such a node in.
+- **Cost.** None. For a coordinator of 0.3.0, which does not know the record, see `old-coordinator-not-kept-out`.
 - **Tried.** Nothing that failed.

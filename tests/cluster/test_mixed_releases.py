@@ -3,20 +3,29 @@
 import asyncio
 import json
 import socket
+from unittest import mock
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import asdict, replace
 
 from medoid.api.jobs import JobInfo
+from medoid.api.operations import NodeState
 from medoid.catalog import coordinators, etcd, records
+from medoid.catalog.clock import TIME
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, job_blob
+from medoid.catalog.least_release import EARLIER_STEWARD
+from medoid.cli import admin
+from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.upgrade import RELEASE_0_3
-from medoid.errors import Conflict, Unavailable
+from medoid.errors import Conflict, Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.data.helpers import Tracked, coordinator
+from tests.operations.test_etcd_members import until
+from tests.support.cluster import eventually
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
 
@@ -148,3 +157,58 @@ async def test_once_files_may_be_in_the_new_format_no_earlier_node_joins(start_c
         }
         with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
             await members.join(Join(**fields), memoryview(b""))
+
+
+async def test_once_files_may_be_in_the_new_format_an_earlier_coordinator_can_do_nothing(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    rows = Tracked(cluster)
+    rows.insert([1, 2])
+    rows.snapshot()
+    async with coordinator(cluster) as data:
+        store = data.context.etcd
+
+        async def is_fenced():
+            return json.loads((await store.get(TIME.prefix)).value)["format"] == 4
+
+        await until(is_fenced)
+        with mock.patch.object(records, "FORMAT", 3):
+            for step in data.clock.refresh, JobCatalog(store).running:  # for any file, and for any job
+                with pytest.raises(Error, match="format 4; this release reads up to 3"):
+                    await step()
+        assert not (await store.get(EARLIER_STEWARD.prefix)).lease  # so it is never free
+
+        # It still lets a node of its own release in.
+        node = replace(data.context.members.nodes["node-0"], algorithm=RELEASE_0_3)
+        await store.txn((), [NODES.put(node.name, node), etcd.put(CHANGED, b"")])
+
+        async def is_turned_away():
+            return not (await NODES.get(store, node.name)).record.url
+
+        await until(is_turned_away)
+    assert "last ran on node-0: upgrade it" in cluster.run("status", code=3).stdout
+    cluster.restart("node-0", "coordinator")
+    cluster.wait_healthy()
+    rows.check()
+
+
+def test_no_drain_begins_or_ends_beside_an_earlier_coordinator(start_cluster, deaf_url):
+    cluster = start_cluster(nodes=4, coordinators=1)
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, RELEASE_0_3)
+
+    def dated():
+        return in_catalog(cluster, lambda store: NODES.get(store, "node-0")).record.draining_since is not None
+
+    cluster.transport().call("POST", "/v1/nodes/drain", list[str], {"names": ["node-0"]})
+    in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
+    eventually(lambda: not dated(), what="the drain to be held up")
+    assert "still runs on laggard" in cluster.run("nodes", "drain", "node-0", code=2).stderr
+    assert not any(node.drained for node in cluster.transport().call("GET", "/v1/nodes", list[NodeState]))
+    cluster.run("nodes", "remove", "laggard")
+    eventually(dated, what="the drain to go on")
+
+
+def test_a_drain_does_not_end_on_an_earlier_coordinators_word():
+    state = NodeState(name="node-0", machine="m", url="", up=True, draining=True, copies_to_move=0)
+    earlier = mock.Mock(**{"call.side_effect": [["node-0"], [state]]})
+    with mock.patch.object(admin, "connect", lambda: earlier):
+        assert "earlier release" in str(CliRunner().invoke(admin.drain, ["node-0"]).exception)

@@ -163,6 +163,26 @@ def test_former_members_outvote_no_one_in_any_order(cluster):
         assert starting(former | {at: current[at] for at in up}) == ({B, C} if len(up) == 3 else set())
 
 
+SUCCESSORS = {
+    "its spare": Stance("c", "waiting", NOWHERE, Roster((D, E, F), 5000, "new")),
+    "its member": Stance("c", "waiting", Position(2, 3), Roster((C, D, E), 5000, "new")),
+    "its founder": Stance("c", "blank", NOWHERE, Roster((C, D, E))),
+}
+
+
+@pytest.mark.parametrize("third", SUCCESSORS)
+def test_two_lost_members_do_not_start_on_the_word_of_one_that_a_new_catalog_has(third):
+    def starts(listed):
+        stances = {at: replace(stance(at.host, 5), roster=OURS, listed=(A, B, C)) for at in (A, B)}
+        stances[C] = replace(SUCCESSORS[third], listed=listed)
+        roster = latest_roster(stances, (A, B, C))
+        heard = {at: {other: each for other, each in stances.items() if other != at} for at in (A, B)}
+        return [step_among(at, stances[at], roster, heard[at]) for at in (A, B)].count("start")
+
+    assert starts((C, D, E, F)) == 0
+    assert starts((A, B, C)) == 2  # it merely has the wrong disk
+
+
 def test_founders_use_the_default_token_beside_an_earlier_release():
     founders = {each: Stance(each.host, "founding", nonce=each.host) for each in (C, A, B)}
     assert founding_token(founders) == "a"

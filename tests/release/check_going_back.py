@@ -1,15 +1,24 @@
 """The last release refuses by name what this one stored, and deletes none of it."""
 
+import asyncio
+from unittest import mock
+
 import numpy as np
 import pytest
 
+import medoid
+from medoid.coordinator.steward.steward import STEWARD
 from tests.data.helpers import copies
 from tests.golden import folder, sparse
 from tests.golden.test_stored_sparse import assert_whole
+from tests.operations.load import answer, fill
 from tests.operations.test_backups import lose_catalog
+from tests.operations.test_node_names import Site
 from tests.release.earlier import LAST
 from tests.release.keepsakes import Keepsakes
+from tests.support import foreground
 from tests.support.cluster import eventually
+from tests.support.foreground import Machines
 
 BACKUP = sparse.FOLDER / "backup.json"
 
@@ -48,3 +57,39 @@ def test_the_last_release_refuses_format_4_and_harms_nothing(meets, start_cluste
         assert "arriving" in cluster.run("catalog", "restore", BACKUP, code=2).stderr
     cluster.run("catalog", "restore", BACKUP, *["--skip-lost"] * (meets == "catalog"))
     assert_whole(cluster)
+
+
+def test_the_last_release_s_coordinator_is_kept_out_of_an_upgraded_cluster(tmp_path):
+    LAST.build()
+    with Machines(tmp_path) as machines:
+        machines.start("coordinator", 0)
+        for i in range(3):
+            machines.start("etcd", i)
+        for i in range(4):
+            machines.start("node", i)
+        site = Site(machines)
+        site.run("status", "--wait", "--nodes", 4)
+        expected = answer(fill(site.client, "rows", rows=500))
+        site.run("nodes", "drain", "m3")
+        machines.kill("coordinator", 0)
+        with mock.patch.object(foreground, "MEDOID", LAST.command):
+            machines.start("coordinator", 0)
+            site.restart(3)
+        refusal = "format 4; this release reads up to 3"
+        site.problem(refusal)
+        old = Keepsakes(tmp_path, LAST, site.env).old
+        for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
+            assert refusal in old(*command, code=1).stderr
+
+        machines.start("coordinator", 1)  # which must become the steward, though the other was there first
+        env = machines.env("http", coordinators=[1])
+        beside = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
+        assert answer(beside.collection("rows")) == expected
+        eventually(lambda: any("m3-0: upgrade it" in each for each in beside.status().problems))
+
+        async def steward():
+            async with machines.etcd() as store:
+                return await STEWARD.get(store, "")
+
+        name = f"coordinator-{machines.host}-{machines.ports['coordinator', 1]}"
+        eventually(lambda: (held := asyncio.run(steward())) and held.record == name)

@@ -23,6 +23,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.data import RECEIPTS
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.lease import Lease
+from medoid.catalog.least_release import put_unreadable
 from medoid.catalog.tables import Stored, Table
 
 _FLOOR, _HORIZON = "fences/floor", "fences/horizon"
@@ -59,7 +60,7 @@ def horizon_allows(ticket: int) -> Compare:
 def setting(moment: Time) -> list[Op]:
     """Sets the clock and its fences together."""
     return [
-        TIME.put("", moment),
+        put_unreadable(TIME.prefix, moment),  # no file is written or deleted without it
         etcd.put(_FLOOR, records.encode(sortable(moment.floor))),
         etcd.put(_HORIZON, records.encode(sortable(moment.horizon))),
     ]

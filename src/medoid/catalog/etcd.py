@@ -116,7 +116,7 @@ class Fence:
     def around(self, ops: Sequence[Op], otherwise: Sequence[Op]) -> Op:
         seen = max(self.as_of, self.last_write)
         when = [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
-        return {"request_txn": {"compare": when, "success": [*ops, *self.also], "failure": otherwise}}
+        return only_if(when, [*ops, *self.also], otherwise)
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
@@ -169,6 +169,11 @@ def holds(key: str, value: bytes) -> Compare:
     return {"key": _key(key), "target": "VALUE", "result": "EQUAL", "value": _value(key, value)}
 
 
+def leased_to(key: str, lease: int) -> Compare:
+    """With 0, it has no lease, or does not exist."""
+    return {"key": _key(key), "target": "LEASE", "result": "EQUAL", "lease": str(lease)}
+
+
 def none_written_after(key: str, revision: int, prefix: bool = True) -> Compare:
     """No key that exists under the prefix was written after `revision`; with 0, there is no such key."""
     return {**_span(key, prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
@@ -196,9 +201,9 @@ def delete_between(start: str, stop: str) -> Op:
     return {"request_delete_range": {"key": _key(start), "range_end": _key(stop)}}
 
 
-def only_if(when: Sequence[Compare], then: Sequence[Op]) -> Op:
+def only_if(when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Op:
     """A transaction within a transaction. Its compares see nothing that the outer one writes."""
-    return {"request_txn": {"compare": when, "success": then}}
+    return {"request_txn": {"compare": when, "success": then, "failure": otherwise}}
 
 
 def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> Op:

@@ -16,9 +16,9 @@ class _Stored(msgspec.Struct):
     record: msgspec.Raw
 
 
-def encode(record: object) -> bytes:
-    """In format 1, which every release in a rolling upgrade reads, unless the record has a `least_format`."""
-    return msgspec.json.encode({"format": getattr(record, "least_format", 1), "record": record})
+def encode(record: object, least_format: int = 1) -> bytes:
+    """In format 1, which every release in a rolling upgrade reads, unless it has a `least_format`."""
+    return msgspec.json.encode({"format": getattr(record, "least_format", least_format), "record": record})
 
 
 def decode(value: bytes, kind: type[T]) -> T:

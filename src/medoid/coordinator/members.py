@@ -13,8 +13,10 @@ from medoid.api.operations import some_of
 from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict, Error, NotFound
+from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
@@ -28,9 +30,6 @@ RECORDS = "nodes"
 """How all three kinds of key start."""
 ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at this revision
 REFUSED = Table("refused-nodes/", str)  # why, for as long as the process goes on asking
-LEAST_RELEASE = Table(
-    "least-release", int
-)  # as in `upgrade`; files may be in a format that earlier ones refuse
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
 
@@ -163,6 +162,17 @@ class Members:
                 [etcd.at_revision(CHANGED, self._revision)], [LEAST_RELEASE.put("", release)]
             )
 
+    async def turn_away_earlier(self) -> None:
+        """A coordinator of 0.3.0 lets in a node of any release. It counts as down until it joins again."""
+        if earlier := [
+            node for node in self.nodes.values() if node.url and node.algorithm < ALGORITHM_VERSION
+        ]:
+            as_read = etcd.at_revision(CHANGED, self._revision)
+            least = await LEAST_RELEASE.get(self._etcd, "")
+            if out := [node for node in earlier if least and node.algorithm < least.record][: etcd.MAX_OPS]:
+                writes = [NODES.put(node.name, replace(node, url="")) for node in out]
+                await self._etcd.txn([as_read], [*writes, etcd.put(CHANGED, b"")])
+
     async def _another_answers(self, known: NodeInfo, process: str) -> bool | None:
         """None if that cannot be told."""
         try:
@@ -213,19 +223,20 @@ class Members:
                 begun()
         await self.refresh()
 
-    async def date_drains(self) -> None:
-        """Those that an earlier release or a restore has recorded."""
-        if undated := [node for node in self.nodes.values() if node.draining and node.draining_since is None]:
-            await self._mark(undated[: etcd.MAX_OPS], True)
+    async def date_drains(self, dated: bool) -> None:
+        """Those that an earlier release or a restore has recorded. One with no date does not end."""
+        draining = [node for node in self.nodes.values() if node.draining]
+        if wrong := [node for node in draining if dated == (node.draining_since is None)]:
+            await self._mark(wrong[: etcd.MAX_OPS], True, dated)
 
-    async def _mark(self, nodes: list[NodeInfo], draining: bool) -> bool:
+    async def _mark(self, nodes: list[NodeInfo], draining: bool, dated: bool = True) -> bool:
         """False if the members have changed since they were read, or the clock has just moved."""
         as_read = etcd.at_revision(CHANGED, self._revision)
         clock = await TIME.get(self._etcd, "")
         now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b"")]
         for node in nodes:
             since = now if node.draining_since is None else node.draining_since
-            marked = replace(node, draining=draining, draining_since=since if draining else None)
+            marked = replace(node, draining=draining, draining_since=since if draining and dated else None)
             writes.append(NODES.put(node.name, marked))
         when = [as_read, TIME.unchanged(clock) if clock else TIME.absent("")]
         return (await self._etcd.txn(when, writes)).succeeded

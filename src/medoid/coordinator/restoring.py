@@ -27,7 +27,7 @@ from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.leftovers import Leftovers
-from medoid.coordinator.upgrade import RELEASE_0_4, require_upgraded
+from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
@@ -73,6 +73,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         told = {"It left out": lost, "Ask again for the unfinished purges of": again}
         more = "".join(f". {what} {some_of(some)}" for what, some in told.items() if some)
         raise Conflict(f"{backups.in_use()}. This backup was restored into it before{more}")
+    await Finished(data.context, RELEASE_0_4)()  # the lost catalog's least release went with it
     await asyncio.sleep(2)  # until every coordinator has read the new clock
     await data.publish_roll()
     await data.context.members.refresh()

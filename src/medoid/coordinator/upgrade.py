@@ -2,8 +2,8 @@
 
 from medoid.api.operations import some_of
 from medoid.catalog import coordinators
+from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.coordinator.context import Context
-from medoid.coordinator.members import LEAST_RELEASE
 from medoid.errors import Conflict
 
 # A process tells its release only by its algorithm's version. These are the least that each release reports.
@@ -31,8 +31,16 @@ async def require_upgraded(context: Context, what: str, least: int, nodes: bool 
         )
 
 
+async def shut_out(context: Context) -> list[str]:
+    """For `status`: the processes that have gone back since the upgrade was finished."""
+    least = await LEAST_RELEASE.get(context.etcd, "")
+    if least and (names := await not_upgraded(context, least.record, nodes=True)):
+        return [f"An earlier release than the cluster's data needs last ran on {some_of(names)}: upgrade it."]
+    return []
+
+
 class Finished:
-    """Whether every process has been upgraded to a release. Once this says so, no node can go back."""
+    """Whether every process has been upgraded to a release. Once this says so, none can go back."""
 
     def __init__(self, context: Context, least: int) -> None:
         self._context = context

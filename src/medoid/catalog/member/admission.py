@@ -12,7 +12,8 @@ An old disk may also be wrong about who the other two are. So the second kind co
 answered, and neither knows a later roster. A newcomer gets no vote until both have its roster on their disks.
 
 A disk may even be of another catalog: a lost one, or another cluster's. Each founding has an ID of its own,
-and a disk counts for nothing if those in the other two seats agree against it.
+and a disk counts for nothing if those in the other two seats agree against it. But a keeper that the operator
+has given to another catalog is no evidence for this one: it may have been given up, and restored there.
 
 This holds as long as only one disk at a time is lost or old.
 """
@@ -42,6 +43,8 @@ class Stance(msgspec.Struct, frozen=True):
     """An operator's word that it stands for a member whose disk is gone."""
     nonce: str = ""
     """New for each founding that it may take part in. Release 0.3.0 gives none."""
+    listed: tuple[Address, ...] = ()
+    """Its `--members`. Release 0.3.0 does not say."""
 
 
 STANCE = Rpc("stance", type(None), Stance)
@@ -83,12 +86,21 @@ def seated(heard: Mapping[Address, Stance]) -> dict[Address, Stance]:
     return {each.replaces: each for each in heard.values() if each.replaces} | dict(heard)
 
 
+def _has_moved_on(stance: Stance, roster: Roster, fellows: Collection[Address]) -> bool:
+    """Whether it is set up for other machines than those, and knows nothing of their catalog."""
+    knows = stance.roster and stance.roster.cluster and roster.is_kin(stance.roster)
+    return bool(stance.listed) and set(stance.listed).isdisjoint(fellows) and not knows
+
+
 def step_among(address: Address, mine: Stance, roster: Roster, heard: Mapping[Address, Stance]) -> Step:
     """`next_step`, given the latest roster and the other keepers that answered, spares included."""
     others = [seated(heard).get(member) for member in roster.others(address)]
     if address not in roster.members or None in others:
         return "wait"
     seats = [mine, *filter(None, others)]
+    for member, each in zip(roster.others(address), seats[1:], strict=True):
+        if _has_moved_on(each, roster, roster.others(member)):
+            return "wait"
     is_kin = [roster.is_kin(held) if (held := _held(each)) else None for each in seats]
     if is_kin.count(True) == 2 and False in is_kin:
         seats[is_kin.index(False)] = replace(seats[is_kin.index(False)], position=NOWHERE)

@@ -110,7 +110,13 @@ class _Keeper:
         return self._told()
 
     def _told(self) -> Stance:
-        return replace(self._stance, roster=self._seat.saved, replaces=self._replaces, nonce=self._nonce)
+        return replace(
+            self._stance,
+            roster=self._seat.saved,
+            replaces=self._replaces,
+            nonce=self._nonce,
+            listed=self._config.members,
+        )
 
     def _read_disk(self) -> Contents | None:
         contents = self._disk.read()

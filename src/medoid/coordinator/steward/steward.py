@@ -11,6 +11,7 @@ from medoid.api.operations import Health
 from medoid.catalog import etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
+from medoid.catalog.least_release import EARLIER_STEWARD
 from medoid.catalog.tables import Mirror, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
@@ -31,7 +32,7 @@ from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import every
 
-STEWARD = Table("steward", str)
+STEWARD = Table("chosen-steward", str)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
 _RESIGN_FOR = 3.0
 _NODES_A_SECOND = 100
@@ -96,9 +97,13 @@ class Steward:
         if not (lease := context.lease.id) or time.monotonic() < self._resigned_until:
             return
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
+        is_free = [STEWARD.absent(""), etcd.leased_to(EARLIER_STEWARD.prefix, 0)]
+        also = etcd.only_if(
+            [EARLIER_STEWARD.absent("")], [EARLIER_STEWARD.put("", context.config.name, lease)]
+        )
         try:
-            outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
-            self.elected = outcome.reads[0][0].lease == lease
+            outcome = await context.etcd.txn(is_free, [claim, also, read], [read])
+            self.elected = any(held.lease == lease for held in outcome.reads[0])
         except etcd.LeaseEnded:
             self.elected = False
         if self.elected:
@@ -130,9 +135,11 @@ class Steward:
     async def _resign(self) -> None:
         """It may be this coordinator that is cut off, so let another one try."""
         store, self._resigned_until, self.elected = self._context.etcd, time.monotonic() + _RESIGN_FOR, False
-        held = await store.get(STEWARD.prefix)
-        if held and held.lease == self._context.lease.id:
-            await store.txn([etcd.at_revision(held.key, held.revision)], [STEWARD.delete("")])
+        if lease := self._context.lease.id:
+            keys = STEWARD.prefix, EARLIER_STEWARD.prefix
+            await store.txn(
+                (), [etcd.only_if([etcd.leased_to(key, lease)], [etcd.delete(key)]) for key in keys]
+            )
 
     async def _compact(self) -> None:
         start = time.monotonic()
