@@ -7,11 +7,12 @@ from unittest import mock
 
 import pytest
 
+import medoid
 from medoid.catalog import coordinators, etcd
 from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import ROSTER
 from tests.operations.test_etcd_members import assert_all_hold, copy_disk, member_ids, until, write
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, run_medoid
 from tests.support.foreground import Machines
 
 
@@ -97,3 +98,30 @@ async def test_a_founding_that_two_founders_forget_starts_again(machines, tmp_pa
         machines.start("etcd", i)
     async with machines.etcd() as store:
         await member_ids(store)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="nodes serve the coordinators of any catalog")
+def test_a_catalog_that_was_restored_elsewhere_takes_no_writes_when_all_its_members_return(tmp_path):
+    with Machines(tmp_path, count=6) as machines:
+
+        def boot(members, coordinator, *nodes):
+            machines.members = members
+            for i in members:
+                machines.start("etcd", i)
+            machines.start("coordinator", coordinator)
+            for i in nodes:
+                machines.start("node", i)
+            env = machines.env("http", coordinators=[coordinator])
+            client = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
+            eventually(lambda: sum(each.role == "node" for each in client.status().processes) == 3)
+            return env, client
+
+        env, client = boot([0, 1, 2], 0, 0, 1, 2)
+        client.create_collection("rows", dim=2).insert([1], [[1, 2]])
+        run_medoid("catalog", "backup", tmp_path / "backup.json", env=env)
+        for process in list(machines.processes):
+            machines.kill(*process)
+        env, _ = boot([3, 4, 5], 1, 0, 1, 2)
+        run_medoid("catalog", "restore", tmp_path / "backup.json", env=env)
+        with pytest.raises(medoid.Error):
+            boot([0, 1, 2], 0)[1].collection("rows").insert([2], [[3, 4]])
