@@ -73,16 +73,20 @@ def test_dropping_near_copies_keeps_one_of_each(points, route):
     assert (len(result.ids), result.value) == (PILES + LONE, ROWS)
 
 
-def test_a_large_job_keeps_its_rows_if_k_may_be_ample(points, monkeypatch):
-    monkeypatch.setattr(idle_picks, "_FEW_NUMBERS", 0)
-    assert points.select(K, seed=1, **OPTIONS, **TREE).value == ROWS
+def test_a_job_of_any_size_keeps_its_rows_for_the_root():
+    assert idle_picks.needs_rows(job_of((200_000,) * 1000, 64, k=50_000, balance="day", **OPTIONS))
 
 
 def test_too_few_picks_all_gain(points):
     assert min(points.select(PILES + LONE // 2, **OPTIONS, **TREE).gains) == 2
 
 
-def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does():
+@pytest.mark.parametrize(
+    "work",
+    [idle._SPARE_WORK, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="not all are sought"))],
+)
+def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does(monkeypatch, work):
+    monkeypatch.setattr(idle, "_SPARE_WORK", work)
     vectors = np.random.default_rng(0).normal(size=(ROWS, 32)).astype(np.float32)
     vectors[1:400:2] = vectors[:400:2]
     points = medoid.Points(vectors, attributes={"half": ROW % 2}, partitions=6, threads=2)

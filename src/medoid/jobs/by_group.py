@@ -122,9 +122,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
             anew = relisting_memory(job, cost[0], k, max(sizes), max(largest))
             cost = least_gain.cost(job, cost, k, sum(sizes), max(largest))
             cost = max(cost[0], anew), cost[1]
-        if job.request.objective == "coverage":
+        if idle_picks.needs_rows(job):
             # `_pieces_of` holds one source while it pulls the next.
-            sizes, largest = (each * _reads_pieces(job) for each in (sizes, largest))
             cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), 2 * max(largest, default=0))
         pulls_in_all = (*pulls, *later, *given_pulls(job))
         return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
@@ -303,7 +302,7 @@ def _picks(
             picks = relisting.chosen(problem, picks, pool, demand)
         else:
             picks = _of_rows(problem, rows[some], weight[some], allowed[some])
-        if job.request.objective == "coverage" and (group.is_whole or _reads_pieces(job)):
+        if idle_picks.needs_rows(job):
             held = (
                 partial(map, whole.take, [some])
                 if group.is_whole

@@ -18,16 +18,9 @@ from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.idle import Rows
 
-_FEW_NUMBERS = 1 << 30
-_TRIAL_ERROR = 0.01
 
-
-def needs_rows(job: Job, earned: float = 0.0, points: int | None = None) -> bool:
-    """A large job's leaf keeps them only if k may be ample: its own k picks leave few of its `points`."""
-    if job.request.objective != "coverage":
-        return False
-    is_small = sum(job.rows) * job.schema.dim <= _FEW_NUMBERS
-    return is_small or (points is not None and (1 - earned - _TRIAL_ERROR) * points <= 2 * job.request.k)
+def needs_rows(job: Job) -> bool:
+    return job.request.objective == "coverage"
 
 
 def room(job: Job) -> int:

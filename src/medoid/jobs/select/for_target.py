@@ -61,7 +61,6 @@ class _Seen(Scan, frozen=True):
     """Points that are not given."""
     sampled: int
     is_sent: bool
-    keeps_rows: bool
     left: float
     earned: float
     given: float
@@ -227,7 +226,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         candidates=[each.candidates for each in seen],
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
-        kept_rows=Pull("target", (0, count), (3, 4), True) if all(each.keeps_rows for each in seen) else None,
+        kept_rows=Pull("target", (0, count), (3, 4), True) if idle_picks.needs_rows(job) else None,
     )
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
@@ -267,13 +266,11 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     none, places = Sample.none(job.schema.dim), places if is_sent else places[places < stand_ins]
     sent = Candidates.of(share.select([ID, VECTOR]).take(rows[places]))
     packer, places = wire.Packer(sent, None, none, 8), np.arange(len(sent))
-    # The root has the candidates that were sent, or in a large job those that the leaves will pick.
-    keeps_rows = idle_picks.needs_rows(job, evidence.earned, len(whole))
     signed, may_pick = np.zeros(len(share)), np.zeros(len(share), bool)
-    if keeps_rows:
+    if idle_picks.needs_rows(job):
         signed[is_open] = whole.weight
         may_pick[rows] = screen.is_open
-    kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent and idle_picks.needs_rows(job)))
+    kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent))  # the root has those that were sent
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (
         wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
@@ -291,7 +288,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
             len(whole),
             len(drawn),
         ),
-        *(is_sent, keeps_rows, *tried),
+        *(is_sent, *tried),
     )
     return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(seen), np.arange(5))
 

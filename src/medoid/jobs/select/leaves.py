@@ -102,8 +102,6 @@ class LeafReport(Scan, frozen=True):
     width: int = 1
     packed_counts: bytes = b""
     packed_needs: bytes = b""
-    keeps_rows: bool = False
-    """Whether ROWS is filled for `idle_picks`, or for a least gain."""
 
     @property
     def counts(self) -> np.ndarray:
@@ -181,7 +179,7 @@ class Leaves:
     def kept_rows(self) -> Pull | None:
         """For `idle_picks`, or for a least gain."""
         return (
-            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True) if self.all("keeps_rows") else None
+            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True) if _keeps_rows(self.job) else None
         )
 
     @property
@@ -216,9 +214,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     weight = np.ones(len(rows)) if weights is None else weights
     leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
-    report = LeafReport(
-        task.partition, len(inputs.share), len(share), has_rows, keeps_rows=idle_picks.needs_rows(job, 1.0, 0)
-    )
+    report, keeps_rows = LeafReport(task.partition, len(inputs.share), len(share), has_rows), _keeps_rows(job)
     screen = avoid.screen(job, inputs, keep)
     signed = np.copysign(weight, screen.passes(np.arange(len(share))) - 0.5) if has_rows else weight
     if not order.buckets:
@@ -232,8 +228,6 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     heavy, times, in_few = heavy_rows(job, problem, core)
-    keeps_rows = idle_picks.needs_rows(job, core.evidence.earned, core.opening.urn.count * (not has_rows))
-    keeps_rows |= bool(job.request.min_gain)
     if keeps_rows and not has_rows:
         signed = np.copysign(weight, screen.is_open - 0.5)
     finalist = core.finalist if task.partition == 0 else _NONE
@@ -287,7 +281,6 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         earned=core.evidence.earned * left,
         given=core.evidence.given * left,
         heavy=in_few,
-        keeps_rows=keeps_rows,
         heavy_rows=len(heavy),
         has_all_heavy=len(heavy) == core.opening.urn.count and bool((times == 1).all()),
         heaviest=heaviest,
@@ -298,6 +291,10 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         packed_needs=needs.tobytes() * (task.partition < _LEAVES_WITH_NEEDS),
     )
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
+
+
+def _keeps_rows(job: Job) -> bool:
+    return idle_picks.needs_rows(job) or bool(job.request.min_gain)
 
 
 def is_uneven(job: Job) -> bool:
