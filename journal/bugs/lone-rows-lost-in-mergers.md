@@ -11,5 +11,7 @@
 - **Test.** `tests/tree/test_idle_picks.py`.
 - **Cost.** Under `coverage` the leaves keep their rows for the root, which does up to one more exact scoring for each finalist, and more with more uncovered rows than it holds.
 - **Tried** the shortlist alone: 12 of 3,000 lone rows stayed uncovered.
-- **Left.** Past 2^30 numbers the rows are kept only if k looks ample. Uncovered rows that may not be picked must be compared with all candidates. That
+- **Tried** keeping the rows past 2^30 numbers only if k looked ample. With that limit at 0, a large group left 504 rows uncovered beside 352 idle picks, and a
+  target 158 beside 258. So they are kept at any size, and the nodes hold one more copy of the rows, in memory or on disk, while such a job runs.
+- **Open,** with a test that is expected to fail. Uncovered rows that may not be picked must be compared with all candidates. That
   stops after four passes of 2 k + 4,096 such rows, or ten seconds of a core if that is more.

@@ -12,7 +12,6 @@ from bench.generators.shapes import Duplicates
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
 from medoid.greedy import settle
-from medoid.jobs import idle_picks
 from medoid.jobs.request import Request, resolve
 from medoid.tree import merge, root
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, clusters, refusal, write_parquet
@@ -167,8 +166,8 @@ def test_rows_that_the_search_missed_take_the_places_of_idle_picks(monkeypatch, 
     points = medoid.Points(CLUSTERED, attributes={"w": 1.0}, partitions=3)
     options = options | {"objective": "coverage", "threshold": 0.9}
     assert points.select(200, **options).value == sum(SIZES)
-    # As in a large job whose leaves keep no rows for the root.
-    monkeypatch.setattr(idle_picks, "needs_rows", lambda *_: False)
+    # The scoring fills freed places by itself.
+    monkeypatch.setattr("medoid.tree.idle.replaced", lambda _, picks, *others: picks)
     assert points.select(200, **options).value == sum(SIZES[:5])
     for least in 1, 4:
         result = points.select(200, min_gain=least, **options)
