@@ -114,3 +114,20 @@ def test_ids_that_int64_cannot_hold_become_text(make):
     ids = [make(n) for n in range(60)]
     result = medoid.select(X, 60, ids=ids, exclude=ids[2:])
     assert sorted(result.ids) == list(map(str, ids[:2]))
+
+
+def test_a_data_sets_transform_is_not_dropped():
+    class Transformed(Dataset):
+        @property
+        def format(self):
+            return {"type": "custom"}
+
+    class Column:
+        source, column_name = Transformed(pa.table({"emb": X.tolist()})), "emb"
+
+        def __getitem__(self, row):
+            return X[row, :4].tolist()
+
+    assert medoid.Points(Column()).schema.dim == 4 < X.shape[1]
+    with pytest.raises(medoid.BadRequest, match="has a transform"):
+        medoid.Points(Column.source)

@@ -175,7 +175,7 @@ class Collection:
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
         With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
         """
-        distinct = as_ids(ids, self.schema.id_type).unique()
+        distinct = as_ids(ids, self.schema).unique()
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
@@ -290,7 +290,7 @@ class Collection:
             if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
                 raise BadRequest(f"{name} must be a finite number, not {value}")
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
-        request, lists = split_options(options, self.schema.id_type)
+        request, lists = split_options(options, self.schema)
         message = Submit(
             collection=self.name,
             job=new_id(),

@@ -182,7 +182,7 @@ class Points:
         return result.announced()
 
     def _job(self, kind: Kind, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
-        request, lists = split_options(options, self.schema.id_type, self.id_column)
+        request, lists = split_options(options, self.schema, self.id_column)
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)
         request, rows = accept(request, kind, self.schema, lists), tuple(np.diff(self._offsets).tolist())

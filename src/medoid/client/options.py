@@ -18,7 +18,7 @@ from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import cast_ids
-from medoid.rows.schema import IdType, Schema
+from medoid.rows.schema import Schema
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
 IdList: TypeAlias = Result | PathLike | Iterable[Any]
@@ -119,7 +119,7 @@ def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
 
 
 def split_options(
-    options: Mapping[str, Any], id_type: IdType, id_column: str | None = None
+    options: Mapping[str, Any], schema: Schema, id_column: str | None = None
 ) -> tuple[Request, dict[str, pa.Array]]:
     """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
@@ -128,31 +128,31 @@ def split_options(
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
     fields["where"] = all_of(fields.get("where"))
     lists = {
-        name: list_option(name, options, id_type, id_column)
+        name: list_option(name, options, schema, id_column)
         for name in ("ids", *ID_LISTS)
         if options.get(name) is not None
     }
     return Request(**fields), lists
 
 
-def list_option(name: str, options: Mapping[str, Any], id_type: IdType, id_column: str | None) -> pa.Array:
+def list_option(name: str, options: Mapping[str, Any], schema: Schema, id_column: str | None) -> pa.Array:
     if name == "ids":
-        return as_ids(options[name], id_type, id_column)
+        return as_ids(options[name], schema, id_column)
     may_be_empty = name != "exclude" or bool(options.get("allow_unmatched_exclude"))
-    return union_of_ids(options[name], id_type, id_column, may_be_empty)
+    return union_of_ids(options[name], schema, id_column, may_be_empty)
 
 
-def as_ids(ids: IdList, id_type: IdType, id_column: str | None = None) -> pa.Array:
+def as_ids(ids: IdList, schema: Schema, id_column: str | None = None) -> pa.Array:
     if isinstance(ids, str | os.PathLike):
-        return read_ids(os.fspath(ids), id_type, id_column)
-    return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, id_type)
+        return read_ids(os.fspath(ids), schema.id_type, id_column, schema.attributes)
+    return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, schema.id_type)
 
 
 def union_of_ids(
-    lists: IdLists, id_type: IdType, id_column: str | None = None, may_be_empty: bool = True
+    lists: IdLists, schema: Schema, id_column: str | None = None, may_be_empty: bool = True
 ) -> pa.Array:
     def read(part: IdList) -> pa.Array:
-        ids = as_ids(part, id_type, id_column)
+        ids = as_ids(part, schema, id_column)
         if not (len(ids) or may_be_empty) and isinstance(
             part, str | os.PathLike
         ):  # as a command that failed leaves it

@@ -5,6 +5,8 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from medoid.errors import BadRequest
+
 _BATCH_ROWS = 1 << 14
 
 
@@ -28,12 +30,24 @@ def native(value: Any) -> Any:
     if hasattr(value, "__array__") and str(getattr(value, "dtype", "")) == "bfloat16":  # as in JAX
         return np.asarray(value).astype(np.float32)
     if is_dataset(value) and hasattr(value, "iter"):
+        if _has_transform(value):
+            raise BadRequest(
+                "the data set has a transform, so its stored rows or the transformed ones may be meant; pass "
+                "its columns, apply the transform with map(), or remove it with with_format(None)"
+            )
         # Its own table may still hold the rows from before a filter or a shuffle.
         tables = list(value.with_format("arrow").iter(_BATCH_ROWS))
         return pa.concat_tables(tables, promote_options="permissive") if tables else value.data.table[:0]
     if hasattr(type(value), "__getitem__") and is_dataset(getattr(value, "source", None)):
+        if _has_transform(value.source):
+            return native(list(value))
         return native(value.source.select_columns(value.column_name))[value.column_name]
     return value
+
+
+def _has_transform(dataset: Any) -> bool:
+    """It is kept as the data set's format, so asking for Arrow would drop it."""
+    return getattr(dataset, "format", {}).get("type") == "custom"
 
 
 def _is_tensor(value: Any) -> bool:

@@ -45,7 +45,7 @@ def column_of(values: Any) -> Column:
         raise ValueError(f"an array of shape {values.shape} is no column")
     if isinstance(values, np.ndarray):
         if values.dtype.kind not in "OSTU":  # Arrow would end text at its first NUL
-            return pa.array(values.astype(values.dtype.newbyteorder("="), copy=False))
+            return _from_array(values)
         values = values.tolist()
     elif is_pandas and str(values.dtype) != "object":
         return pa.array(values)
@@ -159,6 +159,13 @@ def _with_time(day: datetime.date) -> datetime.datetime:
     return day if isinstance(day, datetime.datetime) else datetime.datetime.combine(day, datetime.time())
 
 
+def _from_array(values: np.ndarray) -> pa.Array:
+    plain = values.dtype.newbyteorder("=")
+    if plain.kind in "mM" and (unit := np.datetime_data(plain))[1] != 1:  # Arrow ignores the 7 of "7D"
+        plain = np.dtype(f"{plain.kind}8[{unit[0]}]")
+    return pa.array(values.astype(plain, copy=False))
+
+
 def _numpy_times(values: list[Any]) -> pa.Array:
     """NumPy casts them all to the finest of their units, and wraps round any that it cannot hold."""
     places = defaultdict(list)
@@ -169,7 +176,7 @@ def _numpy_times(values: list[Any]) -> pa.Array:
         times = np.array(values, unit)
         given = ((times[own].astype(dtype), [values[at] for at in own]) for dtype, own in places.items())
         if all(np.array_equal(back, own, equal_nan=True) for back, own in given):
-            return pa.array(times)
+            return _from_array(times)
     raise ValueError("no one unit holds all its times exactly; give them as datetime64[us]")
 
 

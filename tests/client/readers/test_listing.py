@@ -8,6 +8,7 @@ import tarfile
 import threading
 from pathlib import Path
 
+import fsspec
 import numpy as np
 import pytest
 
@@ -15,7 +16,7 @@ from medoid.client.readers import ReadOptions, open_source, read_ids, source
 from medoid.client.readers.files import find_files
 from medoid.errors import BadRequest
 from medoid.rows.schema import ID, VECTOR
-from tests.client.readers.saving import IDS, NAMES, ROWS, X, npy, parquet, raw, read, shards, text
+from tests.client.readers.saving import IDS, NAMES, ROWS, X, jsonl, npy, parquet, raw, read, shards, text
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 
@@ -230,3 +231,38 @@ def test_an_array_that_is_rewritten_meanwhile_is_refused():
     npy("a.npy", np.flip(X))
     with pytest.raises(BadRequest, match="changed while it was read"):
         source.read_all()
+
+
+@pytest.mark.parametrize("pattern", ["d/*.parquet", "./d/*.parquet", "~/d/*.parquet", "d/../d/*.parquet"])
+def test_the_name_of_the_current_folder_is_no_pattern(pattern, monkeypatch):
+    shards("batch[2]/d/a0.parquet", "batch[2]/d/a1.parquet")
+    parquet("batch2/d/a0.parquet", id=[1], emb=ROWS[:1])
+    monkeypatch.chdir("batch[2]")
+    monkeypatch.setenv("HOME", os.getcwd())
+    assert read(pattern)[ID] == IDS
+
+
+@pytest.mark.parametrize("pattern", ["**/*.parquet", "**", "*/*.parquet", "*", "d2/*.parquet"])
+def test_a_pattern_finds_keys_with_two_slashes(tmp_path, pattern):
+    shards(*(names := ["a", "b", "c"]))
+    for name, key in zip(names, ["d1/p0", "d2//p1", "/d3/p2"], strict=True):
+        fsspec.filesystem("memory").pipe(f"{tmp_path}/{key}.parquet", Path(name).read_bytes())
+    assert sorted(read(f"memory://{tmp_path}/{pattern}")[ID]) == (IDS[4:8] if "d2" in pattern else IDS)
+
+
+@pytest.mark.parametrize(
+    "log", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"]
+)
+def test_a_table_with_a_log_is_refused_over_http(web, log):
+    shards("d/data/day=1/a.parquet", "d/data/day=2/a.parquet")
+    assert read(f"{web.url}/d/data/*/*.parquet")[ID] == IDS
+    text(f"d/{log}", ["{}"])
+    with pytest.raises(BadRequest, match="deleted and outdated rows"):
+        read(f"{web.url}/d/data/*/*.parquet")
+
+
+def test_a_stream_of_json_with_a_log_is_refused():
+    jsonl("d/part-0.json", *ROWS)
+    text("d/_spark_metadata/0", ["v1"])
+    with pytest.raises(BadRequest, match="Spark streaming"):
+        read()

@@ -156,3 +156,21 @@ def test_an_output_is_synced_whole_before_it_gets_its_name(monkeypatch):
     )
     writers.write_text("a", "12345")
     assert synced == [(5, False)]
+
+
+@pytest.mark.parametrize("given", [np.asarray, list])
+@pytest.mark.parametrize("unit", ["7D", "10s"])
+def test_times_of_a_stepped_unit_keep_their_dates(unit, given):
+    times = np.array(["2024-03-07"], "datetime64[D]").astype(f"datetime64[{unit}]")
+    assert str(column_of(given(times))[0]).startswith("2024-03-07")
+
+
+def test_a_list_is_not_read_by_a_column_that_is_an_attribute_of_the_rows():
+    points = medoid.Points(X, attributes={"id": list(range(12))[::-1]})
+    parquet("cut.parquet", key=[0, 1], id=[11, 10])
+    with pytest.raises(BadRequest, match="'id' is also an attribute"):
+        points.select(12, exclude="cut.parquet")
+    parquet("alone.parquet", id=[0, 1])
+    points.score([0, 1], columns=["id"]).write("picks.csv")
+    for path in "alone.parquet", "picks.csv":
+        assert sorted(points.select(12, exclude=path).ids) == list(range(2, 12))

@@ -1,7 +1,6 @@
 """Files, on this machine or wherever fsspec reaches."""
 
 import csv
-import glob
 import io
 import os
 import posixpath
@@ -252,34 +251,43 @@ def find_files(path: PathLike) -> list[Found]:
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
-        is_pattern = glob.has_magic(root) and not (listing.is_web(filesystem) and "?" in root)
+        literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
+        is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
+        is_pattern &= not (listing.is_web(filesystem) and "?" in root)
         if tar_files.is_tar(filesystem) and not filesystem.isfile(root):
             tar_files.check_end(filesystem)
         # A file's own name may hold a "[". A server may answer anything to a "*".
         may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
         if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
             return [_found(filesystem, root, name)]
-        if is_pattern and (found := find_matches(filesystem, root)):
+        if is_pattern and (found := find_matches(filesystem, root, literal)):
             return found
     raise NotFound(f"there is no file or folder {name}")
 
 
-def find_matches(filesystem: Any, pattern: str) -> list[Found]:
-    paths = listing.matches(filesystem, pattern)
+def _untyped_parts(given: str) -> int:
+    """How many parts of the whole path are the current or the home folder, whose names are no patterns."""
+    start = re.sub("^(file|local):(//)?", "", given).partition("/")[0]
+    folder = os.path.expanduser(start) if start.startswith("~") else start and os.getcwd()
+    return len(folder.rstrip("/").split("/")) if folder else 0
+
+
+def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]:
+    paths = listing.matches(filesystem, pattern, literal)
     paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
     found, hidden = [], set()
     for path in paths:
-        if start := _hidden_start(filesystem, path, pattern):
+        if start := _hidden_start(filesystem, path, pattern, literal):
             hidden.add(name_of(filesystem, start))
         else:
             found.append(found_at(filesystem, path))
     return [first._replace(hidden=sorted({*first.hidden, *hidden})) for first in found[:1]] + found[1:]
 
 
-def _hidden_start(filesystem: Any, path: str, pattern: str) -> str | None:
+def _hidden_start(filesystem: Any, path: str, pattern: str, literal: int) -> str | None:
     """The path up to a hidden part that only a wildcard has matched. A folder would leave that out too."""
     wanted, parts = pattern.split("/"), path.split("/")
-    fixed = next(at for at, part in enumerate(wanted) if glob.has_magic(part))
+    fixed = listing.first_wild(filesystem, wanted, literal) or 0
     spelled = [part for part in wanted[fixed:] if part.startswith((".", "_"))]
     for at, part in enumerate(parts[fixed:], fixed):
         if part != "." and _HIDDEN_PART.match(f"{part}/") and not any(fnmatchcase(part, s) for s in spelled):

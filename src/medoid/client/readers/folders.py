@@ -188,16 +188,16 @@ def logged_table(files: Iterable[File]) -> str | None:
     above = {}
     for file in files:
         folder = re.sub(r"(/[^/=]+=[^/]*)+$", "", file.folder)
-        if file.suffix == ".parquet" and "http" not in file.filesystem.protocol:
-            while folder.strip("/") and folder not in above:
+        if file.suffix == ".parquet" or file.stem.startswith("part-"):  # Spark streams CSV and JSON too
+            while folder.strip("/") and not folder.endswith(":") and folder not in above:
                 above[folder], folder = file.filesystem, posixpath.dirname(folder)
     for folder, filesystem in above.items():
         parent, name = posixpath.split(folder)
-        has_notes = name == "data" and listing.is_there(filesystem, f"{parent}/metadata")
+        has_notes = name == "data" and listing.holds(filesystem, parent, "metadata")
         if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
             return "Iceberg"
         for log, kind in _TABLE_LOGS.items():
-            if listing.is_there(filesystem, f"{folder}/{log}"):
+            if listing.holds(filesystem, folder, log):
                 return kind
     return None
 

@@ -3,6 +3,7 @@
 import logging
 import os
 import re
+from collections.abc import Container
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -23,10 +24,13 @@ _ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
 _log = logging.getLogger(__name__)
 
 
-def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> pa.Array:
+def read_ids(
+    path: PathLike, id_type: IdType, id_column: str | None = None, attributes: Container[str] = ()
+) -> pa.Array:
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
     `id_column` is the column from which the rows took their IDs, which a list may be named after.
+    `attributes` are their other columns, which a list that was cut from the same table has too.
     """
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
@@ -37,7 +41,7 @@ def read_ids(path: PathLike, id_type: IdType, id_column: str | None = None) -> p
         if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
             _log.warning(f"left out: {listed(others)}")
         files += taken
-    return pa.concat_arrays([_from_file(file, id_type, id_column) for file in files])
+    return pa.concat_arrays([_from_file(file, id_type, id_column, attributes) for file in files])
 
 
 def list_files(path: PathLike) -> list[File]:
@@ -85,7 +89,7 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
     return is_id
 
 
-def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
+def _from_file(file: File, id_type: IdType, id_column: str | None, attributes: Container[str]) -> pa.Array:
     kind = format_of(file)
     with reading(file.name):
         if kind == "arrays" and file.suffix != ".npy":
@@ -101,6 +105,11 @@ def _from_file(file: File, id_type: IdType, id_column: str | None) -> pa.Array:
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
+        if name in attributes and len(names) > 1 and not (reader.stamp or is_result(names)):
+            raise BadRequest(
+                f"its column {name!r} is also an attribute of the rows, so the IDs may be in another of "
+                f"{listed(names)}; save them alone, in a .txt file or a column named 'id'"
+            )
         reader.id_type(name)  # refuses IDs that were rounded
         ids = reader.texts(name)
         # A list may have been cut out of a result, whose reader would have removed the escapes.

@@ -80,7 +80,7 @@ class Layout:
             else:
                 folders.refuse_logged_table(shown(path), (file for each in matches for file in each.files))
         with reading(named[0].name if named else ""):
-            kind = folders.logged_table(named)
+            kind = folders.logged_table(file for file in named if not listing.is_web(file.filesystem))
         if kind:
             self.notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
         return found

@@ -66,16 +66,20 @@ def files_under(filesystem: Any, root: str, is_hidden: Callable[[str], object]) 
             yield f"{path}/*" if is_folder else path
 
 
-def matches(filesystem: Any, pattern: str) -> list[str]:
+def first_wild(filesystem: Any, parts: list[str], literal: int) -> int | None:
+    """The place of a pattern's first part with a wildcard. The first `literal` parts were not typed."""
+    wild = re.compile("[*[]" if is_web(filesystem) else "[*[?]")  # on the web a "?" starts the query
+    return next((at for at, part in enumerate(parts) if at >= literal and wild.search(part)), None)
+
+
+def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
     """The files and folders that a pattern names, by way of links too."""
     from fsspec.utils import glob_translate
 
     parts = pattern.rstrip("/").split("/")
-    # On the web a "?" starts the query.
-    fixed = next(
-        at for at, part in enumerate(parts) if re.search("[*[]" if is_web(filesystem) else "[*[?]", part)
-    )
+    fixed = first_wild(filesystem, parts, literal) or 0
     root = "/".join(parts[:fixed]) or filesystem.root_marker
+    parts[:fixed] = map(glob.escape, parts[:fixed])
     parts = [_QUOTED.sub(lambda each: glob.escape(unquoted(filesystem, each[0])), part) for part in parts]
     starts = [re.compile(glob_translate("/".join(parts[:end]))) for end in range(fixed + 1, len(parts))]
     whole = re.compile(glob_translate("/".join(parts)))
@@ -90,13 +94,39 @@ def matches(filesystem: Any, pattern: str) -> list[str]:
         top = _entries(filesystem, root)
     except (FileNotFoundError, NotADirectoryError):
         return []
-    found = []
-    for path, is_folder in _walk(filesystem, root, may_lead_on, top):
-        if whole.match(unquoted(filesystem, path)) and (is_folder or not pattern.endswith("/")):
+    found, walk = [], _walk(filesystem, root, may_lead_on, top)
+    is_shallow = len(parts) == fixed + 1 and parts[-1] != "**"
+    if _lists_keys(filesystem) and not (is_shallow and all(each["name"].rstrip("/") != root for each in top)):
+        walk = _keys(filesystem, root)
+    for path, is_folder in walk:
+        plain = unquoted(filesystem, root + re.sub("/+", "/", path.removeprefix(root)))
+        if whole.match(plain) and (is_folder or not pattern.endswith("/")):
             found.append(path)
         elif tar_files.is_tar(filesystem) and may_lead_on(path):
             tar_files.refuse_link_out(filesystem, path, root)
     return found
+
+
+def _keys(filesystem: Any, root: str) -> Iterator[tuple[str, bool]]:
+    """As `_walk` gives them, from a store's own listing."""
+    folders = set()
+    for key in filesystem.find(root):
+        folders |= {key[: end.start()] for end in re.finditer("(?<=[^/])/", key) if end.start() > len(root)}
+        if not key.endswith("/"):
+            yield key, False
+    yield from ((folder, True) for folder in folders)
+
+
+def holds(filesystem: Any, folder: str, name: str) -> bool:
+    """Whether a folder has one of this name in it. A web server may answer any name, so its page is read."""
+    if not is_web(filesystem):
+        return is_there(filesystem, f"{folder}/{name}")
+    try:
+        return f"{folder}/{name}" in (each["name"].rstrip("/") for each in _entries(filesystem, folder))
+    except Exception as error:
+        if isinstance(error, FileNotFoundError) or _is_denial(error):
+            return False
+        raise
 
 
 def _entries(filesystem: Any, folder: str) -> list[Info]:

@@ -1,9 +1,11 @@
 """Imports: writes in numbered parts, which can be resumed, and which hold off snapshots until they end."""
 
+import asyncio
 import math
 import secrets
 import time
 from collections import defaultdict
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -76,8 +78,14 @@ class Imports:
         self._etcd = context.etcd
         self._window = context.config.request_ttl
         self._sealer = sealer
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     async def begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
+        # Each beginning makes all those under way start again, so many at once would swamp the catalog.
+        async with self._turns.setdefault(collection.uid, asyncio.Lock()):
+            return await self._begin(collection, request)
+
+    async def _begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
         while True:
             stored = await COLLECTIONS.get(self._etcd, collection.name)
             if stored is None or stored.record.uid != collection.uid:
