@@ -6,6 +6,7 @@ pure, so any attempt's answer will do, and running one again can only cost time.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
+from functools import partial
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.locations import Locations
@@ -17,7 +18,7 @@ from medoid.errors import BadRequest, Busy, Error, Unavailable
 from medoid.jobs.sweep import is_adding_up
 from medoid.jobs.tasks import Pull, Reports, Stage
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.tasks import Done, Lost, Source
+from medoid.protocol.tasks import Done, Lost, Place, Source
 
 STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
@@ -103,7 +104,7 @@ class Driver:
         if isinstance(outcome, Busy) and attempt.spare:
             self._uncount(slot, attempt)
             self._full_until[attempt.node.box] = now + _FULL_FOR
-        elif isinstance(outcome, Lost) and not (outcome := self._believed(slot, outcome)).outputs:
+        elif isinstance(outcome, Lost) and not (outcome := self._believed(slot, attempt, outcome)).outputs:
             self._uncount(slot, attempt)
         else:
             self._fail(slot, attempt, outcome, now)
@@ -125,6 +126,8 @@ class Driver:
             # It may be cut off from its readers alone, and would gladly answer the driver again.
             if node := self._locations.node_at(url):
                 slot.resting[node.name] = now + 1
+                if self._world.is_up(node.name):
+                    slot.shunned.add(node.machine)
         if self._plan_ended and slot.stage is self._current and not slot.holders:
             self._want(slot)
 
@@ -231,18 +234,29 @@ class Driver:
         partition = slot.task.partition
         holders = () if partition is None else self._world.holders(partition)
         avoid = self._avoided(slot, now) if slot.resting or slot.attempts else ()
-        return slot.stage.placement.choose(slot.task, holders, avoid, full, again=slot.tries > 0)
+        choose = partial(slot.stage.placement.choose, slot.task, holders, full=full, again=slot.tries > 0)
+        if slot.shunned:
+            shunned = (name for name, node in self._fleet.nodes.items() if node.machine in slot.shunned)
+            if (node := choose({*avoid, *shunned})) or slot.attempts:
+                return node
+        return choose(avoid)
 
     @staticmethod
     def _avoided(slot: Slot, now: float) -> set[str]:
         resting = {name for name, until in slot.resting.items() if until > now}
         return resting | {attempt.node.name for attempt in slot.attempts}
 
+    def _pinned(self, slot: Slot, now: float) -> NodeInfo | None:
+        """The node that it was meant for, or that has some of its inputs, if that will still do."""
+        node = slot.node
+        if not node or node.machine in slot.shunned or not self._world.is_up(node.name):
+            return None
+        return None if (slot.resting or slot.attempts) and node.name in self._avoided(slot, now) else node
+
     def _place(self, slot: Slot, inputs: _Inputs, now: float) -> None:
         if self._sources(slot, inputs) is None:
             return
-        node = slot.node
-        if not node or slot.resting.get(node.name, 0) > now or not self._world.is_up(node.name):
+        if not (node := self._pinned(slot, now)):
             node, slot.moved = self._choose(slot, now), slot.tries > 0
         if node:
             slot.node = node
@@ -324,13 +338,7 @@ class Driver:
     def _back_up(self, slot: Slot, full: Collection[str], now: float) -> Iterator[Attempt]:
         if (sources := self._sources(slot, {})) is None:
             return
-        node = slot.node  # which is not running it if it could not pull all the inputs
-        if (
-            not node
-            or node.name in self._avoided(slot, now)
-            or node.box in full
-            or not self._world.is_up(node.name)
-        ):
+        if not (node := self._pinned(slot, now)) or node.box in full:
             node = self._choose(slot, now, full)
         if node:
             yield self._start(slot, node, sources, now)
@@ -343,12 +351,13 @@ class Driver:
         self._last_success = now
         slot.stage.record(slot, attempt, done, now)
         slot.report, slot.encoded, slot.holders = done.report, done.encoded, [attempt.node.url]
+        slot.missed_by.clear()
         self._drop(slot)
         if not self._current.wanted:
             for needless in self._wanted.slots():
                 self._drop(needless)
 
-    def _believed(self, slot: Slot, lost: Lost) -> Lost:
+    def _believed(self, slot: Slot, attempt: Attempt, lost: Lost) -> Lost:
         """A holder that is up may only have been busy, and asking again is cheaper than running again."""
         sure = [
             place
@@ -356,7 +365,26 @@ class Driver:
             if place[2] in slot.unreached or not self._locations.live(place[2])
         ]
         slot.unreached.update(url for *_, url in lost.outputs)
+        for place in lost.outputs:
+            self._missed_by(place).add(attempt.node.machine)
         return Lost(sure)
+
+    def _missed_by(self, place: Place) -> set[str]:
+        stage, index, url = place
+        return self._stages[stage].slots[index].missed_by.setdefault(url, set())
+
+    def _blame(self, slot: Slot, attempt: Attempt, lost: Lost, now: float) -> None:
+        """Either end may be cut off. If it could be the reader, that moves before any output is given up."""
+        own, failed = attempt.node.machine, {url for *_, url in lost.outputs}
+        reached = {url for source in attempt.sources for url in source.holders} - failed
+        machines = {node.machine for url in reached if (node := self._locations.live(url))}
+        has_nowhere_else = own in slot.shunned and not (attempt.spare or slot.attempts)
+        is_suspect = (slot.trouble or machines <= {own}) and not has_nowhere_else
+        for place in lost.outputs:
+            if is_suspect and self._locations.live(place[2]) and self._missed_by(place) == {own}:
+                slot.shunned.add(own)
+            else:
+                self.lose(*place, now)
 
     def _uncount(self, slot: Slot, attempt: Attempt) -> None:
         """It computed nothing."""
@@ -365,8 +393,7 @@ class Driver:
 
     def _fail(self, slot: Slot, attempt: Attempt, outcome: Lost | Error, now: float) -> None:
         if isinstance(outcome, Lost):
-            for output in outcome.outputs:
-                self.lose(*output, now)
+            self._blame(slot, attempt, outcome, now)
             reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"
         else:
             slot.internal_errors += not isinstance(outcome, Unavailable)

@@ -96,6 +96,10 @@ class Slot:
     """Nodes that failed it, and until when each is avoided."""
     unreached: set[str] = field(default_factory=set)
     """The nodes that it has failed to pull from."""
+    shunned: set[str] = field(default_factory=set)
+    """Machines that may be cut off from its inputs or its readers. It runs there only if it must."""
+    missed_by: dict[str, set[str]] = field(default_factory=dict)
+    """For holders of its output, the machines that have failed to pull it from there."""
     late_since: float | None = None
     trouble: tuple[float, str] | None = None
     """Since when it has not been able to run, and why."""
