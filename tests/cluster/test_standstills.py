@@ -15,6 +15,7 @@ from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests
 from medoid.coordinator.jobs.run import Run
+from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
 from medoid.node.box.board import Board, Need
@@ -54,6 +55,21 @@ async def test_a_coordinator_cannot_refuse_a_job_that_it_no_longer_drives(cluste
         catalog, run = await driven_elsewhere(cluster, data, rows, Stuck("gave up"))
         await run.task
         assert (await catalog.get(run.info.job)).info.state != "refused"
+
+
+async def test_a_job_is_offered_once_in_each_outage(cluster, monkeypatch):
+    monkeypatch.setattr("medoid.coordinator.jobs.service.HAND_OVER_SECONDS", 0)
+    async with coordinator(cluster) as data:
+        jobs = Jobs(data.context, data, Executor(data.context, data))
+        jobs.catalog = mock.AsyncMock()
+        jobs.catalog.running.return_value = {"job": mock.Mock(driver=data.context.config.url)}
+        jobs._runs["job"] = mock.Mock(stalled_for=10)
+        offers = []
+        for is_up in False, False, True, False, False:
+            data.context.peers.is_up = lambda _, is_up=is_up: is_up
+            await jobs.oversee()
+            offers.append(jobs.catalog.resign.await_count)
+        assert offers == [1, 1, 1, 2, 2]
 
 
 async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the_others(cluster, rows):

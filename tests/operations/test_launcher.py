@@ -11,7 +11,9 @@ import pytest
 
 from medoid.api.operations import Process, Status
 from medoid.cli.launcher import pids
+from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.cli.status import describe
+from medoid.client.layout import Home
 from tests.support.cluster import Cluster
 
 
@@ -140,3 +142,13 @@ def test_status_stays_short_when_hundreds_of_nodes_are_down():
     )
     assert len(text.splitlines()) == 6 and len(text) < 500
     assert "m7 and 17 more" in text and "node-203 (m25)" in text and "12 files lack a copy" in text
+
+
+def test_a_replacement_gets_the_label_that_lacks_a_node(tmp_path):
+    home = Home(tmp_path)
+    layout = plan(home, Wishes(nodes=6, machines=3))
+    layout.slots = [slot for slot in layout.slots if slot.name != "node-1"]
+    layout.retired.append("node-1")
+    record(home, layout)
+    labels = [slot.machine for slot in plan(home, Wishes(nodes=6)).of("node")]
+    assert sorted(labels) == ["m0", "m0", "m1", "m1", "m2", "m2"]

@@ -1,6 +1,7 @@
 """Decide which processes a local cluster has, on which machine labels and ports."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Literal
@@ -60,10 +61,17 @@ def plan(home: Home, wishes: Wishes) -> Layout:
                     "see `medoid nodes --help`"
                 )
             for number in itertools.islice(_unused_numbers(layout, role), missing):
-                layout.slots.append(Slot(f"{role}-{number}", role, f"m{number % machines}", ports.take(role)))
+                label = _emptiest(layout) if role == "node" and layout.machines else f"m{number % machines}"
+                layout.slots.append(Slot(f"{role}-{number}", role, label, ports.take(role)))
         _offer_spares(layout, ports)
         record(home, layout)
     return layout
+
+
+def _emptiest(layout: Layout) -> str:
+    """The label with the fewest nodes. A node's number would not do, as removed ones are skipped."""
+    nodes = Counter(slot.machine for slot in layout.of("node"))
+    return min((f"m{number}" for number in range(layout.machines or 0)), key=nodes.__getitem__)
 
 
 def _offer_spares(layout: Layout, ports: Ports) -> None:

@@ -51,8 +51,11 @@ class Crews:
 
     def is_cut_off(self) -> bool:
         """Whether more machines are silent than one failure would explain."""
+        return len(self.machines_down()) > 1
+
+    def machines_down(self) -> set[str]:
         members = self._members
-        return len({node.machine for node in members.nodes.values() if not members.is_up(node.name)}) > 1
+        return {node.machine for node in members.nodes.values() if not members.is_up(node.name)}
 
     def answers(self, name: str) -> bool:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):

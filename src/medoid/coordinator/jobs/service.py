@@ -62,6 +62,7 @@ class Jobs:
         self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
         self._handed_over: dict[str, float] = {}
+        self._down: set[str] = set()
         self._taken_over: set[str] = set()
 
     async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
@@ -157,7 +158,12 @@ class Jobs:
         """Drive the jobs that have no driver, and stop driving those that have ended or have another."""
         url, runs = self._context.config.url, dict(self._runs)
         running = await self.catalog.running()
-        self._handed_over = {job: at for job, at in self._handed_over.items() if job in running}
+        # A job is offered once in each outage. Else one that can run nowhere would go round for ever.
+        was_down, self._down = self._down, self._executor.crews.machines_down()
+        is_same_outage = was_down <= self._down
+        self._handed_over = {
+            job: at for job, at in self._handed_over.items() if job in running and is_same_outage
+        }
         for job, run in runs.items():
             if job not in running:
                 # Not at once: it may be ending the record itself.

@@ -1,0 +1,9 @@
+# A job that had lived through an outage was refused when its coordinator was later cut off
+
+- **Found by** a model testing the core under faults (`job-is-handed-over-only-once`).
+- **Showed** as a refusal after 125 s, while two other coordinators were well.
+- **Cause.** Each coordinator offered a job to the others once in the job's life, so that one that can run nowhere does not go round for ever.
+  An outage of all nodes for 10 s used up every offer.
+- **Fix.** A coordinator may offer it again once any machine that was down has answered. Waiting for all of them would not do among 800 machines, of which some are always down.
+- **Test.** `test_a_job_is_offered_once_in_each_outage` in `tests/cluster/test_standstills.py`.
+- **Cost.** While several machines are down and others come and go, a job that can run nowhere may change its coordinator again, which starts its 120 s anew.
