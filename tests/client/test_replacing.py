@@ -135,6 +135,29 @@ def test_a_copy_of_an_older_snapshot_is_not_taken_to_hold_a_later_file(client, n
         load("new", {}, f"{name}.2")
 
 
+def test_an_imported_export_keeps_other_files_off_its_ids(client, name, load, holds, monkeypatch):
+    load("old", {"a": X})
+    client.export(name, "export")
+    client.import_files(copy := f"{name}.2", "export")
+    load("more", {"b": X[:9]}, copy)
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {"a": -X[:500]}, copy)
+    before(monkeypatch, "delete_during", stop)
+    with pytest.raises(medoid.Unavailable):
+        load("new", {}, copy, replace=True)
+    load("new", {}, copy)
+    assert holds({"a": -X[:500], "b": X[:9]}, copy)
+
+
+@pytest.mark.xfail(strict=True, reason="only a sample of the IDs is looked up")
+def test_a_few_rows_that_came_with_their_ids_are_not_replaced_unasked(client, name, load):
+    collection = client.create_collection(name, 8, id_type="string")
+    collection.insert(["p/a/7"], X[:1])
+    collection.snapshot()
+    with pytest.raises(Conflict):
+        load("new", {"a": X})
+
+
 def test_an_import_is_not_said_to_be_abandoned_under_an_id_that_is_only_like_its_own(client, name):
     collection = client.create_collection(name, 8)
     own = collection.begin_import(BeginImport(fingerprint="f")).import_id

@@ -20,6 +20,7 @@ from medoid.errors import Conflict
 Claims = Sequence[Stored[dict[str, str]]]
 
 _UNKNOWN = "?"  # a content that no file has
+_SAMPLED = 64  # IDs, each of which may have a node read the keys of a partition
 
 
 class _Held(NamedTuple):
@@ -93,6 +94,25 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
             is_known = name != EVERY_FILE and None not in counts
             taking.outdated[name] = max(count or 0 for count in counts) if is_known else None
     return taking
+
+
+def unclaimed(claims: Claims, made: MadeIds) -> list[str]:
+    """The names of which nothing is recorded."""
+    known = {name for stored in claims for name in stored.record}
+    return [] if _EVERY in known else [name for name in made.files if name and _digest(name) not in known]
+
+
+def sample_ids(made: MadeIds, names: Sequence[str]) -> list[str]:
+    """Some IDs that these files make: each one's first, and others that are spread over its rows."""
+    some = names[:: -(-len(names) // _SAMPLED)]
+    each = _SAMPLED // len(some)
+    rows = {name: {made.rows.get(name, each) * step // each for step in range(each)} for name in some}
+    return [f"{made.prefix}/{name}/{row}" for name in some for row in sorted(rows[name])]
+
+
+def of_unknown_files(under: str, number: int, names: Sequence[str]) -> Stored[dict[str, str]]:
+    """A claim that comes just before import `number`'s, for rows that came with their IDs."""
+    return Stored(f"{under}{number - 1:06}~", dict.fromkeys(map(_digest, names), _UNKNOWN), 0, 0)
 
 
 def copied(claims: Claims, uid: str, as_of: int) -> Iterator[Op]:

@@ -8,8 +8,9 @@ from collections import defaultdict
 from weakref import WeakValueDictionary
 
 import msgspec
+import pyarrow as pa
 
-from medoid.api.collections import BeginImport, ImportInfo, Original
+from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
 from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
@@ -26,8 +27,10 @@ from medoid.catalog.etcd import Etcd, Op, only_if
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import claims
+from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.search import Search
 from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Conflict, NotFound, TooLarge
 
@@ -72,7 +75,11 @@ async def still_writing(store: Etcd, collection: Collection, import_id: str) -> 
 
 
 class Imports:
-    def __init__(self, context: Context, sealer: Sealer, quota: Quota) -> None:
+    def __init__(
+        self, context: Context, sealer: Sealer, quota: Quota, layouts: Layouts, search: Search
+    ) -> None:
+        self._layouts = layouts
+        self._search = search
         self._context = context
         self._quota = quota
         self._etcd = context.etcd
@@ -81,11 +88,25 @@ class Imports:
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     async def begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
+        has_strays = bool(request.made_ids and await self._has_strays(collection, request.made_ids))
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):
-            return await self._begin(collection, request)
+            return await self._begin(collection, request, has_strays)
 
-    async def _begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
+    async def _has_strays(self, collection: Collection, made: MadeIds) -> bool:
+        """Whether rows have the IDs of files that were never claimed, as those of an imported export do."""
+        head = (await self._layouts.head(collection)).record
+        if not head.rows or collection.schema.id_type != "string":
+            return False
+        names = claims.unclaimed(
+            await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made)), made
+        )
+        if not names:
+            return False
+        ids = pa.array(claims.sample_ids(made, names), pa.large_string())
+        return any(await self._search.count_at(collection, ids, [head.epoch]))
+
+    async def _begin(self, collection: Collection, request: BeginImport, has_strays: bool) -> ImportInfo:
         while True:
             stored = await COLLECTIONS.get(self._etcd, collection.name)
             if stored is None or stored.record.uid != collection.uid:
@@ -95,9 +116,21 @@ class Imports:
                 (each for each in unfinished if each.record.fingerprint == request.fingerprint), None
             )
             number, taking, made = stored.record.imports + 1, claims.Taking(), request.made_ids
+            strays = None
             if made:  # beginnings rewrite the collection, so no claim is missed
                 under, others = claims.keys_for(collection.uid, made), [each.record for each in unfinished]
                 held = await ID_CLAIMS.scan(self._etcd, under)
+                # An import of release 0.2.0 has no claim, and its rerun meets its own rows.
+                is_rerun = any(
+                    not o.claim and o.source and request.source.startswith(o.source) for o in others
+                )
+                if has_strays and not is_rerun and (names := claims.unclaimed(held, made)):
+                    if not made.replace:
+                        raise Conflict(
+                            f"rows from unknown files have IDs under {made.prefix[:200]}/ that these would "
+                            "make. Give --id-from-path another prefix, or add --replace if that is meant"
+                        )
+                    held.append(strays := claims.of_unknown_files(under, number, names))
                 taking = claims.take(under, held, made, request.source, others)
             replaces = taking.are_taken or bool((made and made.replace) or (known and known.record.replaces))
             outdated = taking.outdated if replaces else {}
@@ -127,6 +160,7 @@ class Imports:
             ops = [
                 *(_ending(collection, known.key) if known else []),
                 *await self._overtaking(taking, [each for each in unfinished if each is not known]),
+                *([ID_CLAIMS.put(strays.key, strays.record)] if strays else []),
                 *([ID_CLAIMS.put(new.claim, taking.new)] if new.claim else []),
                 *([ID_CLAIMS.put(taking.reuse_key(key), taking.reused)] if taking.reused else []),
                 COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),

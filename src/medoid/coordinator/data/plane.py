@@ -33,13 +33,13 @@ class Data:
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
         self.collections = Collections(context.etcd, clock, quota)
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
-        self.imports = Imports(context, self.sealer, quota)
+        self.search = Search(context.peers, replicas, self.layouts)
+        self.imports = Imports(context, self.sealer, quota, self.layouts, self.search)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
         self.purges = Purges(context, self.blobs, quota)
-        self.search = Search(context.peers, replicas, self.layouts)
 
     async def publish_roll(self) -> None:
         """In a task of its own, since it is no write of a request that may be fenced."""
