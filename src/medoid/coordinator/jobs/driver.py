@@ -24,6 +24,8 @@ STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
 _INTERNAL_ERRORS = 3
 _LAST_TRIES = 3
+_RECOVERED_AFTER = 15.0  # seconds with no new trouble: longer than it takes to find that a node is silent
+_MOST_RECOVERIES = 5  # or a task that always fails late would be tried for ever
 _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
 _WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
 _TWIN_FROM = 0.5  # seconds that a stage's only task takes
@@ -60,6 +62,7 @@ class Driver:
         self.paces: dict[str, float] = {}
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
+        self._troubled: set[Slot] = set()
         self._next_review = self._last_success = 0.0
         self._plan_ended = False
 
@@ -92,6 +95,7 @@ class Driver:
         for stage in self._stages.values():
             stage.slots.clear()
         self._reports.clear()
+        self._troubled.clear()
 
     def ended(self, attempt: Attempt, outcome: Done | Lost | Error, now: float) -> None:
         """An attempt has ended. Raises the error that refuses the job, if this is one."""
@@ -264,6 +268,8 @@ class Driver:
             self._queues.add(slot, node)
         elif not slot.trouble:
             self._note_trouble(slot, "no node that can run it is up", now)
+        else:
+            slot.troubled_at = now
 
     def _start_queued(self, inputs: _Inputs, now: float) -> Iterator[Attempt]:
         for slot, node in self._queues.take():
@@ -321,6 +327,10 @@ class Driver:
 
     def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:
         """Refuse a job that is stuck, and start late tasks on a second node."""
+        for slot in [slot for slot in self._troubled if now - slot.troubled_at > _RECOVERED_AFTER]:
+            self._troubled.remove(slot)
+            if slot.trouble and slot.recoveries < _MOST_RECOVERIES:  # it runs, or waits for room or inputs
+                slot.trouble, slot.overdue, slot.recoveries = None, 0, slot.recoveries + 1
         since, reason = (None if self._wanted.count(State.RUNNING) else self._worst_trouble()) or (now, "")
         if now - since > STUCK_SECONDS:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
@@ -379,7 +389,7 @@ class Driver:
         reached = {url for source in attempt.sources for url in source.holders} - failed
         machines = {node.machine for url in reached if (node := self._locations.live(url))}
         has_nowhere_else = own in slot.shunned and not (attempt.spare or slot.attempts)
-        is_suspect = (slot.trouble or machines <= {own}) and not has_nowhere_else
+        is_suspect = (slot.has_failed or machines <= {own}) and not has_nowhere_else
         for place in lost.outputs:
             if is_suspect and self._locations.live(place[2]) and self._missed_by(place) == {own}:
                 slot.shunned.add(own)
@@ -401,7 +411,7 @@ class Driver:
                 raise outcome
             reason = f"{attempt.node.name}: {outcome}"
         # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
-        if not isinstance(outcome, Lost) or slot.trouble:
+        if not isinstance(outcome, Lost) or slot.has_failed:
             slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
         since, reason = self._note_trouble(slot, reason, now)
         # With many tasks or nodes some retry is always running, so `_review` alone would never give up.
@@ -411,6 +421,7 @@ class Driver:
 
     def _drop(self, slot: Slot) -> None:
         slot.trouble, slot.node, slot.late_since, slot.overdue = None, None, None, 0
+        slot.recoveries = 0
         self._wanted.move(slot, State.IDLE)
         for other in list(slot.attempts):
             self._forget(slot, other)
@@ -426,4 +437,6 @@ class Driver:
         if task.partition is not None:
             subject = f"partition {task.partition} (on {', '.join(self._world.holders(task.partition))})"
         slot.trouble = slot.trouble[0] if slot.trouble else now, f"{subject} is out of reach: {reason}"
+        slot.troubled_at = now
+        self._troubled.add(slot)
         return slot.trouble

@@ -103,9 +103,18 @@ class Slot:
     late_since: float | None = None
     trouble: tuple[float, str] | None = None
     """Since when it has not been able to run, and why."""
+    troubled_at: float = 0.0
+    """When that was last so."""
+    recoveries: int = 0
+    """How often its trouble has passed, and it has yet to succeed."""
     internal_errors: int = 0
     overdue: int = 0
     """Failures after it had been in trouble for STUCK_SECONDS."""
+
+    @property
+    def has_failed(self) -> bool:
+        """Since it was last wanted."""
+        return bool(self.trouble or self.recoveries)
 
 
 @dataclass(eq=False)
