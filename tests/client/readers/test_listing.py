@@ -266,3 +266,11 @@ def test_a_stream_of_json_with_a_log_is_refused():
     text("d/_spark_metadata/0", ["v1"])
     with pytest.raises(BadRequest, match="Spark streaming"):
         read()
+
+
+@pytest.mark.parametrize("pattern", ["d//**/*.parquet", "d///**/*.parquet", "d/**//*.parquet"])
+def test_repeated_slashes_in_a_pattern_count_as_one(web, tmp_path, pattern):
+    shards(*(paths := ["d/a.parquet", "d/b/p.parquet", "d/c/p.parquet"]))
+    fsspec.filesystem("memory").pipe({f"{tmp_path}/{path}": Path(path).read_bytes() for path in paths})
+    for place in ".", web.url, f"memory://{tmp_path}":
+        assert read(f"{place}/{pattern}")[ID] == IDS

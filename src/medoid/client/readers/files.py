@@ -273,6 +273,7 @@ def _untyped_parts(given: str) -> int:
 
 
 def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]:
+    pattern = listing.with_single_slashes(filesystem, pattern, literal)
     paths = listing.matches(filesystem, pattern, literal)
     paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
     found, hidden = [], set()

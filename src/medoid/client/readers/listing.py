@@ -72,6 +72,14 @@ def first_wild(filesystem: Any, parts: list[str], literal: int) -> int | None:
     return next((at for at, part in enumerate(parts) if at >= literal and wild.search(part)), None)
 
 
+def with_single_slashes(filesystem: Any, pattern: str, literal: int) -> str:
+    """As `$DIR/*` is meant if DIR ends in one. Further up, a store's key or a URL may really have two."""
+    parts = pattern.split("/")
+    fixed = 0 if is_local(filesystem) else first_wild(filesystem, parts, literal) or 0
+    start = "/".join(parts[:fixed]).rstrip("/")
+    return start + re.sub("/+", "/", pattern.removeprefix(start))
+
+
 def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
     """The files and folders that a pattern names, by way of links too."""
     from fsspec.utils import glob_translate
