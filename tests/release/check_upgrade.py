@@ -181,6 +181,9 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
                 check_a_new_coordinator_adopts(rig, old, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
+                if release is LAST:
+                    keepsakes.await_purges()  # they end while the releases are mixed
+                    keepsakes.purge_with_each(new_url, old_url)  # and these meet the rest of the upgrade
         end(load, keepsakes, lose_catalog, single_faults=True)
 
 

@@ -71,6 +71,10 @@ class Keepsakes:
         command = ["delete", "notes", "--ids", file, "--purge"]
         self._purges.append(ThreadPoolExecutor(1).submit(run, *command, timeout=900, **options))
 
+    def purge_with_each(self, new_url, old_url):
+        self.purge_a_note(self.new, url=f"{new_url},{old_url}")
+        self.purge_a_note(self.old, url=f"{old_url},{new_url}")
+
     def await_purges(self):
         for purge in self._purges:
             purge.result()
@@ -92,8 +96,7 @@ class Keepsakes:
     def check_while_mixed(self, new_url, old_url):
         """What the earlier release could not follow is refused, and the rest goes on."""
         if self._release is LAST:
-            self.purge_a_note(self.new, url=f"{new_url},{old_url}")
-            self.purge_a_note(self.old, url=f"{old_url},{new_url}")
+            self.purge_with_each(new_url, old_url)
         else:
             assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
         self.new("jobs", "keep", self._result["job"], url=new_url)
