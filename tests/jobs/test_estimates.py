@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+import medoid
 from medoid.jobs.projection import draw_map
 from medoid.jobs.request import objective_of
 from medoid.kernels.exact import cover
@@ -64,3 +65,15 @@ def test_the_map_shows_the_two_main_axes():
 def test_a_map_of_degenerate_points_is_finite(vectors):
     for on_sphere in False, True:
         assert np.abs(draw_map(vectors.astype(np.float32), vectors[:1], on_sphere).sample).max() <= 1
+
+
+@pytest.mark.parametrize("options", [{"balance": "g"}, {"candidates": "true"}], ids=str)
+@pytest.mark.parametrize(("count", "k"), [(3000, 300), (6000, 1500), (4096, 2048), (1000, 100)])
+def test_chance_decides_which_probes_are_random_picks_themselves(count, k, options):
+    rng = np.random.default_rng(0)
+    pile, group = rng.integers(count // 3, size=count), rng.integers(3, size=count)
+    points = medoid.Points(rng.normal(size=(count // 3, 16))[pile], attributes={"g": group}, threads=2)
+    kind = pile * 3 + group * ("balance" in options)
+    usual = np.mean([np.isin(kind, kind[rng.choice(count, k, replace=False)]).mean() for _ in range(100)])
+    result = points.score(range(k), objective="coverage", threshold=0.99, **options)
+    assert result.random_value_estimate / count == pytest.approx(usual, abs=0.015)

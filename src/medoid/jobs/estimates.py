@@ -145,7 +145,9 @@ def _earned_apart(
         )
     draws, earned, at_stake = _draws(picks), 0.0, 0.0
     for turn in range(_turns(picks)):
-        subsets, place = _subsets(len(pool), picks, draws, turn).ravel(), np.arange(PROBES)
+        # In the probes' order, the sizes would decide how many probes meet themselves.
+        order = np.argsort(scramble(pool[HASH].to_numpy(), turn), kind="stable")
+        subsets, place = order[_subsets(len(pool), picks, draws, turn).ravel()], np.arange(PROBES)
         rows = (place + turn * PROBES) % len(probes)
         groups = (
             place * draws // PROBES * count + of_probes[rows],
