@@ -255,6 +255,7 @@ def test_a_pattern_finds_keys_with_two_slashes(tmp_path, pattern):
 )
 def test_a_table_with_a_log_is_refused_over_http(web, log):
     shards("d/data/day=1/a.parquet", "d/data/day=2/a.parquet")
+    web.fault = {"": 500}.get  # its front page does not matter
     assert read(f"{web.url}/d/data/*/*.parquet")[ID] == IDS
     text(f"d/{log}", ["{}"])
     with pytest.raises(BadRequest, match="deleted and outdated rows"):

@@ -189,8 +189,10 @@ def logged_table(files: Iterable[File]) -> str | None:
     for file in files:
         folder = re.sub(r"(/[^/=]+=[^/]*)+$", "", file.folder)
         if file.suffix == ".parquet" or file.stem.startswith("part-"):  # Spark streams CSV and JSON too
-            while folder.strip("/") and not folder.endswith(":") and folder not in above:
+            while folder.strip("/") and folder not in above:
                 above[folder], folder = file.filesystem, posixpath.dirname(folder)
+                if re.fullmatch("https?:(//[^/]*)?", folder):  # a site's front page lists no folder above
+                    break
     for folder, filesystem in above.items():
         parent, name = posixpath.split(folder)
         has_notes = name == "data" and listing.holds(filesystem, parent, "metadata")
