@@ -17,13 +17,15 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
     dropped.call("DELETE")
     for round in range(6):
         points.insert(range(10_000))
-        points.snapshot(f"v{round}")
+        points.snapshot(f"v{round}", request_id=f"v{round}")
     for step in range(60):
         points.insert([step, 10_000 + step])
         last = points.snapshot()
     assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
     for round in (0, 1, 3, 4, 5):
         points.call("DELETE", f"/snapshots/v{round}")
+    # If all that took a minute, v2's frame has given way to the later ones. The repeat makes it again.
+    points.call("POST", "/snapshots", {"name": "v2", "request_id": "v2"})
 
     async def pinned(change):
         async with coordinator(cluster) as data:
