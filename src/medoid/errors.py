@@ -13,6 +13,7 @@ Error
     └── Cancelled
 """
 
+import errno
 import re
 
 HIDDEN = "***"
@@ -123,3 +124,9 @@ _BY_STATUS = {
 def from_status(status: int, message: str) -> Error:
     """The error that an HTTP status stands for."""
     return _BY_STATUS.get(status, Error)(message)
+
+
+def is_shortage(error: BaseException) -> bool:
+    """Whether the process or its box is short of something. That passes, and can strike any line."""
+    passing = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN
+    return isinstance(error, OSError) and error.errno in passing

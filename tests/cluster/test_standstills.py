@@ -1,6 +1,7 @@
 """Work that stands still for a local or passing cause goes on, here or elsewhere."""
 
 import asyncio
+import errno
 import time
 from unittest import mock
 
@@ -42,10 +43,12 @@ async def driven_elsewhere(cluster, data, rows, trouble):
     return catalog, Run(catalog, data, Executor(data.context, data), Requests(data.blobs), record)
 
 
-async def test_a_job_that_cannot_read_its_snapshot_counts_as_stalled(cluster, rows):
+@pytest.mark.parametrize("trouble", [Unavailable("the layout cannot be read"), OSError(errno.EMFILE, "")])
+async def test_a_job_that_cannot_read_its_snapshot_counts_as_stalled(cluster, rows, trouble):
     async with coordinator(cluster) as data, asyncio.timeout(60):
-        _, run = await driven_elsewhere(cluster, data, rows, Unavailable("the layout cannot be read"))
+        _, run = await driven_elsewhere(cluster, data, rows, trouble)
         while run.stalled_for <= HAND_OVER_SECONDS:
+            assert not run.task.done()
             await asyncio.sleep(0.1)
         run.leave()
 

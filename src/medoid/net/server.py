@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from medoid.errors import BadRequest, Error, TooLarge, Unauthorized, Unavailable
+from medoid.errors import BadRequest, Error, TooLarge, Unauthorized, Unavailable, is_shortage
 from medoid.net.hangups import is_hangup
 from medoid.net.loops import first_of
 from medoid.net.security import Security
@@ -135,7 +135,7 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
         transport = request.transport
         if transport is None or transport.is_closing() or request.writer.output_size:
             # Nobody listens, or part of a reply has left and only a broken connection can say so.
-            if isinstance(error, Error | TimeoutError) or is_hangup(error):
+            if isinstance(error, Error | TimeoutError) or is_hangup(error) or is_shortage(error):
                 heard = transport is not None and not transport.is_closing()  # then only the log says why
                 level = logging.WARNING if heard and isinstance(error, Error) else logging.DEBUG
                 log.log(level, "%s %s broke off: %r", request.method, request.path, error)
@@ -148,6 +148,8 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
             status, message = error.status, str(error)
         elif isinstance(error, web.HTTPError):
             status, message = error.status, f"{error.reason}: {request.method} {request.path}"
+        elif is_shortage(error):
+            status, message = Unavailable.status, str(error)
         else:
             log.exception("%s %s failed", request.method, request.path)
             status, message = Error.status, f"internal error: {error!r}"

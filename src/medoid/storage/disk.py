@@ -5,7 +5,6 @@ only takes copies stamped before the time it names. So a delayed delete misses a
 """
 
 import contextlib
-import errno
 import mmap
 import os
 import re
@@ -20,7 +19,7 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import numpy as np
 
-from medoid.errors import BadRequest, Unavailable
+from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import UNFINISHED, Draft, Mapped
 
@@ -29,7 +28,6 @@ _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _PROBE_SIZE = 1 << 20
 _MOST_RESERVED = 1 << 30
 _HUNG_AFTER = 3.0  # seconds for one open, rename or delete
-_SHORTAGES = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN}  # of the process or box, not the file
 
 
 class _Copy(msgspec.Struct, gc=False):
@@ -160,7 +158,7 @@ class Disk:
         try:
             yield
         except OSError as error:
-            if error.errno not in _SHORTAGES:
+            if not is_shortage(error):
                 self._refused = max(self._refused or 0, size)
             raise Unavailable(f"its disk refused a write: {error.strerror}") from None
 
@@ -311,7 +309,7 @@ class Disk:
             finally:
                 os.close(descriptor)
         except (Damaged, OSError) as error:
-            if isinstance(error, OSError) and error.errno in _SHORTAGES:
+            if isinstance(error, OSError) and is_shortage(error):
                 raise Unavailable(f"file {name} cannot be read now: {error.strerror}") from None
             if copy:
                 copy.damaged, copy.expected = True, digest or copy.expected

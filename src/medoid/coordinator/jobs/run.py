@@ -24,7 +24,7 @@ from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
-from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable
+from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
 from medoid.jobs.request import resolve
 from medoid.jobs.summary import Summary
@@ -158,13 +158,15 @@ class Run:
         while True:
             try:
                 return await step()
-            except Unavailable as error:
+            except (Unavailable, OSError) as error:
+                if isinstance(error, OSError) and not is_shortage(error):
+                    raise
                 self._blocked_since = self._blocked_since if self._obstacle else time.monotonic()
                 self._obstacle = str(error)
                 if self.info.step > furthest:  # it has got further than ever, so this is a new trouble
                     give_up, furthest = time.monotonic() + STUCK_SECONDS, self.info.step
                 if isinstance(error, Stuck) or time.monotonic() > give_up:
-                    raise
+                    raise Unavailable(error) from None
                 await asyncio.sleep(0.25)
 
     async def _stored_answer(self, job: Job, snapshot: Snapshot, lists: dict[str, str]) -> pa.Table | None:
