@@ -1,6 +1,7 @@
 """IDs that were made from a file's name hold the rows of one file, and of no other."""
 
 import os
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ import medoid
 from medoid.api.collections import BeginImport
 from medoid.client.readers import source
 from medoid.errors import Conflict, NotFound
+from tests.data.helpers import coordinator
 
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
 
@@ -73,6 +75,18 @@ def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, 
         load("old", old)
     load("new", new, replace=True, on_bad_row="skip")
     assert holds(old | new)
+
+
+def test_the_same_file_replaces_rows_that_0_3_0_left_or_numbered_wrongly(
+    client, name, load, holds, monkeypatch
+):
+    rows, made_ids = X[:9] * (np.arange(9) != 2)[:, None].astype("f4"), source.Source.made_ids
+    with monkeypatch.context() as patch:
+        patch.setattr(source.Source, "made_ids", lambda *a: msgspec.structs.replace(made_ids(*a), rows={}))
+        load("in", {"a": rows}, on_bad_row="skip")
+    client.collection(name).insert(["p/a/2", "p/a/9"], -X[:2])
+    load("in", {}, on_bad_row="skip", replace=True)
+    assert holds({"a": rows})
 
 
 def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, monkeypatch):
@@ -149,13 +163,35 @@ def test_an_imported_export_keeps_other_files_off_its_ids(client, name, load, ho
     assert holds({"a": -X[:500], "b": X[:9]}, copy)
 
 
-@pytest.mark.xfail(strict=True, reason="only a sample of the IDs is looked up")
-def test_a_few_rows_that_came_with_their_ids_are_not_replaced_unasked(client, name, load):
+@pytest.mark.parametrize("case", ["sealed", "just written", "of the whole prefix"])
+def test_a_few_rows_that_came_with_their_ids_are_not_replaced_unasked(
+    client, name, load, holds, monkeypatch, case
+):
     collection = client.create_collection(name, 8, id_type="string")
-    collection.insert(["p/a/7"], X[:1])
-    collection.snapshot()
-    with pytest.raises(Conflict):
-        load("new", {"a": X})
+    collection.insert(["p/a0/7", "p/a0/2001"], X[:2])
+    if case == "sealed":
+        collection.snapshot()
+    elif case == "of the whole prefix":
+        monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {"a0": X, "a1": -X[:9]})
+    load("new", {}, replace=True)
+    assert holds({"a0": X, "a1": -X[:9]})
+
+
+@pytest.mark.parametrize("nodes_can", [True, False])
+async def test_only_live_ids_of_a_file_count_as_made_from_it(cluster, client, name, nodes_can):
+    collection = client.create_collection(name, 8, id_type="string", partitions=4)
+    ids = ["pé./a/7", "pé./gone/1", "pé./b/07", "pé./b/x", "pé./c/b/1", "pé./bb/1", "péx/b/1", "pé./b/1\n"]
+    collection.insert(ids, X[: len(ids)])
+    collection.snapshot("v1")
+    collection.delete(["pé./gone/1"])
+    async with coordinator(cluster) as data:
+        record = (await data.collections.get(name)).record
+        look = partial(data.search.made_from, record, (await data.sealer.seal(record)).record)
+        assert await look("pé.", ["a", "b", "c", "gone"], nodes_can) == {"a"}
+        assert await look("pé.", [""], nodes_can) == {""}
+        assert await look("p", [""], nodes_can) == set()
 
 
 def test_an_import_is_not_said_to_be_abandoned_under_an_id_that_is_only_like_its_own(client, name):

@@ -60,6 +60,7 @@ class Files:
         serve(app, calls.REMOVE, self._remove)
         serve(app, calls.INVENTORY, self._inventory)
         serve(app, calls.LIFETIMES, segments.lifetimes)
+        serve(app, calls.MADE_FROM, segments.made_from)
         serve(app, calls.TRACE, segments.trace)
         serve(app, calls.ERASE, segments.erase)
         serve(app, calls.SEAL, segments.seal)

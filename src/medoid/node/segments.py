@@ -12,7 +12,7 @@ from medoid.node.box.board import Board
 from medoid.node.rewriting import Rewrite, in_pieces
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, fetch_many
-from medoid.protocol.files import Built, Compact, Erase, FileRef, Put, Seal, Spread, Trace, Traces
+from medoid.protocol.files import Built, Compact, Erase, FileRef, MadeFrom, Put, Seal, Spread, Trace, Traces
 from medoid.rows.digest import total
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
@@ -118,6 +118,10 @@ class Segments:
 
     async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
         return await self._shelf.work(segment.lifetimes, await self._keys(files), decode_table(bulk))
+
+    async def made_from(self, asked: MadeFrom, _: memoryview) -> list[str]:
+        keys = await self._keys(list(asked.piece.segments))
+        return await self._shelf.work(segment.made_from, keys, asked.piece.span, asked.prefix, asked.names)
 
     async def trace(self, asked: Trace, bulk: memoryview) -> Traces:
         keys, wanted = await self._keys(asked.segments), decode_table(bulk)

@@ -201,6 +201,15 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     targets: list[Target]
 
 
+class MadeFrom(msgspec.Struct, frozen=True):
+    """Of which of these files the piece has a live row with an ID PREFIX/FILE/ROW."""
+
+    piece: Piece
+    prefix: str
+    names: list[str]
+    """The empty name stands for any."""
+
+
 class Trace(msgspec.Struct, frozen=True):
     """Look through one partition for what a purge of the IDs in the bulk must erase."""
 
@@ -260,6 +269,7 @@ REMOVE = Rpc("remove", Remove, type(None))
 INVENTORY = Rpc("inventory", str, Inventory)
 LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
 """`segment.lifetimes`, for the table of IDs in the bulk."""
+MADE_FROM = Rpc("made-from", MadeFrom, list[str])
 TRACE = Rpc("trace-files", Trace, Traces)
 ERASE = Rpc("erase-file", Erase, Built)
 SEAL = Rpc("seal", Seal, Built)

@@ -253,6 +253,18 @@ def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
     return counts.tolist()
 
 
+def made_from(keys: Sequence[pa.Table], span: Span, prefix: str, names: Sequence[str]) -> list[str]:
+    """The names that the span's live IDs PREFIX/NAME/ROW have. The empty name stands for any."""
+    start = prefix + "/"
+    versions = join([own.filter(pc.starts_with(own[ID], start)) for own in map(span.cut, keys)])
+    ends = pc.utf8_slice_codeunits(versions[ID].take(_live(versions, np.iinfo(np.uint32).max)), len(start))
+    found = pc.struct_field(
+        pc.extract_regex(ends, r"^(?P<name>[^/]+)/(?:0|[1-9][0-9]*)$"), "name"
+    ).drop_null()
+    is_there = pc.is_in(pa.array(names, found.type), found.unique()).to_pylist()
+    return [name for name, there in zip(names, is_there, strict=True) if there or (len(found) and not name)]
+
+
 def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
     """What a purge erases: the wanted IDs' versions up to the epoch `through`, and the next's tombstones."""
     hidden_since = versions[EPOCH].to_numpy().astype(np.int64) - versions[DELETED].to_numpy()

@@ -20,7 +20,6 @@ from medoid.errors import Conflict
 Claims = Sequence[Stored[dict[str, str]]]
 
 _UNKNOWN = "?"  # a content that no file has
-_SAMPLED = 64  # IDs, each of which may have a node read the keys of a partition
 
 
 class _Held(NamedTuple):
@@ -90,7 +89,9 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
         text = f"{content} {made.rows[name]}" if name in made.rows else content
         (taking.reused if is_settled else taking.new)[digest] = text
         names = list(ever) if name == EVERY_FILE else [digest, _EVERY]
-        if counts := [each.rows for other in names for each in ever[other] if each.content != content]:
+        earlier = [each for other in names for each in ever[other]]
+        # Release 0.3.0, which counted no rows, may have numbered even the same file's otherwise.
+        if counts := [each.rows for each in earlier if each.content != content or each.rows is None]:
             is_known = name != EVERY_FILE and None not in counts
             taking.outdated[name] = max(count or 0 for count in counts) if is_known else None
     return taking
@@ -99,15 +100,7 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
 def unclaimed(claims: Claims, made: MadeIds) -> list[str]:
     """The names of which nothing is recorded."""
     known = {name for stored in claims for name in stored.record}
-    return [] if _EVERY in known else [name for name in made.files if name and _digest(name) not in known]
-
-
-def sample_ids(made: MadeIds, names: Sequence[str]) -> list[str]:
-    """Some IDs that these files make: each one's first, and others that are spread over its rows."""
-    some = names[:: -(-len(names) // _SAMPLED)]
-    each = _SAMPLED // len(some)
-    rows = {name: {made.rows.get(name, each) * step // each for step in range(each)} for name in some}
-    return [f"{made.prefix}/{name}/{row}" for name in some for row in sorted(rows[name])]
+    return [] if _EVERY in known else [name for name in made.files if _digest(name) not in known]
 
 
 def of_unknown_files(under: str, number: int, names: Sequence[str]) -> Stored[dict[str, str]]:

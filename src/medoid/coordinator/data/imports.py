@@ -8,7 +8,6 @@ from collections import defaultdict
 from weakref import WeakValueDictionary
 
 import msgspec
-import pyarrow as pa
 
 from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
 from medoid.catalog.data import (
@@ -27,7 +26,6 @@ from medoid.catalog.etcd import Etcd, Op, only_if
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import claims
-from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
@@ -75,10 +73,7 @@ async def still_writing(store: Etcd, collection: Collection, import_id: str) -> 
 
 
 class Imports:
-    def __init__(
-        self, context: Context, sealer: Sealer, quota: Quota, layouts: Layouts, search: Search
-    ) -> None:
-        self._layouts = layouts
+    def __init__(self, context: Context, sealer: Sealer, quota: Quota, search: Search) -> None:
         self._search = search
         self._context = context
         self._quota = quota
@@ -88,25 +83,21 @@ class Imports:
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     async def begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
-        has_strays = bool(request.made_ids and await self._has_strays(collection, request.made_ids))
+        with_rows = await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):
-            return await self._begin(collection, request, has_strays)
+            return await self._begin(collection, request, with_rows)
 
-    async def _has_strays(self, collection: Collection, made: MadeIds) -> bool:
-        """Whether rows have the IDs of files that were never claimed, as those of an imported export do."""
-        head = (await self._layouts.head(collection)).record
-        if not head.rows or collection.schema.id_type != "string":
-            return False
-        names = claims.unclaimed(
-            await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made)), made
-        )
-        if not names:
-            return False
-        ids = pa.array(claims.sample_ids(made, names), pa.large_string())
-        return any(await self._search.count_at(collection, ids, [head.epoch]))
+    async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
+        """The files that were never claimed and whose IDs rows have, as those of an imported export do."""
+        held = await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made))
+        if collection.schema.id_type != "string" or not (names := claims.unclaimed(held, made)):
+            return set()
+        head = (await self._sealer.seal(collection)).record
+        nodes_can = not await not_upgraded(self._context, RELEASE_0_4, nodes=True)
+        return await self._search.made_from(collection, head, made.prefix, names, nodes_can)
 
-    async def _begin(self, collection: Collection, request: BeginImport, has_strays: bool) -> ImportInfo:
+    async def _begin(self, collection: Collection, request: BeginImport, with_rows: set[str]) -> ImportInfo:
         while True:
             stored = await COLLECTIONS.get(self._etcd, collection.name)
             if stored is None or stored.record.uid != collection.uid:
@@ -116,19 +107,19 @@ class Imports:
                 (each for each in unfinished if each.record.fingerprint == request.fingerprint), None
             )
             number, taking, made = stored.record.imports + 1, claims.Taking(), request.made_ids
-            strays = None
+            strays, source_in_0_2 = None, request.source.rpartition(" ")[0]
             if made:  # beginnings rewrite the collection, so no claim is missed
                 under, others = claims.keys_for(collection.uid, made), [each.record for each in unfinished]
                 held = await ID_CLAIMS.scan(self._etcd, under)
                 # An import of release 0.2.0 has no claim, and its rerun meets its own rows.
-                is_rerun = any(
-                    not o.claim and o.source and request.source.startswith(o.source) for o in others
-                )
-                if has_strays and not is_rerun and (names := claims.unclaimed(held, made)):
+                is_rerun = any(not o.claim and o.source == source_in_0_2 for o in others if o.source)
+                names = [name for name in claims.unclaimed(held, made) if name in with_rows]
+                if names and not is_rerun:
                     if not made.replace:
+                        ids = f"{made.prefix[:200]}/{names[0][:200] or '*'}/*"
                         raise Conflict(
-                            f"rows from unknown files have IDs under {made.prefix[:200]}/ that these would "
-                            "make. Give --id-from-path another prefix, or add --replace if that is meant"
+                            f"rows from an unknown file have the IDs {ids}. "
+                            "Give --id-from-path another prefix, or add --replace if they are to be replaced"
                         )
                     held.append(strays := claims.of_unknown_files(under, number, names))
                 taking = claims.take(under, held, made, request.source, others)

@@ -34,7 +34,7 @@ class Data:
         self.collections = Collections(context.etcd, clock, quota)
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
         self.search = Search(context.peers, replicas, self.layouts)
-        self.imports = Imports(context, self.sealer, quota, self.layouts, self.search)
+        self.imports = Imports(context, self.sealer, quota, self.search)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
