@@ -1,4 +1,4 @@
-"""The headers that keep a request from doing harm when it arrives late or twice. All are optional."""
+"""The headers that make it safe to send a request late or again. All are optional."""
 
 NOW = "Medoid-Now"
 """In every reply: the cluster's clock and the catalog's revision, as TICKET.REVISION."""
@@ -11,3 +11,6 @@ LONG_AGO = "0.0"
 
 COLLECTION = "Medoid-Collection"
 """The uid of the collection that the request means, whose name may have gone to another."""
+
+SKIP = "Medoid-Skip"
+"""How many of a stream's first rows to leave out. A reply that has done so repeats it."""

@@ -1,5 +1,6 @@
 """A job on a cluster."""
 
+import json
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -76,7 +77,7 @@ class Job:
             raise from_status(self.info.failure.status, self.info.failure.error)
         if self.info.state == "cancelled":
             raise Cancelled(f"job {self.id} was cancelled")
-        query = {"columns": columns if isinstance(columns, str | None) else ",".join(columns)}
+        query = _asking_for(columns)
         reply = self._transport.request(
             "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}, stays=True
         )
@@ -116,3 +117,11 @@ class Job:
         path = path_of("jobs", self.id)
         self.info = self._transport.call("GET", path, JobInfo, query=query, expect=wait + _POLL, stays=True)
         return self.info
+
+
+def _asking_for(columns: Sequence[str] | None) -> dict[str, str | None]:
+    if isinstance(columns, str | None):
+        return {"columns": columns}
+    if any("," in name for name in columns):
+        return {"column_list": json.dumps(list(columns))}
+    return {"columns": ",".join(columns)}  # which every release knows

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from urllib3.exceptions import HTTPError
 
+from medoid.api.headers import SKIP
 from medoid.api.jobs import ARROW
 from medoid.client.transport import Transport
 from medoid.errors import Unavailable
@@ -25,18 +26,18 @@ def download(
 ) -> Iterator[pa.Table]:
     """An Arrow stream as tables. The first is empty, so that there is always one.
 
-    The rows always come in the same order, so a stream that breaks is fetched again and its start dropped.
+    The rows always come in the same order, so a stream that breaks is asked for from where it stopped.
+    A coordinator before 0.4.0 starts again, and those rows are dropped here.
     """
     delivered: int | None = None
     failures = 0  # since the last new row
     while failures < _TRIES:
-        position = 0
         try:
-            sent = {"Accept": ARROW, **(headers or {})}
+            sent = {"Accept": ARROW, SKIP: str(delivered or 0), **(headers or {})}
             reply = transport.request("GET", path, query=query, headers=sent, stream=True, patience=patience)
             with reply, transport.watching(reply, misses=1 + failures):
                 reply.auto_close = False  # type: ignore[attr-defined]
-                reader = pa.ipc.open_stream(reply)
+                reader, position = pa.ipc.open_stream(reply), int(reply.headers.get(SKIP, 0))
                 if delivered is None:
                     delivered = 0
                     yield pa.Table.from_batches([], reader.schema)

@@ -111,6 +111,15 @@ READ = {
         lambda: text("d/a.csv", (";".join(map(str, row)).replace(".", ",") for row in ROWS)), NUMBERS
     ),
     "no header, a last delimiter": good(lambda: table("d/a.csv", ([*row, ""] for row in ROWS)), NUMBERS),
+    "a column named inf": good(
+        lambda: table("d/a.csv", [("id", "inf", "v"), *((n, 0.5, row) for n, row in PAIRS)]),
+        attributes={"inf": [0.5] * 12},
+    ),
+    "a column named nan before numbered ones": good(
+        lambda: table("d/a.csv", [("id", "nan", *range(6)), *((f"a{n}", 0.5, *row) for n, row in PAIRS)]),
+        [f"a{n}" for n, _ in PAIRS],
+        attributes={"nan": [0.5] * 12},
+    ),
     "savetxt's default": good(lambda: np.savetxt("a.txt", X), NUMBERS, path="a.txt"),
     "savetxt's header": good(
         lambda: np.savetxt(made("d/a.csv"), X, delimiter=",", header="made today\n" + ",".join(E)), NUMBERS

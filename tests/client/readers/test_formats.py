@@ -48,6 +48,17 @@ def safetensors(path, dtype, data):
     path.write_bytes(struct.pack("<Q", len(header)) + header + data)
 
 
+def test_a_column_of_bfloat16_holds_floats(tmp_path):
+    scores = np.arange(50, dtype="f4") / 2
+    tensors = {
+        "emb": {"dtype": "F32", "shape": [50, 4], "data_offsets": [0, 800]},
+        "score": {"dtype": "BF16", "shape": [50], "data_offsets": [800, 900]},
+    }
+    header, data = json.dumps(tensors).encode(), MATRIX.tobytes() + scores.view("u2")[1::2].tobytes()
+    (path := tmp_path / "a.safetensors").write_bytes(struct.pack("<Q", len(header)) + header + data)
+    assert read(path)["score"].to_pylist() == scores.tolist()
+
+
 def vecs(path, dtype):
     path.write_bytes(b"".join(struct.pack("<i", 4) + row.astype(dtype).tobytes() for row in MATRIX))
 

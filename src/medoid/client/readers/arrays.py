@@ -116,7 +116,9 @@ class ArrayReader(Reader):
             with self._open(name) as source:
                 if _read(source, array, 0, self.rows).max(initial=0) >= 2**63:
                     return "string"
-        return attribute_type(as_column(np.empty(0, array.dtype)).type) or "string"
+        return (
+            attribute_type(as_column(np.empty(0, "f4" if array.bfloat16 else array.dtype)).type) or "string"
+        )
 
     def _choose(self, named: str | None) -> str:
         arrays, chosen = self._arrays, next(iter(self._arrays), "")

@@ -108,9 +108,15 @@ def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) ->
     end = len(texts) - (not filled[-1])
     numbers = texts[start:end]
     numeric = list(filter(vector_text.is_number, numbers))
-    if len(numbers) <= start or (numeric != numbers and all(map(str.isdigit, numeric))):
+    # Beside other names, inf and nan are names too.
+    figures = [cell for cell in numeric if not cell.isalpha()]
+    has_names = any(cell and cell not in numeric for cell in numbers)
+    if len(numbers) <= start or (
+        numeric != numbers and all(map(str.isdigit, figures if has_names else numeric))
+    ):
         return None
-    if any(numbers == list(map(str, range(low, low + len(numbers)))) for low in (0, 1)):
+    counted = figures if len(figures) > 1 and numeric == numbers else numbers
+    if any(counted == list(map(str, range(low, low + len(counted)))) for low in (0, 1)):
         return None  # as pandas numbers the columns of an array
     whole = all(all_whole(vector_text.numbers(column, decimal_comma)[0]) for column in sample[start:end])
     if all(map(str.isdigit, numbers)) and not whole:

@@ -29,7 +29,7 @@ from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import Guard, stream_parquet, stream_tables
+from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
 from medoid.errors import BadRequest, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
@@ -244,25 +244,30 @@ class _Handlers:
 
     async def stream_rows(self, call: Call) -> web.StreamResponse:
         """Stream a snapshot's rows, or one partition's."""
-        async with self._exporting(call) as (_, tables, check):
-            return await stream_tables(call.request, tables, check)
+        async with self._exporting(call, rows_to_skip(call.request)) as (_, tables, check, passed):
+            return await stream_tables(call.request, tables, check, passed)
 
     async def export_snapshot(self, call: Call) -> web.StreamResponse:
         """A snapshot's rows, or one partition's, as a Parquet file. All of them import to the same digest."""
-        async with self._exporting(call) as (snapshot, tables, check):
+        async with self._exporting(call) as (snapshot, tables, check, _):
             rows, schema = snapshot.rows, snapshot.schema
             stamp = Stamp.of(schema, snapshot.digest, sum(rows), len(rows), snapshot.placement_key)
             return await stream_parquet(call.request, tables, schema, stamp, check)
 
     @contextlib.asynccontextmanager
-    async def _exporting(self, call: Call) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table], Guard]]:
+    async def _exporting(
+        self, call: Call, skip: int = 0
+    ) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table], Guard, int]]:
+        """Partitions within the first `skip` rows are not read. The last item counts their rows."""
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.path["snapshot"], uid=call.uid
         )
         partitions, only = range(len(snapshot.rows)), call.query.partition
         if only is not None and only not in partitions:
             raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
-        wanted = partitions if only is None else [only]
+        wanted, passed = partitions if only is None else [only], 0
+        while len(wanted) > 1 and passed + snapshot.rows[wanted[0]] < skip:
+            wanted, passed = wanted[1:], passed + snapshot.rows[wanted[0]]
         watch = PurgeWatch.of_snapshot(self._data, snapshot.uid, snapshot.name)
         located = await self._data.snapshots.partitions(snapshot)
         with DOWNLOADS.hold(call.caller.team, export_memory(located[index] for index in wanted)):
@@ -270,6 +275,7 @@ class _Handlers:
                 snapshot,
                 export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted),
                 watch.check,
+                passed,
             )
 
     async def begin_import(self, call: Call) -> api.ImportInfo:

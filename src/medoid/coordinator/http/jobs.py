@@ -21,7 +21,7 @@ from medoid.coordinator.http.tables import Guard, send_bytes, send_result, strea
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
-from medoid.errors import Conflict, Forbidden, from_status
+from medoid.errors import BadRequest, Conflict, Forbidden, from_status
 from medoid.jobs.tasks import Kind, Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
@@ -47,6 +47,18 @@ class Describing(msgspec.Struct, forbid_unknown_fields=True):
 class Fetching(msgspec.Struct, forbid_unknown_fields=True):
     columns: str | None = None
     """Other columns than the job's, with commas between them. The picks are then scored again."""
+    column_list: str | None = None
+    """The same as a JSON list, for names that hold a comma."""
+
+    def names(self) -> list[str] | None:
+        if self.column_list is None:
+            return None if self.columns is None else list(filter(None, self.columns.split(",")))
+        if self.columns is not None:
+            raise BadRequest("give columns or column_list, not both")
+        try:
+            return msgspec.json.decode(self.column_list, type=list[str])
+        except msgspec.DecodeError as error:
+            raise BadRequest(f"column_list must be a JSON list of names: {error}") from None
 
 
 class Reporting(msgspec.Struct, forbid_unknown_fields=True):
@@ -120,9 +132,8 @@ class JobRoutes:
         """A finished job's result, as JSON or Arrow."""
         record = await self._own(call)
         async with self._stored(record, call) as (stored, check):
-            if call.query.columns is None:
+            if (columns := call.query.names()) is None:
                 return await send_result(call.request, stored, check)
-            columns = list(filter(None, call.query.columns.split(",")))
             table = await self._with_columns(record, decode_table(stored), columns)
             with DOWNLOADS.hold(call.caller.team, 2 * table.nbytes):
                 return await send_result(call.request, await asyncio.to_thread(encode_table, table), check)

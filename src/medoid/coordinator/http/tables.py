@@ -4,12 +4,14 @@ import asyncio
 import functools
 import io
 import itertools
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 from aiohttp import HttpVersion11, web
 
+from medoid.api import headers
 from medoid.api.export import PARQUET, ExportWriter, Stamp
 from medoid.api.jobs import ARROW
 from medoid.api.results import json_lines, json_pieces, slices
@@ -27,17 +29,28 @@ Guard = Callable[[], Awaitable[None]]
 """Raises if no more may be sent."""
 
 
+def rows_to_skip(request: web.Request) -> int:
+    if not re.fullmatch("[0-9]{1,18}", text := request.headers.get(headers.SKIP, "0")):
+        raise BadRequest(f"{headers.SKIP} must be a number of rows")
+    return int(text)
+
+
 async def stream_tables(
-    request: web.Request, tables: AsyncIterator[pa.Table], check: Guard
+    request: web.Request, tables: AsyncIterator[pa.Table], check: Guard, passed: int = 0
 ) -> web.StreamResponse:
     """Send one or more tables as one Arrow stream if the client accepts that, else as JSON lines.
 
     Nothing is sent before the first table is there, so an early error is an ordinary reply.
-    A later one breaks the connection.
+    A later one breaks the connection. `passed` of the rows to skip are not among the tables.
     """
+    skip = rows_to_skip(request)
     table = await _first(request, tables)
+    while passed + len(table) < skip and (following := await anext(tables, None)) is not None:
+        passed, table = passed + len(table), following
+    table = table[min(skip - passed, len(table)) :]
     as_arrow = ARROW in request.headers.get("Accept", "")
     response = web.StreamResponse(headers={"Content-Type": ARROW if as_arrow else "application/jsonl"})
+    response.headers.update({headers.SKIP: str(skip), "Vary": headers.SKIP})
     await response.prepare(request)
     if as_arrow:
         await _send(request, response, check, table.schema.serialize())
