@@ -35,3 +35,36 @@ def test_a_restore_neither_frees_a_prefix_nor_lets_an_import_end_without_its_row
     assert client.collection("shares").describe().rows == 200
     with pytest.raises(medoid.Conflict, match="another prefix"):
         client.import_files("shares", file, id_from_path="p")
+
+
+@pytest.mark.parametrize("restored", ["between deletes", "before it finishes"])
+def test_a_replacement_does_not_end_well_once_a_restore_has_undone_its_deletes(
+    start_cluster, tmp_path, monkeypatch, restored
+):
+    cluster, file = start_cluster(nodes=3, coordinators=1), tmp_path / "a.npy"
+    client, backup = cluster.client(), tmp_path / "backup.json"
+    delete, finish = medoid.Collection.delete_during, medoid.Collection.finish_import
+    np.save(file, FIRST)
+    client.import_files("c", file, id_from_path="p")
+
+    def restore_if(now):
+        if now == restored:
+            lose_catalog(cluster)
+            cluster.run("catalog", "restore", backup)
+
+    def deleting(*arguments):
+        back_up(cluster, backup)
+        delete(*arguments)
+        restore_if("between deletes")
+
+    def finishing(*arguments):
+        restore_if("before it finishes")
+        return finish(*arguments)
+
+    np.save(file, SECOND[:10])
+    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="was restored"):
+        patch.setattr(medoid.Collection, "delete_during", deleting)
+        patch.setattr(medoid.Collection, "finish_import", finishing)
+        client.import_files("c", file, id_from_path="p", replace=True)
+    client.import_files("c", file, id_from_path="p", replace=True)
+    assert client.collection("c").describe().rows == 10

@@ -89,6 +89,17 @@ def test_the_same_file_replaces_rows_that_0_3_0_left_or_numbered_wrongly(
     assert holds({"a": rows})
 
 
+def test_an_import_of_the_whole_prefix_takes_back_a_file_that_had_displaced_one(load, holds, monkeypatch):
+    monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+    load("all", every := {"a0": X[:90], "a1": X[90:99]})
+    load("one", {"a0": -X[:9]}, replace=True)
+    load("all", {}, replace=True)
+    with pytest.raises(Conflict, match="--replace"):
+        load("one", {})
+    load("all", {})
+    assert holds(every)
+
+
 def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, monkeypatch):
     load("old", {"a": X})
     before(monkeypatch, "delete_during", stop)

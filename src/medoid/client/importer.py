@@ -44,6 +44,7 @@ _IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
 _DELETED_AT_ONCE = 2_000  # so that a request stays small even if the IDs are long
 _PARTS_PER_FEED = 1 << 20
+_LEAP = 10**7  # seconds by which only a restore puts the cluster's clock forward
 PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
 
 
@@ -84,6 +85,7 @@ class Import:
         self._lock = threading.Lock()
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
+        self._deleting_since: int | None = None
 
     def run(
         self,
@@ -107,6 +109,7 @@ class Import:
                 f"the cluster counts only {done.rows:,} of the {self._state.rows:,} rows that were sent, as "
                 "after a restore of its catalog: run the import again"
             )
+        self._check_deletes_stand()
         self._state.replaced = done.replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
@@ -125,10 +128,21 @@ class Import:
         ids, self._wrote = chain.from_iterable(each.to_pylist() for each in outdated), True
         patience = self._transport.patience * PATIENCE_FACTOR
         try:
+            self._deleting_since = self._collection.refresh().ticket
             while some := list(islice(ids, _DELETED_AT_ONCE)):
                 self._collection.delete_during(self._info.import_id, some, patience)
+            self._check_deletes_stand()
         except (Error, KeyboardInterrupt) as error:
             self._failures.append(error)
+
+    def _check_deletes_stand(self) -> None:
+        """Unlike parts, they are not counted, so any restore since the first may have undone some."""
+        since = self._deleting_since
+        if since is not None and self._collection.refresh().ticket - since > _LEAP:
+            raise Unavailable(
+                "the catalog was restored meanwhile, so rows of the replaced files may be back: run the "
+                "import again with --replace"
+            )
 
     def _supersedes(self, other: ImportInfo) -> bool:
         """Whether `other` is a run on the same input before that was mended, and its rows are rewritten.

@@ -3,6 +3,7 @@
 import http.server
 import os
 import re
+import shutil
 import socket
 import tarfile
 import threading
@@ -222,6 +223,36 @@ def test_a_crowd_of_pictures_hides_no_other_file(caplog):
         raw(f"d/{name}", b"?")
     assert read()[ID] == IDS
     assert "left out: 'd/model.h5'" in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["tar", "zip"])
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_an_archive_that_is_rewritten_meanwhile_is_refused(web, kind, is_remote):
+    def save(vectors, changed):
+        npy("d/a.npy", vectors)
+        os.utime(shutil.make_archive("all", kind, "d"), (changed, changed))
+
+    save(X, 1e9)
+    path = f"{kind}://{'./' * (kind == 'tar')}a.npy::{f'{web.url}/' * is_remote}all.{kind}"
+    opened = open_source(path, ReadOptions(row_numbers=True))
+    assert len(opened.read_all()[0]) == len(X)
+    save(-X, 2e9)
+    with pytest.raises(BadRequest, match="changed while it was read"):
+        opened.read_all()
+
+
+@pytest.mark.parametrize("start", ["{}//d", "{}/./d", "{}/d/../d", "simplecache::{}/d", "filecache::{}/d"])
+def test_a_web_folder_is_listed_however_its_url_is_spelled(web, start):
+    shards("d/a0.parquet", "d/a1.parquet")
+    assert read(f"{start.format(web.url)}/*.parquet")[ID] == IDS
+
+
+def test_links_with_a_colon_or_in_a_script_are_listed(web):
+    shards("d/a0.parquet", "d/a1T10:00.parquet", "d/a2.parquet")
+    script = """<script>write('<a href="a2.parquet">' + '<a href="' + name + '">')</script>"""
+    links = (f'<a href="{link}"></a>' for link in ["a0.parquet", "a1T10:00.parquet", "mailto:me"])
+    text("d/index.html", [*links, script])
+    assert read(f"{web.url}/d/*")[ID] == IDS
 
 
 def test_an_array_that_is_rewritten_meanwhile_is_refused():

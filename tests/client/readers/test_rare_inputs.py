@@ -165,6 +165,17 @@ def test_times_of_a_stepped_unit_keep_their_dates(unit, given):
     assert str(column_of(given(times))[0]).startswith("2024-03-07")
 
 
+def test_a_list_with_two_columns_that_may_hold_the_ids_is_refused():
+    points = medoid.Points(X, attributes={"user_id": list(range(12))})
+    for others in {"key": [0, 1]}, {"image_id": [0, 1], "emb": X[:2].tolist()}:
+        parquet("cut.parquet", id=[11, 10], **others)
+        with pytest.raises(BadRequest, match="the IDs could be in 'id', '"):
+            points.select(12, exclude="cut.parquet")
+    for others in {"user_id": [3, 4]}, {"copy_id": [3, 4]}, {"key": ["a", "b"]}, {"key": [11, 10]}:
+        parquet("list.parquet", id=[11, 10], **others)
+        assert sorted(points.select(12, exclude="list.parquet").ids) == list(range(10))
+
+
 def test_a_list_is_not_read_by_a_column_that_is_an_attribute_of_the_rows():
     points = medoid.Points(X, attributes={"id": list(range(12))[::-1]})
     parquet("cut.parquet", key=[0, 1], id=[11, 10])

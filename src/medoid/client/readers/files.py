@@ -33,6 +33,7 @@ _HIDDEN_PART = re.compile(
 # Other protocols, such as tar and ftp, may read all their files through one position or connection.
 _CONCURRENT = {"http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
 _TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
+_ARCHIVES = weakref.WeakKeyDictionary[Any, "File"]()  # as each was when it was opened, by its OpenFile
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
 _VERSION_KEYS = (
@@ -77,7 +78,7 @@ class File:
     @property
     def place(self) -> str:
         """The path without a URL's query."""
-        query = r"[?#].*" if "http" in self.filesystem.protocol else r"\?[^/]*=.*"
+        query = r"[?#].*" if listing.is_web(self.filesystem) else r"\?[^/]*=.*"
         return self.path if self.is_local else re.sub(query, "", self.path)
 
     @property
@@ -148,6 +149,9 @@ class File:
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
         if size != self.size or (_tag(now) != self.tag if self.tag else changed != self.changed):
             raise BadRequest("it has changed while it was read")
+        # An archive's members are listed once, so they never seem to change.
+        if opened := _opened_archive(self.filesystem):
+            _ARCHIVES[opened].check_unchanged()
 
     def stream(self) -> Any:
         """The bytes after decompression. Through a buffer they are Arrow's own, which any thread may free."""
@@ -159,6 +163,17 @@ class File:
     def _split_name(self) -> tuple[str, str]:
         name = posixpath.basename(self.place)
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
+
+
+def _opened_archive(filesystem: Any) -> Any:
+    return getattr(listing.uncached(filesystem), "of", None)
+
+
+def _note_archives(filesystem: Any, name: str) -> None:
+    while opened := _opened_archive(filesystem):
+        filesystem = opened.fs
+        if opened not in _ARCHIVES:
+            _ARCHIVES[opened] = _file(filesystem, opened.path, name)
 
 
 def _is_concurrent(filesystem: Any) -> bool:
@@ -251,6 +266,7 @@ def find_files(path: PathLike) -> list[Found]:
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
+        _note_archives(filesystem, name)
         literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
         is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
         is_pattern &= not (listing.is_web(filesystem) and "?" in root)

@@ -16,7 +16,7 @@ from medoid.client.readers.reader import Reader
 from medoid.client.readers.spreadsheet import unescape_text
 from medoid.errors import BadRequest
 from medoid.rows.attributes import is_text
-from medoid.rows.columns import find_id_column, is_frame_index, is_result, listed
+from medoid.rows.columns import ID_NAMES, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
@@ -89,6 +89,30 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
     return is_id
 
 
+def _check_sole_choice(
+    reader: Reader, name: str, is_known: bool, id_type: IdType, attributes: Container[str]
+) -> None:
+    """A collection does not record its ID column, and a list that was cut from its table has all of them."""
+    others = [each for each in reader.names if each != name and not is_frame_index(each)]
+    advice = "save them alone, in a .txt file or a column named 'id'"
+    if name in attributes:
+        raise BadRequest(
+            f"its column {name!r} is also an attribute of the rows, so the IDs may be in another of "
+            f"{listed([name, *others])}; {advice}"
+        )
+    if is_known:
+        return
+    is_cut = any(each in attributes or each not in reader.kinds for each in others)  # as vectors are not
+    for other in others:
+        is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
+        fits = reader.kinds.get(other) in ("int64", id_type)
+        if is_named and fits and other not in attributes:
+            values = reader.texts(other)
+            if len(values.unique()) == len(values) > 0 and not values.equals(reader.texts(name)):
+                raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+    _log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
+
+
 def _from_file(file: File, id_type: IdType, id_column: str | None, attributes: Container[str]) -> pa.Array:
     kind = format_of(file)
     with reading(file.name):
@@ -105,11 +129,8 @@ def _from_file(file: File, id_type: IdType, id_column: str | None, attributes: C
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
-        if name in attributes and len(names) > 1 and not (reader.stamp or is_result(names)):
-            raise BadRequest(
-                f"its column {name!r} is also an attribute of the rows, so the IDs may be in another of "
-                f"{listed(names)}; save them alone, in a .txt file or a column named 'id'"
-            )
+        if len(names) > 1 and not (reader.stamp or is_result(names)):
+            _check_sole_choice(reader, name, name == id_column, id_type, attributes)
         reader.id_type(name)  # refuses IDs that were rounded
         ids = reader.texts(name)
         # A list may have been cut out of a result, whose reader would have removed the escapes.

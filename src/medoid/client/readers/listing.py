@@ -24,7 +24,14 @@ def is_local(filesystem: Any) -> bool:
 
 
 def is_web(filesystem: Any) -> bool:
-    return "http" in filesystem.protocol
+    return "http" in uncached(filesystem).protocol
+
+
+def uncached(filesystem: Any) -> Any:
+    """What lies behind a cache such as `simplecache::`, which answers for it only in part."""
+    while type(filesystem).__module__ == "fsspec.implementations.cached":
+        filesystem = filesystem.fs
+    return filesystem
 
 
 def unquoted(filesystem: Any, path: str) -> str:
@@ -138,9 +145,9 @@ def holds(filesystem: Any, folder: str, name: str) -> bool:
 
 
 def _entries(filesystem: Any, folder: str) -> list[Info]:
-    return (
-        web_pages.entries_at(filesystem, folder) if is_web(filesystem) else filesystem.ls(folder, detail=True)
-    )
+    if is_web(filesystem):
+        return web_pages.entries_at(uncached(filesystem), folder)
+    return filesystem.ls(folder, detail=True)
 
 
 def _walk(
@@ -173,6 +180,7 @@ def _walk(
 
 def _lists_keys(filesystem: Any) -> bool:
     """Whether it is a store with a listing of its own. Its keys are not folders: a walk would miss a//b."""
+    filesystem = uncached(filesystem)
     own = getattr(type(filesystem), "_find" if filesystem.async_impl else "find")
     walkers = ("fsspec.spec", "fsspec.asyn", "fsspec.implementations.dirfs")
     return not is_local(filesystem) and own.__module__ not in walkers

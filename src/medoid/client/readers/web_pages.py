@@ -5,6 +5,9 @@ from html.parser import HTMLParser
 from typing import Any
 from urllib.parse import urldefrag, urljoin
 
+_IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=]+)\1""")  # and not put together from pieces
+_NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
+
 
 class _Links(HTMLParser):
     def __init__(self) -> None:
@@ -16,6 +19,7 @@ class _Links(HTMLParser):
 
     def handle_data(self, data: str) -> None:
         self.found += re.findall(r"https?://[-\w@:%+.~#?&/=]+", data)
+        self.found += [link for _, link in _IN_SCRIPT.findall(data)]
 
 
 def entries_at(filesystem: Any, folder: str) -> list[dict[str, Any]]:
@@ -23,14 +27,17 @@ def entries_at(filesystem: Any, folder: str) -> list[dict[str, Any]]:
     page, links = f"{folder.rstrip('/')}/", _Links()
     links.feed(str(filesystem.cat_file(page), errors="replace"))
     links.close()
-    entries, here = {}, _bare(page)
+    entries = {}
+    # Joining tidies a path such as a//b or a/./b, and leaves a whole URL as it is.
+    heres = _bare(page), _bare(urljoin(page, "."))
     for link in links.found:
         try:
-            url = urldefrag(urljoin(page, link)).url
+            url = urldefrag(urljoin(page, f"./{link}" if _NAME_WITH_COLON.match(link) else link)).url
         except ValueError:  # a link to a malformed host, which is not this one
             continue
-        if (inside := _bare(url)).startswith(here) and inside.removeprefix(here).partition("?")[0]:
-            name = page + inside.removeprefix(here)
+        inside = next((_bare(url).removeprefix(here) for here in heres if _bare(url).startswith(here)), "")
+        if inside.partition("?")[0]:
+            name = page + inside
             entries[name] = {"name": name, "type": "directory" if name.endswith("/") else "file"}
     return list(entries.values())
 

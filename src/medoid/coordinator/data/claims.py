@@ -85,7 +85,7 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
                 "with other content, and these rows would replace its rows. Give --id-from-path another "
                 "prefix, or add --replace if that is meant"
             )
-        is_settled = own and own.content == content and own.key not in sources  # which may give it up
+        is_settled = own and not rivals and own.key not in sources  # which may give it up
         text = f"{content} {made.rows[name]}" if name in made.rows else content
         (taking.reused if is_settled else taking.new)[digest] = text
         names = list(ever) if name == EVERY_FILE else [digest, _EVERY]

@@ -1,0 +1,9 @@
+# Patterns over HTTP that 0.3.0 read whole were refused, or read in part
+
+- **Found by** a model testing the fixes to files and imports.
+- **Showed** as refusals behind `simplecache::` and for `//` or `./` in the URL, and as 100 of 200 rows for a link with a colon or in a script.
+- **Cause.** The new reader of pages compared tidied links with an untidied folder, took `a:b` for a scheme, and skipped scripts. A cache was asked for its kind in place of its store.
+- **Fix.** Each of these.
+- **Kept.** A failing page of a folder above still refuses a pattern of Parquet files. It may list a table's log, and only "not found" means absent. The changelog says so.
+- **Test.** `tests/client/readers/test_listing.py`.
+- **Cost.** None.
