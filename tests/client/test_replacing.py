@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 import medoid
-from medoid.api.collections import BeginImport
+from medoid.api.collections import BeginImport, MadeIds
+from medoid.client.client import _describe_input
 from medoid.client.readers import source
 from medoid.errors import Conflict, NotFound
 from tests.data.helpers import coordinator
@@ -98,6 +99,24 @@ def test_an_import_of_the_whole_prefix_takes_back_a_file_that_had_displaced_one(
         load("one", {})
     load("all", {})
     assert holds(every)
+
+
+@pytest.mark.parametrize(
+    "url",
+    ["http://host/a.npy?set={}", "ftp://{}:word@host/a.npy", f"http://host/{'d' * 300}/a.npy?set={{}}"],
+    ids=["query", "user", "long"],
+)
+def test_a_url_that_differs_only_in_what_is_hidden_is_no_mended_file(client, name, url):
+    collection = client.create_collection(name, 8, id_type="string")
+
+    def begin(content):
+        made = MadeIds(prefix="p", files={"a": content}, rows={"a": 9})
+        described = _describe_input([url.format(content)], {})
+        collection.begin_import(BeginImport(fingerprint=content, source=described, made_ids=made))
+
+    begin("cats")
+    with pytest.raises(Conflict, match="--replace"):
+        begin("dogs")
 
 
 def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, monkeypatch):

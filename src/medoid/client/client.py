@@ -23,7 +23,7 @@ from medoid.client.readers.files import PathLike, shown
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
 from medoid.client.transport import PATIENCE, path_of
-from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
+from medoid.errors import HIDDEN, BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, SPLIT_AT, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -274,4 +274,7 @@ def _describe_input(paths: Sequence[str], options: FileOptions) -> str:
     text = " ".join(words).encode(errors="replace")
     if len(text) <= 300:
         return text.decode()
-    return f"{text[:280].decode(errors='ignore')}... {hashlib.sha256(text).hexdigest()[:16]}"
+    start = text[:280].decode(errors="ignore")
+    if HIDDEN in text.decode() and HIDDEN not in start:  # which says that it may stand for several inputs
+        start += f" ?{HIDDEN}"
+    return f"{start}... {hashlib.sha256(text).hexdigest()[:16]}"

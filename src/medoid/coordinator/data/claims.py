@@ -15,7 +15,7 @@ from medoid.api.collections import EVERY_FILE, MadeIds
 from medoid.catalog.data import ID_CLAIMS, Import
 from medoid.catalog.etcd import Op
 from medoid.catalog.tables import Stored
-from medoid.errors import Conflict
+from medoid.errors import HIDDEN, Conflict
 
 Claims = Sequence[Stored[dict[str, str]]]
 
@@ -60,9 +60,16 @@ def keys_for(uid: str, made: MadeIds) -> str:
     return f"{uid}/{_digest(made.prefix)}/"
 
 
+def is_same_input(source: str, other: str) -> bool:
+    """URLs that differ only in their hidden users or queries may be different inputs."""
+    return source == other and HIDDEN not in source
+
+
 def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequence[Import]) -> Taking:
     """`claims` are those `under` the prefix, oldest first."""
-    sources = {each.claim: each.source for each in unfinished}
+    unsettled = {each.claim for each in unfinished}
+    # An unfinished import of the same path on the same machine is of the files before their mending.
+    mended = {each.claim for each in unfinished if is_same_input(each.source, source)}
     held: dict[str, _Held] = {}
     ever = defaultdict[str, list[_Held]](list)
     for stored in claims:
@@ -78,14 +85,13 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
         rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
         rivals = [each for each in rivals if each.content != content]
         taking.are_taken |= bool(rivals)
-        # An unfinished import of the same path on the same machine is of the files before their mending.
-        if not made.replace and any(each.rows != 0 and sources.get(each.key) != source for each in rivals):
+        if not made.replace and any(each.rows != 0 and each.key not in mended for each in rivals):
             raise Conflict(
                 f"an earlier import made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from a file "
                 "with other content, and these rows would replace its rows. Give --id-from-path another "
                 "prefix, or add --replace if that is meant"
             )
-        is_settled = own and not rivals and own.key not in sources  # which may give it up
+        is_settled = own and not rivals and own.key not in unsettled  # which may give it up
         text = f"{content} {made.rows[name]}" if name in made.rows else content
         (taking.reused if is_settled else taking.new)[digest] = text
         names = list(ever) if name == EVERY_FILE else [digest, _EVERY]

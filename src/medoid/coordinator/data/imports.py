@@ -112,7 +112,9 @@ class Imports:
                 under, others = claims.keys_for(collection.uid, made), [each.record for each in unfinished]
                 held = await ID_CLAIMS.scan(self._etcd, under)
                 # An import of release 0.2.0 has no claim, and its rerun meets its own rows.
-                is_rerun = any(not o.claim and o.source == source_in_0_2 for o in others if o.source)
+                is_rerun = any(
+                    claims.is_same_input(o.source, source_in_0_2) for o in others if o.source and not o.claim
+                )
                 names = [name for name in claims.unclaimed(held, made) if name in with_rows]
                 if names and not is_rerun:
                     if not made.replace:
