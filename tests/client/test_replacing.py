@@ -62,7 +62,7 @@ def stop():
 
 
 @pytest.mark.parametrize("claims", ["with counts", "as of 0.3.0", "of the whole prefix"])
-def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, claims):
+def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, caplog, claims):
     old = {"a0": X, "a1": X[::-1], "a2": X[5:50], "a3": X[9:90]}
     new = {"a0": -X[:500] * (np.arange(500) != 7)[:, None].astype("f4"), "a2": X[:0], "a3": -X[100:300]}
     made_ids = source.Source.made_ids
@@ -76,6 +76,10 @@ def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, 
         load("old", old)
     load("new", new, replace=True, on_bad_row="skip")
     assert holds(old | new)
+    told = [line for line in caplog.messages if "deleting" in line]
+    assert len(told) == 2
+    assert "a2" in told[1]
+    assert "45" in told[1]
 
 
 def test_the_same_file_replaces_rows_that_0_3_0_left_or_numbered_wrongly(

@@ -1,6 +1,7 @@
 """The rows that replaced files leave: those past the end of the new file, and where it has a bad row."""
 
-from collections import defaultdict
+import logging
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -12,6 +13,8 @@ from medoid.client.collection import Collection
 from medoid.client.readers.source import Source, ids_from_path
 from medoid.rows.checks import BadRow
 from medoid.rows.schema import ID
+
+_log = logging.getLogger(__name__)
 
 
 def outdated_ids(
@@ -30,6 +33,11 @@ def outdated_ids(
         yield ids_from_path(prefix, stem, np.array(bad[shard.name], np.int64))
         if had is None:
             uncounted[f"{prefix}/{stem}"] = shard.rows
+        elif had > shard.rows:
+            _log.warning(
+                f"{shard.name} has {shard.rows:,} rows, and an earlier file of its name had {had:,}: "
+                "deleting any that are left past its end"
+            )
         for start in range(shard.rows, had or 0, MAX_DELETE):
             yield ids_from_path(prefix, stem, np.arange(start, min(start + MAX_DELETE, had or 0)))
     if uncounted:
@@ -40,6 +48,7 @@ def _found_past(collection: Collection, ends: Mapping[str, int]) -> Iterator[pa.
     """Where no count was recorded, only the rows themselves tell. `ends` is by PREFIX/FILE."""
     snapshot = collection.snapshot(partial=True)
     files, counts = pa.array(list(ends), pa.large_string()), pa.array(list(ends.values()))
+    total = Counter[str]()
     for partition in range(snapshot.partitions):
         found = []
         for table in collection.read_rows(snapshot.name, partition):
@@ -48,4 +57,10 @@ def _found_past(collection: Collection, ends: Mapping[str, int]) -> Iterator[pa.
             found += (
                 table[ID].filter(pc.greater_equal(pc.struct_field(parts, "row").cast("int64"), end)).chunks
             )
-        yield pa.chunked_array(found, pa.large_string()).combine_chunks()
+        ids = pa.chunked_array(found, pa.large_string()).combine_chunks()
+        total.update(each.rpartition("/")[0] for each in ids.to_pylist())
+        yield ids
+    for file, count in sorted(total.items()):
+        _log.warning(
+            f"deleting {count:,} rows of an earlier file, past the {ends[file]:,} that {file} now has"
+        )
