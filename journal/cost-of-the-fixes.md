@@ -1,16 +1,21 @@
 # What the fixes of 0.4.0 cost
 
-Release 0.3.0 and commit 01918b9 in turns, three runs each, on an otherwise idle 32-core AMD EPYC machine. One local cluster of 8 nodes held
+Release 0.3.0 and commit 0f7d8f8 in turns, three runs each, on an otherwise idle 32-core AMD EPYC machine. One local cluster of 8 nodes held
 6.4M x 64 rows of `bench.corpus` in 32 partitions. Nothing was tuned, and the fixes after that commit were not timed.
 
 | | 0.3.0 | 0.4.0 |
 |---|---|---|
-| Loading by `insert`, s | 9.8, 9.4, 11.3 | 10.8, 11.2, 10.2 |
-| k = 50,000, s; the value is the same | 16.5, 14.9, 15.3 | 15.8, 16.8, 15.4 |
-| k = 1,000, s | 3.9, 3.6, 3.6 | 3.8, 4.0, 4.0 |
-| Insert of 20 rows, median of 200, ms | 17.7, 14.9, 15.1 | 18.3, 21.3, 20.2 |
-| Fresh snapshot, median of 9, ms | 105, 96, 93 | 144, 156, 169 |
-| Drain of one node, s | 12.3, 12.1, 12.2 | 12.0, 12.1, 13.0 |
+| Loading by `insert`, s | 10.9, 8.6, 8.3 | 9.9, 10.0, 9.7 |
+| k = 50,000, s; the value is the same | 16.3, 14.1, 13.7 | 14.5, 14.2, 13.1 |
+| k = 1,000, s | 3.4, 3.4, 3.1 | 3.4, 3.6, 3.3 |
+| k = 1,000 beside 1,000 given points, s; the value rose by 0.1% | 3.6, 3.4, 3.0 | 4.5, 4.5, 4.3 |
+| k = 50,000 with its median gain as `--min-gain`, s; the value rose by 0.1% | 25.3, 24.8, 22.5 | 118.8, 119.3, 117.4 |
+| Insert of 20 rows, median of 200, ms | 13.9, 13.6, 11.7 | 18.1, 16.8, 15.2 |
+| Fresh snapshot, median of 9, ms | 82, 82, 66 | 145, 119, 125 |
+| Drain of one node, s | 8.9, 8.9, 11.9 | 11.8, 11.6, 10.4 |
+
+The `--min-gain` job took three rounds, and `score` confirmed its value and that each of its 26,612 picks gains enough. It is five times slower since
+its list is [picked anew](bugs/min-gain-list-short-of-greedy.md).
 
 Inserts and snapshots probably pay for the second etcd member's confirmation; that was not timed alone. A drain of a nearly empty node now takes
-at least 11 s. Each file in [bugs/](bugs/) has the cost of its own fix.
+about 11 s. Each file in [bugs/](bugs/) has the cost of its own fix.

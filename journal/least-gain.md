@@ -17,7 +17,7 @@ scored, and the list ended at its first weak pick ([parameters.md](parameters.md
 | **The root runs the mergers, a few at a time** | Built, for plain jobs. The k picks are the plain job's, bit for bit |
 | **The root scores all points, in pieces** | Built, for groups and targets, whose first round is spent |
 
-Both trade a machine's time for the round. For the main job, one machine would pull 7.5 GB and do the mergers' work. That has not been run, nor has any large job on a cluster.
+Both trade a machine's time for the round. For the main job, one machine would pull 7.5 GB and do the mergers' work. That has not been run. The largest on a cluster had [6.4M rows](cost-of-the-fixes.md).
 A fourth round would be far quicker, and is against the design.
 
 In process on four cores of a busy box, one run each. Before is f00d4ff, and after is 97b1013.
