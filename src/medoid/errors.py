@@ -17,6 +17,8 @@ import errno
 import re
 
 HIDDEN = "***"
+NEWER_RECORD = "the catalog holds a record of format"
+"""How every release says that it is too old to serve, in a 500."""
 _LONGEST = 8192  # characters of a message, which may quote anything that a user has sent
 # A password may hold any character, so after "user:" all is hidden up to the last "@". A port is no password.
 _USER = re.compile(

@@ -116,6 +116,13 @@ def test_a_refusal_keeps_its_class_and_is_not_retried(serve, kind):
     assert len(server.seen) == 1
 
 
+def test_passes_over_a_coordinator_that_is_too_old_for_the_catalog(serve):
+    old = serve(refuse(500, "the catalog holds a record of format 4; this release reads up to 3"))
+    transport = Transport([old.url, serve(ok).url], None)
+    assert [transport.call("POST", "/v1/x", str) for _ in range(3)] == ["ok"] * 3
+    assert old.seen
+
+
 def test_lasting_push_back_ends_with_its_reason(serve):
     server = serve(refuse(429, "sealing lags"))
     with pytest.raises(medoid.Busy, match="sealing lags"):

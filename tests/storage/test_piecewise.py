@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 from medoid.errors import Unavailable
+from medoid.net.wire import SLICE, Arriving
 from medoid.node.rewriting import in_pieces
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import FileRef, Put
@@ -148,3 +149,12 @@ async def test_a_write_that_is_given_up_does_not_mark_the_disk_as_full(shelf):
     with pytest.raises(Unavailable, match="given up"):
         await asyncio.to_thread(shelf.disk.adopt, "late", 1, draft)
     assert not shelf.disk.has("late") and shelf.disk._refused is None
+
+
+async def test_a_file_whose_sender_has_stalled_is_deleted(shelf, tmp_path, monkeypatch):
+    monkeypatch.setattr("medoid.node.shelf.deadline", lambda _: 0.2)
+    stream = asyncio.StreamReader()
+    stream.feed_data(bytes(SLICE + 1))
+    with pytest.raises(Unavailable, match="stalled"):
+        await asyncio.wait_for(shelf.receive(Put("name", "digest", 1), Arriving(stream, 20 * SLICE)), 20)
+    assert not list(tmp_path.rglob("*.tmp"))

@@ -4,7 +4,7 @@ from typing import TypeVar
 
 import msgspec
 
-from medoid.errors import Error
+from medoid.errors import NEWER_RECORD, Error
 
 FORMAT = 4
 """The latest that this release reads."""
@@ -24,7 +24,5 @@ def encode(record: object, least_format: int = 1) -> bytes:
 def decode(value: bytes, kind: type[T]) -> T:
     stored = msgspec.json.decode(value, type=_Stored)
     if stored.format > FORMAT:
-        raise Error(
-            f"the catalog holds a record of format {stored.format}; this release reads up to {FORMAT}"
-        )
+        raise Error(f"{NEWER_RECORD} {stored.format}; this release reads up to {FORMAT}")
     return msgspec.json.decode(stored.record, type=kind)

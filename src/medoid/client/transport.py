@@ -27,7 +27,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError, ProtocolError
 
 from medoid.api.headers import LONG_AGO, NOW, REQUEST
-from medoid.errors import BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
+from medoid.errors import NEWER_RECORD, BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
 
 PATIENCE = 60.0  # seconds for which a request is tried again
 _FIRST_CONTACT = 2.0  # the same, if no coordinator has ever accepted a connection
@@ -346,7 +346,8 @@ def _text(value: Any) -> str:
 
 def _refusal(url: str, response: BaseHTTPResponse) -> Error:
     try:
-        return from_status(response.status, msgspec.json.decode(response.data)["error"])
+        error = from_status(response.status, msgspec.json.decode(response.data)["error"])
+        return Unavailable(f"{url}: {error}") if str(error).startswith(NEWER_RECORD) else error
     except (msgspec.DecodeError, KeyError, TypeError):
         # Not our own error body, so a proxy's: one in front of a dead coordinator says 502 or 504.
         status = Unavailable.status if response.status > 500 else response.status

@@ -10,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 from aiohttp import StreamReader
 
+from medoid.errors import Unavailable
+
 M = TypeVar("M")
 R = TypeVar("R")
 Bytes: TypeAlias = bytes | bytearray | memoryview | pa.Buffer
@@ -107,9 +109,15 @@ class Arriving:
         self._stream = stream
         self.size = size
 
-    async def slices(self) -> AsyncIterator[bytes]:
+    async def slices(self, seconds: float) -> AsyncIterator[bytes]:
+        """Each must come within `seconds`. A paused sender cannot end the call itself."""
         for start in range(0, self.size, SLICE):
-            yield await _take(self._stream, min(SLICE, self.size - start))
+            try:
+                async with asyncio.timeout(seconds):
+                    data = await _take(self._stream, min(SLICE, self.size - start))
+            except TimeoutError:
+                raise Unavailable("the sender has stalled") from None
+            yield data
 
 
 async def read_head(stream: StreamReader, size: int, kind: type[M]) -> tuple[M, Arriving]:

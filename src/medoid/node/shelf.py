@@ -55,7 +55,7 @@ class Shelf:
 
     async def receive(self, put: Put, arriving: Arriving) -> None:
         with await self._write(self.disk.draft, arriving.size, put.use_reserve) as draft:
-            async for data in arriving.slices():
+            async for data in arriving.slices(deadline(_PART)):  # no purge sees a draft
                 await self._write(draft.append, data)
             await self.put(put, draft)
 
