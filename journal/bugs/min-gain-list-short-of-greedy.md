@@ -14,6 +14,7 @@
   The same jobs, on 8,000 to 30,000 rows, have 0.96 to 1.03. In `tests/client/test_curating.py`, "clearly better" is now judged for each group, as it is decided.
   A list also grew by only an eighth in each of eight turns once any pick had failed, and so stopped short. It now grows by half while most stay, for up to 16.
 - **Its cost.** The leaves store every row once more. The root reads them until four picks in five are seen to stay, and up to 18 times more if they do not.
+  [A large job's root reads only a part](coverage-root-scores-all-rows.md).
 - **Tried.** Giving the root all the leaves' picks and their sample: by hash still 0.89, as rounded rows tip picks to either side of the least gain.
 - **Open.** Where the best rows gain only a fifth more than the least, and the root can hold only a sample, it cannot tell which they are. With room for a third
   of 30,000 normal rows it had 0.63 to 0.90; a long tail kept 0.98. Only all pairs would tell. `test_relisting.py` has that as expected to fail.

@@ -1,5 +1,6 @@
 """Under `coverage` no pick is idle while a row is left that a candidate could cover."""
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -141,3 +142,28 @@ def test_a_barred_row_is_covered_by_the_one_row_near_it_that_passes(monkeypatch,
     result = points.select(PILES + 2 * arcs, **options)
     assert result.certified_share == pytest.approx(1, abs=1e-12)
     assert all(each >= 10 * arcs or each % 10 >= 3 for each in result.ids)
+
+
+@pytest.mark.parametrize(("weight", "most"), [(None, 4), ("w", 100)])
+def test_the_root_reads_no_more_pieces_than_it_takes_to_trust_the_picks(weight, most):
+    """Each piece has copies of one row, and lone rows. A late one has all that the second pick gains."""
+    rng = np.random.default_rng(0)
+    pile, rare = rng.normal(size=(2, 1, 32)).astype(np.float32)
+    read = []
+
+    def pieces():
+        for number in range(20):
+            read.append(number)
+            vectors = np.vstack(
+                [pile.repeat(6000, 0), np.random.default_rng(number + 1).normal(size=(50, 32))]
+            )
+            vectors[:10] = rare if number == 19 else pile
+            ids = pa.array(np.arange(len(vectors)) + 10_000 * number)
+            yield idle.Rows(Candidates(ids, vectors.astype(np.float32)), np.ones(6050), np.ones(6050, bool))
+
+    job = job_of((6050,) * 20, 32, k=5, **OPTIONS)
+    job = msgspec.structs.replace(job, request=msgspec.structs.replace(job.request, weight=weight))
+    picks = Candidates(pa.array([0, 190_000, 1, 2, 3]), np.vstack([pile, rare, pile, pile, pile]))
+    ids = idle.replaced(problem_of(job, Inputs(None, (), {})), picks, pieces, 10).ids.to_pylist()
+    assert ids[:2] == [0, 190_000] and all(each % 10_000 >= 6000 for each in ids[2:])
+    assert len(read) <= most and (weight is None or len(read) >= 20)

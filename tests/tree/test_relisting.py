@@ -1,6 +1,7 @@
 """A least gain's list is about greedy's, however much larger k is."""
 
 from functools import cache
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -66,6 +67,19 @@ def test_rows_that_are_too_many_to_hold_are_read_in_pieces(monkeypatch):
     away = {"avoid": "id < 3", "avoid_threshold": 0.999}
     result = rows.select(1000, min_gain=gains[-1], merge_capacity=1500, **options, **away)
     assert result.value >= 0.96 * gains.sum() and min(result.ids) >= 3
+
+
+def test_a_large_least_gain_is_judged_on_a_part_of_the_rows(monkeypatch):
+    monkeypatch.setattr(relisting, "_READ_NUMBERS", 0)
+    monkeypatch.setattr(relisting, "_gains", summing := mock.Mock(wraps=relisting._gains))
+    rng, options = np.random.default_rng(0), {"objective": "coverage", "threshold": 0.9}
+    pile = np.where(np.arange(40_000) < 30_000, np.arange(40_000) % 10, rng.integers(10, 200, 40_000))
+    vectors = rng.normal(size=(200, 32))[pile] + 0.1 * rng.normal(size=(40_000, 32))
+    result = medoid.select(
+        vectors, 100, min_gain=2000, merge_capacity=5000, partitions=8, threads=2, **options
+    )
+    assert result.gains == [3000] * 10
+    assert max(len(call.args[2]) for call in summing.call_args_list) == 4000
 
 
 @pytest.mark.xfail(

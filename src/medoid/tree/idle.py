@@ -1,7 +1,8 @@
 """Under a threshold, gives the places of picks that gain nothing to rows that no pick covers.
 
 The search works on samples and on cells, so it cannot know that nothing is left to gain. This looks at
-every row, exactly. It stops as soon as each pick is seen to gain.
+every row, exactly. It stops as soon as each pick is seen to gain, or once it holds a roomful of uncovered
+rows and the other picks can gain next to nothing. Those then count as idle.
 """
 
 import itertools
@@ -21,6 +22,7 @@ from medoid.tree.target import Target
 
 _PASSES = 4  # each covers a roomful of rows, and with them all the larger piles. More if room is under 2 k
 _SOUGHT = 4096  # on top of 2 k: rows that may not be picked, which are compared with every candidate
+_UNSEEN = 1e-4  # of what the picks gain: so much may be expected to go with those that were not seen to
 _SPARE_WORK = 1 << 42  # pairs times dimensions, or ten seconds of a core, for more passes and more such rows
 
 
@@ -86,19 +88,24 @@ def _uncovered(
 ) -> tuple[np.ndarray, Rows, bool]:
     """A mark on each pick that gains nothing; the rows left, past the first few; and whether no more are."""
     centres = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
-    is_idle, left, count = (
-        np.ones(len(picks), bool),
-        [Rows(picks[np.arange(0)], np.empty(0), np.empty(0, bool))],
-        0,
-    )
-    for piece in pieces():
+    left, count = [Rows(picks[np.arange(0)], np.empty(0), np.empty(0, bool))], 0
+    gains, is_idle = np.zeros(len(picks)), np.ones(len(picks), bool)
+    if problem.picks_count:
+        is_idle = _cover(problem, picks.vectors, centres)[0].gains[-len(picks) :] == 0
+    in_doubt = is_idle.copy()
+    for piece in pieces() if is_idle.any() else ():
         piece = piece if piece.weight.all() else piece[np.flatnonzero(piece.weight)]
         found, rows = _cover(problem, piece.points.vectors, centres)
-        is_idle &= found.gains[-len(picks) :] == 0
+        gains += found.gains[-len(picks) :]
+        is_idle &= gains == 0
         if not is_idle.any():
             break
         left.append(piece[rows[max(skipped - count, 0) : max(skipped + room - count, 0)]])
         count += len(rows)
+        # Pieces are random samples. Picks with no row yet gain about as much as those with one (Good, 1953).
+        unseen = np.count_nonzero(gains[in_doubt] == 1) + 1
+        if problem.is_even and count > skipped + room and unseen <= _UNSEEN * gains.sum():
+            break
     return is_idle, Rows.join(left), count <= skipped + room
 
 

@@ -30,6 +30,10 @@ class Problem:
     numbers: int = 0
     """The snapshot's rows times their dimensions."""
     least_gain: float = 0.0
+    is_even: bool = False
+    """Whether every row that counts has the weight 1, so that some partitions can stand for all."""
+    picks_count: bool = False
+    """Whether every candidate is such a row."""
 
     def salt(self, purpose: int) -> int:
         """For one of the job's random draws."""

@@ -4,7 +4,7 @@ So if many would go, picks are chosen anew for the length that stays, and added 
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 
@@ -16,7 +16,7 @@ from medoid.kernels.exact import cover
 from medoid.tree import root, target
 from medoid.tree.coreset import Candidates
 from medoid.tree.finalists import filled, ranked
-from medoid.tree.idle import Check, Pieces
+from medoid.tree.idle import Check, Pieces, Rows
 from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 from medoid.tree.target import Target
@@ -24,6 +24,8 @@ from medoid.tree.target import Target
 NAME = "relisted"
 _MOST_TURNS = 16
 _MOST_NUMBERS = 1 << 25  # of a sample, as vectors
+_READ_NUMBERS = 1 << 29  # one task reads so many, and more only if the least gain is that of few rows
+_ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
 
@@ -59,6 +61,7 @@ def with_relisted_from(
     first = next(iter(sets.values()))
     if not problem.least_gain or not len(first):
         return sets
+    pieces, size = _enough(problem, pieces, size, first.vectors.shape[1])
     if not (count := _length(problem, _summed(problem, first, pieces, _NEARLY_ALL * len(first)))):
         return sets
     short = replace(problem, k=min(count, len(first)))
@@ -77,6 +80,23 @@ def with_relisted_from(
     pool = Candidates.of(pa.concat_tables(kept))
     pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
     return sets | {NAME: _relisted(problem, first, count, pool, rows, partial(_summed, pieces=pieces))}
+
+
+def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
+    """The first rows, weighted to stand for all, if a pick that stays has many among them. And how many."""
+    count = max(math.ceil(min(_ROWS_PER_STAY / problem.least_gain, 1) * size), _READ_NUMBERS // max(dim, 64))
+    if not problem.is_even or count >= size:
+        return pieces, size
+
+    def first() -> Iterator[Rows]:
+        lacking = count
+        for piece in pieces():
+            some = piece if len(piece) <= lacking else piece[np.arange(lacking)]
+            yield replace(some, weight=some.weight * (size / count))
+            if not (lacking := lacking - len(some)):
+                break
+
+    return first, count
 
 
 def _length(problem: Problem, gains: np.ndarray) -> int:

@@ -12,7 +12,7 @@ import pyarrow as pa
 from medoid.greedy.evidence import Evidence
 from medoid.jobs import eligible, lookup
 from medoid.jobs.parts import pack
-from medoid.jobs.request import objective_of
+from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.sweep import check_whole, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Task
@@ -45,8 +45,14 @@ def given_pulls(job: Job) -> tuple[Pull, ...]:
 def problem_of(job: Job, inputs: Inputs) -> Problem:
     given = lookup.given_of(job, inputs)
     vectors = None if given is None else to_matrix(given[VECTOR])
+    is_even = job.request.weight is None
     return replace(
-        _problem(job), given=vectors, threads=inputs.threads, least_gain=job.request.min_gain or 0.0
+        _problem(job),
+        given=vectors,
+        threads=inputs.threads,
+        least_gain=job.request.min_gain or 0.0,
+        is_even=is_even,
+        picks_count=is_even and not has_target(job.request),
     )
 
 
