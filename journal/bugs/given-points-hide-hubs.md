@@ -15,4 +15,4 @@
   (`tree/unsent.py`), so it holds no more than before. The same six instances give 0.97 to 1.00 on both routes.
 - **Its tests.** `test_hubs_among_served_rows`, `test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows`.
 - **Its cost.** On 1M to 1.5M rows, 2 to 3.2 times the CPU time for a plain job, and 1.3 to 1.7 times for a group, all of that in one task.
-  A job past 2^32 numbers was not run. Its leaves will mostly send every row, so from about 1,400M rows of 768 it is refused, as any such search is.
+  A job past 2^32 numbers was not run. Its leaves will mostly send every row: see [second-batch-refused-at-size.md](second-batch-refused-at-size.md).

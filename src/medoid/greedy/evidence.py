@@ -49,6 +49,11 @@ class Evidence:
         return self.earned > _SAFE_SHARE * best
 
     @property
+    def is_near_search(self) -> bool:
+        """Whether hubs are searched for, but among served rows. Only given points bring that about."""
+        return self.is_served and not self.is_safe
+
+    @property
     def _score(self) -> float:
         return self.given + (1 - self.given) * self.earned
 

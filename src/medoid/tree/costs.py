@@ -14,6 +14,7 @@ _PICKING_MEMORY = 144 << 20  # a small input gets a large search too
 _GRAPH_BYTES = 900  # for each candidate, in greedy's graphs
 _ROW_BYTES = 400  # for each row of demand, besides its numbers: its fields, its visits and its edges
 _VISIT_BYTES = 24  # its region, row and role, beside the output
+_LEAST_FOR_VISITS = 32 << 20  # a leaf that is full of its own rows can still route a usual sample
 _ROWS_PER_PICK = 4  # the room that a task leaves for demand. A hub then keeps about twice as many
 _JUDGE_NUMBERS = 3 << 24
 _EDGE_BYTES = 24  # as pulled, widened and copied
@@ -52,7 +53,8 @@ class Costs:
 
     def most_visits(self, rows: int, output: int, row_bytes: int) -> int:
         """That such a leaf has room to add to its output."""
-        return max(USUAL_MEMORY - self.packing(rows, 0, output), 0) // (2 * row_bytes + _VISIT_BYTES)
+        spare = max(USUAL_MEMORY - self.packing(rows, 0, output), _LEAST_FOR_VISITS)
+        return spare // (2 * row_bytes + _VISIT_BYTES)
 
     def picking(self, picks: int, rows: int, effort: float) -> tuple[int, float]:
         """`rows` are the demand besides the picks themselves."""

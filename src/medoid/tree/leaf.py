@@ -108,7 +108,11 @@ def coreset(
         picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
 
     urn = opening.fair_urn(problem.k, threads, rough)
-    count = -(-evidence.rows(4 * GREEDY.rows_per_hub) // budget.leaves)
+    wanted = evidence.rows(4 * GREEDY.rows_per_hub)
+    if evidence.is_near_search and problem.given is not None:
+        # A few picks beside many given ones may earn nothing in the trial, which would call for every row.
+        wanted = min(wanted, max(TUNING.rows[1], TUNING.rows_per_pick[0] * (problem.k + len(problem.given))))
+    count = -(-wanted // budget.leaves)
     count = max(budget.rows, min(count, room) if is_unsearched else count)
     if not problem.objective.smooth:  # a row that is not covered tells nothing
         count = max(count, min(2 * budget.rows, TUNING.small_rows // budget.leaves))

@@ -94,8 +94,12 @@ class Sizes:
 
     def merger_picks(self, picks: int, buckets: int) -> int:
         """What a merger should take, of `picks` in all. Each part of a bucket takes all its demand."""
+        return min(self.capacity, self.merger_share(picks, buckets))
+
+    def merger_share(self, picks: int, buckets: int) -> int:
+        """The same, if it had room for any number."""
         wanted = min(self._mergers(picks), TUNING.regions[1], self.most_mergers // 2, buckets)
-        return min(self.capacity, -(-picks // max(wanted, 2)))
+        return -(-picks // max(wanted, 2))
 
     def _mergers(self, picks: int) -> int:
         """Listing the edges is much work, and all cores should share it. But few leaves mean few cores."""

@@ -5,7 +5,7 @@ import numpy as np
 
 from medoid.jobs.select import mergers
 from medoid.jobs.select.common import for_scoring, frame_of, joined, problem_of, task_of
-from medoid.jobs.select.intake import Intake
+from medoid.jobs.select.intake import Intake, Turns
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
@@ -50,7 +50,11 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         reason = "all the mergers' offers, judged on the leaves' sample"
         return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=intake.rows, reason=reason)
 
-    loads, work = mergers.loads_of(job, leaves, np.stack([leaf.counts[:, 0] for leaf in leaves.reports])), []
+    counts, takes_turns = (
+        np.stack([leaf.counts[:, 0] for leaf in leaves.reports]),
+        mergers.takes_turns(job, leaves),
+    )
+    loads, work = mergers.loads_of(job, leaves, counts), []
     for load in loads:
         # In proportion to their picks, so that the root gets k however small some mergers are.
         count = -(-max(sizes.k, sizes.capacity - len(loads)) * load.rows // leaves.count("picks"))
@@ -58,14 +62,20 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         hubs = min(sizes.k, leaves.costs.most_picks // len(loads)) if usual.radius else 0
         count, most = min(count, load.rows, 4 * sizes.k), min(max(count, hubs), load.rows)
         wanted = msgspec.structs.replace(usual, places=sizes.k, count=count, most=most)
-        (first, stop), (intake, rows) = load.buckets, _sample(leaves, load.rows)
+        (first, stop), turns = load.buckets, None
+        pull = leaves.routed(2 * first, 2 * stop, load.leaves)
+        if takes_turns and load.rows > sizes.capacity:
+            by_leaf = counts[slice(*load.leaves), first:stop].sum(axis=1, dtype=np.int64)
+            turns, wanted = mergers.in_turns(sizes.capacity, sizes.k, by_leaf, wanted)
+            pull = msgspec.structs.replace(pull, in_pieces=True)
+        intake, rows = _sample(leaves, load.rows, turns)
         order_of_load = MergeOrder(intake, 1 + len(rows) - intake.pulls, wanted, True)
-        work.append(([leaves.routed(2 * first, 2 * stop, load.leaves), *rows], order_of_load))
+        work.append(([pull, *rows], order_of_load))
     return mergers.stage(job, leaves, work, reason)
 
 
-def _sample(leaves: Leaves, picks: int) -> tuple[Intake, list[Pull]]:
+def _sample(leaves: Leaves, picks: int, turns: Turns | None = None) -> tuple[Intake, list[Pull]]:
     """All of it, for a task with so many picks."""
-    if (intake := Intake(picks, leaves.count("sampled"))).fits(leaves):
+    if (intake := Intake(picks, leaves.count("sampled"), turns=turns)).fits(leaves):
         return intake, [leaves.sample]
     return intake.in_pieces(leaves, [], 0)

@@ -7,6 +7,7 @@ from statistics import median_low
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.jobs.select import mergers
 from medoid.jobs.select.common import for_scoring, frame_of, problem_of, sizes_of, task_of
@@ -80,26 +81,34 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     def intake_of(load: Load) -> Intake:
         return Intake(load.rows, int(demand[slice(*load.buckets)].sum()) + leaves.unrouted_rows, load.part)
 
+    capacity, takes_turns = mergers.sizes_for(job, leaves).capacity, mergers.takes_turns(job, leaves)
+
+    def is_in_turns(load: Load) -> bool:
+        return takes_turns and load.rows > capacity
+
     def fits(load: Load) -> bool:
-        return not margins and intake_of(load).fits(leaves)
+        return not margins and not is_in_turns(load) and intake_of(load).fits(leaves)
 
     loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
         loads = evened(loads, picks, demand)
-    loads = sliced(loads, leaves.costs.most_picks)
+    loads = loads if takes_turns else sliced(loads, leaves.costs.most_picks)
     offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)
         # If the leaves split these picks, which is at random, every part meets all of the demand.
         pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
         rows = [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
+        count = min(load.rows, int(offered * due) + 1)
+        most = min(max(count, _MOST_HUBS * sizes.k), load.rows)
+        wanted = replace(usual, places=int(sizes.k * due) + 1, count=count, most=most)
+        if is_in_turns(load):
+            turns, wanted = mergers.in_turns(capacity, sizes.k, picks[slice(*load.leaves), first], wanted)
+            intake, pulls = replace(intake, turns=turns), [replace(pull, in_pieces=True) for pull in pulls]
         if not fits(load):
             intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop)], []
-        count = min(load.rows, int(offered * due) + 1)
-        most = min(max(count, _MOST_HUBS * sizes.k), load.rows)
-        wanted = msgspec.structs.replace(usual, places=int(sizes.k * due) + 1, count=count, most=most)
         region = Region(first, len(demand), median_low(margins)) if margins else None
         order = MergeOrder(
             intake, len(pulls + rows) - intake.pulls, wanted, load.buckets not in homes, region

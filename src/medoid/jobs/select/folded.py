@@ -9,7 +9,7 @@ import msgspec
 
 from medoid.jobs.score import Round
 from medoid.jobs.select import by_hash, by_region
-from medoid.jobs.select.common import given_pulls, task_of
+from medoid.jobs.select.common import given_pulls, sizes_of, task_of
 from medoid.jobs.select.leaves import LeafReport, Leaves
 from medoid.jobs.select.mergers import MergeOrder
 from medoid.jobs.sweep import share_bytes
@@ -59,7 +59,10 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="folded"):
 
 def stage(job: Job, leaves: Leaves, merge: Stage) -> Stage:
     offers = sum(msgspec.msgpack.decode(task.params, type=MergeOrder).wanted.count for task in merge.tasks)
-    held = share_bytes(job, offers) + _EDGE_BYTES * leaves.count("sampled")
+    rows = leaves.count("sampled")
+    if leaves.evidence.is_near_search:  # its sample is larger only as the given points keep most of the rows
+        rows = min(rows, sizes_of(job).rows)
+    held = share_bytes(job, offers) + _EDGE_BYTES * rows
     each = max(task.memory for task in merge.tasks)
     memory = max(min(held + _MOST_AT_ONCE * each, costs.USUAL_MEMORY), held + each)
     order = RootOrder(leaves.stage, leaves.reports, (memory - held) // each)

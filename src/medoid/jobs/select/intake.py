@@ -18,6 +18,16 @@ from medoid.tree.merge import Wanted
 from medoid.tree.problem import Problem
 
 
+class Turns(msgspec.Struct, frozen=True, array_like=True):
+    """For a merger that takes its picks from a few leaves at a time. Each turn's offers enter the next."""
+
+    count: int
+    step: int
+    """The leaves in one turn."""
+    held: int
+    """The most picks in one, with those offers."""
+
+
 class Intake(msgspec.Struct, frozen=True, array_like=True):
     picks: int
     rows: int
@@ -30,9 +40,10 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
     """The leaves in one piece."""
     room: int = 0
     """The rows that it keeps of them."""
+    turns: Turns | None = None
 
     def fits(self, leaves: Leaves) -> bool:
-        return self.rows <= leaves.costs.room(self._held)
+        return not self.turns and self.rows <= leaves.costs.room(self._held)
 
     def in_pieces(self, leaves: Leaves, routed: list[Pull], largest: int) -> tuple[Self, list[Pull]]:
         """Of the unrouted rows, and of pulls that take at most the `largest` number from any one leaf."""
@@ -45,12 +56,13 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
     def cost(self, leaves: Leaves, effort: float) -> tuple[int, float]:
         costs, held = leaves.costs, min(self.room or self.rows, self.rows)
         memory, _ = costs.picking(self._held, held, effort)
-        return memory, costs.picking(self.picks, self.rows, effort)[1]
+        read = self.rows * (self.turns.count if self.turns else 1)
+        return memory, costs.picking(self.picks, read, effort)[1]
 
     @property
     def _held(self) -> int:
         """A pick that is only pulled takes a third of the memory at most."""
-        return self.picks * (self.part[1] + 2) // 3
+        return self.turns.held if self.turns else self.picks * (self.part[1] + 2) // 3
 
     def check(self, picks: int, rows: int) -> None:
         check_intake((self.picks, self.rows), picks, rows)
@@ -79,5 +91,5 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
 
         dim, space = vectors.shape[1], problem.fitted_opening(vectors, None, frame.space)[1]
         demand = sieve.sifted(problem, vectors, space, pieces(), self.room, wanted.hubs(0))
-        self.check(len(candidates), sum(counts))
+        self.check(self.picks if self.turns else len(candidates), sum(counts))
         return demand, Sample.join(judges)

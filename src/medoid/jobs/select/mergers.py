@@ -11,17 +11,23 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select.common import costs_of, frame_of, joined, problem_of, sizes_of, task_of
-from medoid.jobs.select.intake import Intake
+from medoid.jobs.select.intake import Intake, Turns
 from medoid.jobs.select.leaves import TRIAL, LeafReport, Leaves
 from medoid.jobs.select.leaves import stage as leaf_stage
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import encode_table
 from medoid.tree import edge_wire, merge, wire
-from medoid.tree.coreset import Role, Sample
+from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.packing import Load, deal
+from medoid.tree.problem import Problem
 from medoid.tree.regions import Router
 from medoid.tree.sizes import MAX_MERGERS, Sizes
+
+_TRIAL_ERROR = 0.04  # of what one leaf's picks earn, against all leaves'
+
+_Offered = tuple[Candidates, merge.Offers, Sample]
+"""With the judges."""
 
 
 class MergeReport(msgspec.Struct, frozen=True, array_like=True):
@@ -61,22 +67,10 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, frame = problem_of(job, inputs), frame_of(job, inputs)
-        at_once, in_pieces = inputs.pulled[: self.pulls], inputs.pulled[self.pulls :][: self.intake.pulls]
-        candidates = wire.candidates_in(received := joined(at_once), job.schema)
-        twins, (first, step) = wire.twins_in(received), self.intake.part
-        if step > 1:
-            candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
-        if in_pieces:
-            placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
-            demand, judges = self.intake.sifted(problem, frame, candidates, in_pieces, self.wanted, placed)
+        if self.intake.turns:
+            candidates, offers, judges = self._in_turns(job, inputs, problem, frame, self.intake.turns)
         else:
-            sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
-            self.intake.check(len(candidates), len(sample))
-            # A row comes once for each of the merger's regions that it visits, and first for its own.
-            is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
-            is_judge = sample.rows["role"] == Role.JUDGE
-            demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge)
-        offers = merge.offers(problem, candidates, twins, demand, self.wanted)
+            candidates, offers, judges = self._at_once(job, inputs, problem, frame)
 
         table = candidates[offers.index].to_table()
         table = table.append_column("facts", wire.blobs(offers.facts, np.ones(len(table), np.int64)))
@@ -97,6 +91,48 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         )
         return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
+    def _at_once(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame) -> _Offered:
+        candidates = wire.candidates_in(received := joined(inputs.pulled[: self.pulls]), job.schema)
+        twins, (first, step) = wire.twins_in(received), self.intake.part
+        if step > 1:
+            candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
+        if self.intake.pulls:
+            demand, judges = self._sifted(inputs, problem, frame, candidates)
+        else:
+            sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
+            self.intake.check(len(candidates), len(sample))
+            # A row comes once for each of the merger's regions that it visits, and first for its own.
+            is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
+            is_judge = sample.rows["role"] == Role.JUDGE
+            demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge)
+        return candidates, merge.offers(problem, candidates, twins, demand, self.wanted), judges
+
+    def _in_turns(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame, turns: Turns) -> _Offered:
+        (pull,) = inputs.pulled[: self.pulls]
+        tables, numbers, taken = list[pa.Table](), list[np.ndarray](), 0
+        for start in range(0, len(pull), turns.step):
+            received = joined([pull[start : start + turns.step]])
+            if not len(more := wire.candidates_in(received, job.schema)):
+                continue
+            candidates = Candidates.of(pa.concat_tables([*tables, more.to_table()]))
+            twins, taken = np.concatenate([*numbers, wire.twins_in(received)]), taken + len(more)
+            del received, more
+            count, most = (min(each, len(candidates)) for each in (self.wanted.count, self.wanted.most))
+            wanted = msgspec.structs.replace(self.wanted, count=count, most=most)
+            demand, judges = self._sifted(inputs, problem, frame, candidates)
+            offers = merge.offers(problem, candidates, twins, demand, wanted)
+            del demand
+            tables, numbers = [candidates[offers.index].to_table()], [twins[offers.index]]
+        self.intake.check(taken, self.intake.rows)
+        return candidates, offers, judges
+
+    def _sifted(
+        self, inputs: Inputs, problem: Problem, frame: Frame, candidates: Candidates
+    ) -> tuple[Sample, Sample]:
+        placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
+        pulls = inputs.pulled[self.pulls :][: self.intake.pulls]
+        return self.intake.sifted(problem, frame, candidates, pulls, self.wanted, placed)
+
 
 def sizes_for(job: Job, leaves: Leaves) -> Sizes:
     """With a capacity that leaves a task room for the demand, unless k needs more."""
@@ -111,11 +147,34 @@ def sizes_for(job: Job, leaves: Leaves) -> Sizes:
     return replace(sizes, asked_capacity=min(sizes.capacity, most))
 
 
+def takes_turns(job: Job, leaves: Leaves) -> bool:
+    """Whether the usual mergers take more picks than they can hold, where more mergers would be no help.
+
+    Among served rows every pick counts, and not only hubs. Mergers that shared those rows would all offer the
+    same best places, and the root has no room for each one's full list.
+    """
+    sizes, buckets = sizes_for(job, leaves), len(leaves.reports[0].counts)
+    is_over = sizes.merger_share(leaves.count("picks"), buckets) > sizes.capacity
+    return is_over and leaves.evidence.is_near_search
+
+
+def in_turns(capacity: int, k: int, by_leaf: np.ndarray, wanted: merge.Wanted) -> tuple[Turns, merge.Wanted]:
+    """For a merger with so many picks from each of its leaves."""
+    count = min(wanted.count, max(capacity // 3, 2 * k))
+    most, largest = max(count, min(wanted.most, capacity // 3)), int(by_leaf.max())
+    step = max(capacity - most, most) // largest or 1
+    turns = Turns(-(-len(by_leaf) // step), step, most + step * largest)
+    return turns, msgspec.structs.replace(wanted, count=count, most=most)
+
+
 def loads_of(job: Job, leaves: Leaves, picks: np.ndarray) -> list[Load]:
     """`picks` has each leaf's count for each bucket."""
     asked, sizes = sizes_of(job), sizes_for(job, leaves)
     if not asked.fits(owed := sum(min(leaf.candidates, sizes.k) for leaf in leaves.reports)):
         raise asked.refusal(owed)
+    if takes_turns(job, leaves):
+        each = sizes.merger_share(leaves.count("picks"), picks.shape[1])
+        return deal(picks, each, 2 * each)
     capacity, most = sizes.capacity, max(sizes.capacity, leaves.costs.most_picks)
     loads = deal(picks, min(sizes.merger_picks(leaves.count("picks"), picks.shape[1]), asked.whole), capacity)
     if len(loads) > min(sizes.capacity // (4 if sizes.by_region else sizes.k), MAX_MERGERS):
@@ -148,6 +207,8 @@ def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], r
     reason += f"; {len(tasks):,} mergers take the picks of {leaves.count('candidates'):,} rows"
     if in_pieces := sum(order.intake.pulls > 0 for _, order in work):
         reason += f", and {in_pieces:,} of them read the sample in pieces"
+    if slow := sum(order.intake.turns is not None for _, order in work):
+        reason += f"; {slow:,} take their picks in turns"
     demand = sum(order.intake.rows for _, order in work)
     return Stage(name="merge", round=2, tasks=tasks, picks=picks, demand=demand, reason=reason)
 
@@ -165,7 +226,9 @@ def trial(job: Job, reports: Reports) -> Stage | None:
         return Stage(name=TRIAL, round=0, tasks=(task,), reason="one leaf shows how much all would send")
     leaf = Leaves(job, TRIAL, [msgspec.msgpack.decode(reports[TRIAL][0], type=LeafReport)])
     times, most = sum(job.rows) / job.rows[largest], MAX_MERGERS * leaf.costs.most_picks
-    if leaf.count("picks") * times > most:
+    # Served rows visit no more mergers than usual, and those can take any number of picks in turns.
+    is_served = replace(leaf.evidence, earned=min(leaf.evidence.earned + _TRIAL_ERROR, 1)).is_served
+    if leaf.count("picks") * times > most and not is_served:
         raise _too_many(job, leaf, round(leaf.count("candidates") * times), most // 2)
     return None
 
