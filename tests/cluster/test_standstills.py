@@ -60,19 +60,21 @@ async def test_a_coordinator_cannot_refuse_a_job_that_it_no_longer_drives(cluste
         assert (await catalog.get(run.info.job)).info.state != "refused"
 
 
-async def test_a_job_is_offered_once_in_each_outage(cluster, monkeypatch):
+@pytest.mark.parametrize(("still_waits_for", "offers_in_all"), [(None, 2), ("partition 3", 1)])
+async def test_a_job_is_offered_once_in_each_outage(cluster, monkeypatch, still_waits_for, offers_in_all):
     monkeypatch.setattr("medoid.coordinator.jobs.service.HAND_OVER_SECONDS", 0)
     async with coordinator(cluster) as data:
         jobs = Jobs(data.context, data, Executor(data.context, data))
         jobs.catalog = mock.AsyncMock()
         jobs.catalog.running.return_value = {"job": mock.Mock(driver=data.context.config.url)}
-        jobs._runs["job"] = mock.Mock(stalled_for=10)
+        run = jobs._runs["job"] = mock.Mock(stalled_for=10)
         offers = []
         for is_up in False, False, True, False, False:
             data.context.peers.is_up = lambda _, is_up=is_up: is_up
+            run.info.waiting_for = still_waits_for if is_up else "partition 3"
             await jobs.oversee()
             offers.append(jobs.catalog.resign.await_count)
-        assert offers == [1, 1, 1, 2, 2]
+        assert offers == [1, 1, 1, offers_in_all, offers_in_all]
 
 
 async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the_others(cluster, rows):

@@ -9,6 +9,7 @@ import random
 import secrets
 import time
 from collections import Counter
+from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -53,6 +54,12 @@ class Watch(msgspec.Struct, frozen=True):
 PROGRESS: Rpc[Watch, JobInfo | None] = Rpc("jobs.progress", Watch, JobInfo | None)  # type: ignore[arg-type]
 
 
+class _Offer(NamedTuple):
+    at: float
+    down: set[str]
+    """The machines that were silent then."""
+
+
 class Jobs:
     def __init__(self, context: Context, data: Data, executor: Executor) -> None:
         self._context = context
@@ -61,8 +68,7 @@ class Jobs:
         self.catalog = JobCatalog(context.etcd)
         self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
-        self._handed_over: dict[str, float] = {}
-        self._down: set[str] = set()
+        self._offers: dict[str, _Offer] = {}
         self._taken_over: set[str] = set()
 
     async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
@@ -159,11 +165,11 @@ class Jobs:
         url, runs = self._context.config.url, dict(self._runs)
         running = await self.catalog.running()
         # A job is offered once in each outage. Else one that can run nowhere would go round for ever.
-        was_down, self._down = self._down, self._executor.crews.machines_down()
-        is_same_outage = was_down <= self._down
-        self._handed_over = {
-            job: at for job, at in self._handed_over.items() if job in running and is_same_outage
-        }
+        down = self._executor.crews.machines_down()
+        for job, offer in list(self._offers.items()):
+            goes_on = job in runs and not runs[job].info.waiting_for
+            if job not in running or (goes_on and offer.down - down):
+                del self._offers[job]
         for job, run in runs.items():
             if job not in running:
                 # Not at once: it may be ending the record itself.
@@ -172,11 +178,11 @@ class Jobs:
                 run.leave()
             elif (
                 run.stalled_for > HAND_OVER_SECONDS
-                and job not in self._handed_over
+                and job not in self._offers
                 and self._executor.crews.is_cut_off()
             ):
                 log.info("offering the job to a coordinator that can reach the nodes", extra={"job": job})
-                self._handed_over[job] = time.monotonic()
+                self._offers[job] = _Offer(time.monotonic(), down)
                 await self.catalog.resign(job, url)
         gone = await self._gone({each.driver for each in running.values() if each.driver} - {url})
         self._taken_over &= running.keys()
@@ -186,7 +192,7 @@ class Jobs:
                 self._taken_over.add(job)  # only once: a firewall could have refused in its name
                 await self.catalog.resign(job, driver)
                 driver = None
-            if time.monotonic() - self._handed_over.get(job, -HAND_OVER_SECONDS) < HAND_OVER_SECONDS:
+            if job in self._offers and time.monotonic() - self._offers[job].at < HAND_OVER_SECONDS:
                 continue
             orphaned = driver is None or (driver == url and job not in self._runs)
             if orphaned and (record := await self.catalog.get(job)):
