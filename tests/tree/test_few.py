@@ -127,3 +127,16 @@ def test_each_group_with_a_target_is_as_good_as_a_job_of_its_own(targets, k):
     floor = sum(each.random_value_estimate for each in apart)
     assert min(result.ids) >= 2 * targets
     assert result.value - floor >= 0.98 * (sum(each.value for each in apart) - floor)
+
+
+@pytest.mark.parametrize("k", [1, 5])
+def test_rows_too_far_for_float32_do_not_seem_to_serve_each_other(k):
+    rng, options = np.random.default_rng(5), {"objective": "rbf", "gamma": 1.0, "weight": "w"}
+    rows = rng.normal(size=(20, 4))[rng.integers(20, size=2000)] + 0.1 * rng.normal(size=(2000, 4))
+    rows[:400] = rng.normal(size=(400, 4)) * 1e20
+    attributes = {"one": 1, "w": rng.lognormal(0, 3, 2000)}
+    points = medoid.Points(rows.astype(np.float32), attributes=attributes, partitions=2, threads=1)
+    best = max(np.exp(-((rows - row) ** 2).sum(axis=1)) @ attributes["w"] for row in rows)
+    assert points.select(k, balance="one", **options).value >= 0.9 * max(
+        best, points.select(k, **options).value
+    )

@@ -67,6 +67,8 @@ def picks(problem: Problem, groups: Groups, has_target: bool) -> np.ndarray:
     """Each group's k rows in turn, best first. They are all -1 if the group needs a search of its own."""
     objective, sizes = problem.objective, groups.sizes
     found, is_open = np.full(groups.k.sum(), -1), suits(objective, sizes, groups.k, has_target)
+    if not objective.unit:
+        is_open &= ~_overflows(groups)
     is_large = (sizes > _TINY_ROWS) | (sizes * sizes * groups.vectors.shape[1] > _FLOAT_WORK)
     if (marks := is_open & is_large & objective.smooth).any():
         space = Space.around(groups.vectors, objective.unit)
@@ -75,6 +77,14 @@ def picks(problem: Problem, groups: Groups, has_target: bool) -> np.ndarray:
         space = Space(objective.unit, None)
         found[is_open.repeat(groups.k)], _ = _in_space(problem, groups.only(is_open), space)
     return found
+
+
+def _overflows(groups: Groups) -> np.ndarray:
+    """Marks those with a squared distance that may pass float32's range. The kernels would take it for 0."""
+    vectors = groups.vectors
+    largest = np.maximum(vectors.max(axis=1), -vectors.min(axis=1)).astype(np.float64)
+    is_far = 16 * vectors.shape[1] * largest * largest > np.finfo(np.float32).max
+    return Runs(groups.order, groups.sizes).sums(is_far[groups.order]) > 0
 
 
 def _tiny(objective: Objective) -> int:
