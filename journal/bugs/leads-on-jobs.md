@@ -11,3 +11,11 @@
 - **A third lead** was idle picks under `auto` with a target and many given points. It repeats, and is harmless. With 10,000 rows to represent, 5,000
   earlier picks and k = 1,000, 879 were idle, but no candidate could cover a row that was left, and the result warns. Nine thresholds from 0.76 to 0.86
   left 847 to 970 idle. With 15,000 other given rows `auto` left 165, and those nine 178 or more. `tests/client/test_auto_measures.py` has a small case.
+
+## Not followed up
+
+A model testing the fixes to subsets left three leads, none with a script.
+
+- `auto`, measured in pieces, once gave a gamma of 2.41 where the whole sample gave 1.28.
+- A `--min-gain` at the edge of the best gain, on 5,000 rows, once gave an empty list.
+- The random estimate differs under `--avoid`.

@@ -32,8 +32,10 @@ def test_random_picks_that_one_task_has_no_room_for_count_too(monkeypatch, optio
     whole = 1 - points.score(range(30_000), **AUTO, **options).request.threshold
     monkeypatch.setattr(parameter, "_SAMPLE_BYTES", 1)
     monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 18)
-    cut = 1 - points.score(range(30_000), **AUTO, **options).request.threshold
-    assert cut == pytest.approx(whole, rel=0.15)
+    result = points.score(range(30_000), **AUTO, **options)
+    assert 1 - result.request.threshold == pytest.approx(whole, rel=0.15)
+    # Never too narrow: the picks must still cover about half of the other rows.
+    assert 0.45 < result.value / 30_000 - 1 < 0.6
 
 
 def test_small_groups_are_measured_at_their_own_allotments():

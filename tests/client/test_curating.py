@@ -1,5 +1,6 @@
 """Quotas, and picking from one set for another."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -13,7 +14,7 @@ from bench.corpus import Corpus
 from bench.planted import plant
 from medoid.jobs import census, plan, sweep
 from medoid.jobs.request import has_target
-from medoid.tree import apportion, costs, flat
+from medoid.tree import apportion, costs, flat, relisting
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, refusal, write_parquet
 from tests.support import plain
 
@@ -243,18 +244,31 @@ def assert_each_group_lost_only_weak_picks(result, whole, least):
     for label in set(labels):
         assert_only_weak_picks_went(part(result, label), part(whole, label), least)
     stays = np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
+    # The groups that got no new list keep their turns among each other.
+    same = [each for each in set(labels) if part(result, each).ids == [i for i in stays if labels[i] == each]]
+    assert [i for i in result.ids if labels[i] in same] == [i for i in stays if labels[i] in same]
     assert result.ids == stays or sorted(result.ids) != sorted(stays)
+
+
+def assert_just_the_weak_picks_go(monkeypatch, whole, least, select_again):
+    """If no list is picked anew, the others stay in their order."""
+    with monkeypatch.context() as patch:
+        patch.setattr(relisting, "_length", lambda *_: 0)
+        assert (
+            select_again(min_gain=least).ids == np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
+        )
 
 
 @pytest.mark.parametrize("extras", [{}, EXTRAS | OBJECTIVES[1]])
 @pytest.mark.parametrize("capacity", [{}, TIGHT])
 @pytest.mark.parametrize("options", REQUESTS)
-def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(options, capacity, extras):
+def test_a_least_gain_leaves_out_just_the_picks_that_gain_less(monkeypatch, options, capacity, extras):
     options = options | capacity | extras
     whole = select(60, min_gain=1e-9, **options)
     for least in sorted(whole.gains)[10], sorted(whole.gains)[40], 1e6:
         result = select(60, min_gain=least, **options)
         assert_each_group_lost_only_weak_picks(result, whole, least)
+        assert_just_the_weak_picks_go(monkeypatch, whole, least, partial(select, 60, **options))
         assert max(stage.round for stage in result.trace) == result.rounds == 3
         if result.ids:
             assert min(result.gains) >= least
@@ -270,6 +284,7 @@ def test_a_least_gain_is_exact_when_the_root_has_room_for_few_points(monkeypatch
     result = select(30, min_gain=(least := np.median(whole.gains)), **options)
     if has_target(result.request):
         assert result.ids == np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
+    assert_just_the_weak_picks_go(monkeypatch, whole, least, partial(select, 30, **options))
     assert_each_group_lost_only_weak_picks(result, whole, least)
     assert result.rounds == 3 and min(result.gains) >= least
     Definition(result.request, EXTRAS["given"], EXTRAS["exclude"]).check(result)

@@ -15,6 +15,7 @@ from medoid.tree import idle
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
+from tests.support.huge import as_if_huge
 from tests.support.tuning import tuned
 from tests.tree.test_tree_plan import job_of
 
@@ -74,8 +75,21 @@ def test_dropping_near_copies_keeps_one_of_each(points, route):
     assert (len(result.ids), result.value) == (PILES + LONE, ROWS)
 
 
-def test_a_job_of_any_size_keeps_its_rows_for_the_root():
+@pytest.mark.parametrize("route", ["by region", "target", "groups"])
+def test_a_job_of_any_size_keeps_its_rows_for_the_root(points, monkeypatch, route):
     assert idle_picks.needs_rows(job_of((200_000,) * 1000, 64, k=50_000, balance="day", **OPTIONS))
+    as_if_huge(monkeypatch.setattr)
+    assert points.select(K, seed=1, **OPTIONS, **ROUTES[route]).value == ROWS
+
+
+def test_an_ample_k_covers_a_target_if_only_some_shares_send_all_their_candidates():
+    rng, options = np.random.default_rng(0), {"represent": "id < 200000", "candidates": "@rest"} | OPTIONS
+    piles, lone = rng.normal(size=(50, 32)), rng.normal(size=(300, 32))
+    rows = np.vstack(
+        [piles[rng.integers(50, size=199_700)], lone, piles[rng.integers(50, size=59_700)], lone]
+    )
+    result = medoid.select(rows, K, partitions=8, threads=2, merge_capacity=60_000, **options)
+    assert "leaf" in [stage.name for stage in result.trace] and result.value == 200_000
 
 
 def test_too_few_picks_all_gain(points):
@@ -144,7 +158,14 @@ def test_a_barred_row_is_covered_by_the_one_row_near_it_that_passes(monkeypatch,
     assert all(each >= 10 * arcs or each % 10 >= 3 for each in result.ids)
 
 
-@pytest.mark.parametrize(("weight", "most"), [(None, 4), ("w", 100)])
+@pytest.mark.parametrize(
+    ("weight", "most"),
+    [
+        (None, 4),
+        ("w", 100),
+        pytest.param("w", 4, marks=pytest.mark.xfail(strict=True, reason="all are read")),
+    ],
+)
 def test_the_root_reads_no_more_pieces_than_it_takes_to_trust_the_picks(weight, most):
     """Each piece has copies of one row, and lone rows. A late one has all that the second pick gains."""
     rng = np.random.default_rng(0)

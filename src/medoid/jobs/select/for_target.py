@@ -270,7 +270,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     if idle_picks.needs_rows(job):
         signed[is_open] = whole.weight
         may_pick[rows] = screen.is_open
-    kept = np.flatnonzero((signed > 0) | may_pick & (not is_sent))  # the root has those that were sent
+    kept = np.flatnonzero((signed > 0) | may_pick)  # what was sent is used only if every share sent all
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (
         wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
