@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 from medoid import Client
+from medoid.api.jobs import Submit
 from medoid.api.operations import Health, NodeNames
 from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
 from medoid.catalog.usage import LEDGER
@@ -17,6 +18,7 @@ from medoid.coordinator.data import purges
 from medoid.coordinator.data.imports import MAX_UNFINISHED
 from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import Busy, Conflict
 from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
@@ -94,6 +96,28 @@ def test_unfinished_imports_and_jobs(start_cluster):
     ]
     assert at_once(cluster, "jobs", jobs) == {200: MAX_JOBS_OF_TEAM, 429: 400 - MAX_JOBS_OF_TEAM}
     assert len(cluster.transport().call("GET", "/v1/jobs?limit=1000")) == MAX_JOBS_OF_TEAM + 3
+
+
+async def test_a_burst_of_jobs_reaches_the_catalog_a_few_at_a_time():
+    jobs = Jobs(SimpleNamespace(etcd=None), SimpleNamespace(blobs=None), None)
+    asking, most, other_came = Counter(), Counter(), asyncio.Event()
+
+    async def get(job):
+        asking[job] += 1
+        most[job] = max(most[job], asking[job])
+        if job == "other":
+            other_came.set()
+        await other_came.wait()
+        await asyncio.sleep(0.01)
+        asking[job] -= 1
+        raise Busy("full")
+
+    jobs.catalog.get = get
+    asked = [Submit(job=name, collection=name, k=1) for name in ["burst"] * 100 + ["other"]]
+    async with asyncio.timeout(60):
+        outcomes = await asyncio.gather(*(jobs.submit(each, "t") for each in asked), return_exceptions=True)
+    assert {type(each) for each in outcomes} == {Busy}
+    assert most["burst"] <= 8
 
 
 async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(cluster, monkeypatch):

@@ -10,6 +10,7 @@ import secrets
 import time
 from collections import Counter
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import msgspec
 import pyarrow as pa
@@ -44,6 +45,8 @@ from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 
+_SUBMITTED_AT_ONCE = 4
+
 
 class Watch(msgspec.Struct, frozen=True):
     job: str
@@ -70,6 +73,7 @@ class Jobs:
         self._runs: dict[str, Run] = {}
         self._offers: dict[str, _Offer] = {}
         self._taken_over: set[str] = set()
+        self._turns = WeakValueDictionary[tuple[str, str, str | None], asyncio.Semaphore]()
 
     async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
         """With `uid`, only on that collection."""
@@ -77,8 +81,12 @@ class Jobs:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
         submission = await asyncio.to_thread(_submission, asked, team)
+        # All at once, a burst's calls to the catalog would time out, and each retry would add to them.
+        # By snapshot, so that one which cannot be taken holds up no other.
+        key = team, asked.collection, asked.snapshot
+        turns = self._turns.setdefault(key, asyncio.Semaphore(_SUBMITTED_AT_ONCE))
         try:
-            async with asyncio.timeout(asked.timeout):
+            async with asyncio.timeout(asked.timeout), turns:
                 while not (record := await self.catalog.get(job)):
                     if await DELETED_JOBS.get(self._context.etcd, job):
                         raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
