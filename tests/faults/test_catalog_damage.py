@@ -1,11 +1,13 @@
 """The worst bit to flip on one etcd member's disk: one that turns a record into another valid record."""
 
+import asyncio
 import contextlib
 import re
 import shutil
 from functools import partial
 
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -13,10 +15,15 @@ import medoid
 from medoid.catalog.data import HEADS, SEALERS
 from medoid.catalog.etcd import delete, put
 from medoid.catalog.member import audit
+from medoid.catalog.member.admission import STANCE
+from medoid.catalog.member.config import keeper_address
 from medoid.catalog.member.notice import BUSY
 from medoid.catalog.member.program import find_etcd
+from medoid.catalog.member.seats import COMMIT
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
+from medoid.net.peers import Peers
+from medoid.net.security import load_security
 from tests.data.helpers import Tracked
 from tests.faults.model import shapes
 from tests.operations.test_etcd_members import member_ids, until
@@ -127,6 +134,15 @@ async def test_a_head_that_an_earlier_release_took_from_a_damaged_member_drops_n
     points.check()
 
 
+def flip_on_disk(folder, pattern):
+    with (folder / "member/snap/db").open("r+b") as file:
+        found = list(re.finditer(pattern, file.read(), re.DOTALL))
+        assert found
+        for match in found:
+            file.seek(match.start(1))
+            file.write(bytes([match[1][0] ^ 1]))
+
+
 @contextlib.asynccontextmanager
 async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
     """Member 0 has a bit flipped in the byte that `pattern` captures, and then member 1 loses its disk."""
@@ -143,6 +159,8 @@ async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
             await store.txn((), [put("rewritten", b"an earlier value")])
             await store.txn((), [put("precious", b"the right value")])
             await store.txn((), [put("rewritten", b"a later value")])
+            await store.txn((), [put("gone", b"")])
+            await store.txn((), [delete("gone")])
             for number in range(130):
                 await store.txn((), [put(f"ballast/{number}", bytes(130_000))])
             for i in (0, 2):
@@ -159,12 +177,7 @@ async def damaged_beside_an_empty_disk(folder, monkeypatch, pattern, leader=0):
                 return now == ids[leader]
 
             await until(leads)
-            with (machines.data_dir("etcd", 0) / "member/snap/db").open("r+b") as file:
-                found = list(re.finditer(pattern, file.read(), re.DOTALL))
-                assert found
-                for match in found:
-                    file.seek(match.start(1))
-                    file.write(bytes([match[1][0] ^ 1]))
+            flip_on_disk(machines.data_dir("etcd", 0), pattern)
             machines.kill("etcd", 1)
             shutil.rmtree(machines.data_dir("etcd", 1))
             machines.start("etcd", 1)
@@ -202,3 +215,59 @@ async def test_a_copy_of_one_of_two_that_differ_does_not_decide_between_them(tmp
             await audit._hashes([Address.parse(url) for url in store.urls], store, store._session)
         await store.txn((), [delete("rewritten")])
         await member_ids(store)
+
+
+@pytest.mark.parametrize(
+    "pattern", [rb"t\x0a./medoid/gon(e)", rb"an (e)arlier value"], ids=["delete", "value"]
+)
+async def test_a_copy_of_damaged_history_does_not_outvote_the_sound_member(tmp_path, monkeypatch, pattern):
+    async with damaged_beside_an_empty_disk(tmp_path, monkeypatch, pattern) as (machines, store):
+        eventually(lambda: "voting again" in machines.log("etcd", 1))
+        assert await until(partial(store.get_from, store.urls[1], "precious"))
+        assert await store.get_from(store.urls[1], "gone") is None
+        keeper = keeper_address(Address.parse(store.urls[1])).url(tls=True)
+        async with Peers(load_security(machines.credentials, tls=True)) as peers:
+
+            async def is_witness():
+                return not (await peers.call(keeper, STANCE, None)).is_copy
+
+            assert not await is_witness()
+            before = await member_ids(store)
+            await store.call("kv/compaction", {"revision": store.revision, "physical": True})
+            await store.txn((), [BUSY.delete("")])
+            await until(is_witness)
+        assert (await member_ids(store))[2] == before[2]
+
+
+async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_sound_member(tmp_path):
+    """It is paused until the leader's log has moved on, so its keeper sees no start."""
+    with Machines(tmp_path, count=3) as machines:
+        for i in range(3):
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            ids = await member_ids(store)
+            await store.txn((), [put("precious", b"the right value")])
+
+            async def status(i):
+                return await store.call_member(store.urls[i], "maintenance/status", {}, 60)
+
+            away = (ids.index((await status(0))["leader"]) + 1) % 3
+            keeper = psutil.Process(machines.processes["etcd", away].pid)
+            paused = [keeper, *keeper.children()]
+            for process in paused:
+                process.suspend()
+            store.leave(store.urls[away])
+            while int((await status((away + 1) % 3))["raftIndex"]) < 10_300:
+                await asyncio.gather(*(store.call(*COMMIT, 60, confirm=False) for _ in range(200)))
+            leader = ids.index((await status((away + 1) % 3))["leader"])
+            flip_on_disk(machines.data_dir("etcd", leader), rb"the (r)ight value")
+            for process in paused:
+                process.resume()
+
+            async def is_mended():
+                return (await member_ids(store))[leader] != ids[leader]
+
+            await until(is_mended)
+            assert (await member_ids(store))[3 - away - leader] == ids[3 - away - leader]
+            for url in store.urls:
+                assert (await until(partial(store.get_from, url, "precious"))).value == b"the right value"

@@ -45,6 +45,8 @@ class Stance(msgspec.Struct, frozen=True):
     """New for each founding that it may take part in. Release 0.3.0 gives none."""
     listed: tuple[Address, ...] = ()
     """Its `--members`. Release 0.3.0 does not say."""
+    is_copy: bool = False
+    """Its database may be the leader's, damage and all, so it is no witness until it has been vetted."""
 
 
 STANCE = Rpc("stance", type(None), Stance)

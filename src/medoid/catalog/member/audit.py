@@ -76,10 +76,12 @@ async def until_miscounting(config: MemberConfig, seat: Seat, store: etcd.Etcd) 
                 return "this member's records differ from those of both others in their revisions"
 
 
-async def others_agree(seat: Seat, store: etcd.Etcd, session: aiohttp.ClientSession) -> bool:
+async def others_agree(
+    seat: Seat, store: etcd.Etcd, session: aiohttp.ClientSession, within: float | None = _AGREE_WITHIN
+) -> bool:
     """If they do not, then a difference from one of them is no evidence against this member."""
     with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Error):
-        async with asyncio.timeout(_AGREE_WITHIN):
+        async with asyncio.timeout(within):
             (one, other), _ = await _hashes(seat.others[:2], store, session)
         return (one.hash, one.compact_revision) == (other.hash, other.compact_revision)
     return False

@@ -22,7 +22,7 @@ from medoid.storage.private import make_private_folder, write_private
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
-_UNTRUSTED, _FOUNDING, _ROSTER = "untrusted", "founding", "roster.json"
+_UNTRUSTED, _FOUNDING, _ROSTER, _COPIED = "untrusted", "founding", "roster.json", "copied"
 _ONES = 0xFFFFFFFF
 _CRC_TABLE = [
     functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
@@ -51,6 +51,8 @@ UNUSABLE = Contents(0, NOWHERE)
 class Disk:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
+        self._database = self._inode()
+        self._is_copy = (folder / _COPIED).exists()
 
     def read(self) -> Contents | None:
         """None if this member has never been part of a working cluster."""
@@ -68,6 +70,31 @@ class Disk:
     def has_snapshot(self) -> bool:
         """Without one, its database was made from the log alone, and owes nothing to another member's."""
         return any(self._folder.glob("member/snap/*.snap"))
+
+    def unvetted_copy(self) -> int | None:
+        """What tells this database from the next, if it may have come from the leader and is not yet vetted.
+
+        etcd puts such a one in the old file's place. So it does when it defragments, which costs a comparison.
+        """
+        if (now := self._inode()) and self._database not in (None, now):
+            self.note_copied()
+        self._database = now or self._database
+        return self._database if self._is_copy else None
+
+    def note_copied(self) -> None:
+        self._is_copy = True
+        with contextlib.suppress(OSError):
+            write_private(self._folder / _COPIED, b"")
+
+    def note_vetted(self) -> None:
+        self._database, self._is_copy = self._inode(), False
+        with contextlib.suppress(OSError):
+            (self._folder / _COPIED).unlink()
+
+    def _inode(self) -> int | None:
+        with contextlib.suppress(OSError):
+            return (self._folder / "member/snap/db").stat().st_ino
+        return None
 
     def _is_founding(self) -> bool:
         with contextlib.suppress(OSError):
@@ -92,6 +119,7 @@ class Disk:
             (self._folder / _FOUNDING).write_bytes(b"begun")
         if (self._folder / "member").exists():
             shutil.rmtree(self._folder / "member")
+        self.note_vetted()
 
     def set_aside(self, cluster: str) -> Path | None:
         """Keep the data if it is of another cluster than that, since it may be the last copy."""

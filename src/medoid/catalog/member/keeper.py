@@ -62,6 +62,8 @@ Way = Literal["found", "start", "rejoin", "learn", "stand by"]
 _LONGEST_REST = 30.0
 _DISTRUST_FOR = 5.0
 _DESERTED_AFTER = 5  # looks
+_IN_DOUBT = "this member's database may be a copy of the leader's, and the three differ"
+_VETTING_REST = 10  # times as long as it took
 
 
 class _Deserted(Error):
@@ -116,6 +118,7 @@ class _Keeper:
             replaces=self._replaces,
             nonce=self._nonce,
             listed=self._config.members,
+            is_copy=self._disk.unvetted_copy() is not None,
         )
 
     def _read_disk(self) -> Contents | None:
@@ -278,6 +281,7 @@ class _Keeper:
                 return await first_of(process.wait(), self._tend(learner), self._see_founded(way))
         finally:
             self._on_pid(None)
+            self._disk.unvetted_copy()  # which notes one that has only just come
 
     async def _retake_seat(self) -> tuple[str, dict[str, str]]:
         while True:
@@ -299,14 +303,53 @@ class _Keeper:
             log.info("caught up, and voting again")
         async with running(self._keep_up()):
             fault = await first_of(
-                until_damaged(self._config, self._seat, self._others, self._session),
-                until_miscounting(self._config, self._seat, self._others),
+                self._until_outvoted(),
+                self._until_copy_is_in_doubt(),
                 until_hung(self._config, self._seat, self._others, False),
                 self._keep_seated(),
             )
         log.error("%s", fault)
-        self._disk.mark(untrusted=True)
+        if fault != _IN_DOUBT:  # that disk may yet be needed, if another member has just stopped too
+            self._disk.mark(untrusted=True)
         return 1
+
+    async def _until_outvoted(self) -> str:
+        """Two that agree may be a damaged member and its copy."""
+        while True:
+            fault = await first_of(
+                until_damaged(self._config, self._seat, self._others, self._session),
+                until_miscounting(self._config, self._seat, self._others),
+            )
+            if await self._copies_among_voters() == []:
+                return fault
+            await asyncio.sleep(1)
+
+    async def _until_copy_is_in_doubt(self) -> str:
+        """Of two in doubt one goes at a time, or no quorum would be left."""
+        vetting = Vetting(self._config, self._seat, self._others, self._disk)
+        while True:
+            await asyncio.sleep(0.2)
+            with contextlib.suppress(Unavailable, Refused):
+                if (copy := self._disk.unvetted_copy()) is None or await self._copies_among_voters() is None:
+                    continue
+                began = time.monotonic()
+                if await others_agree(self._seat, self._others, self._session, within=None):
+                    if self._disk.unvetted_copy() == copy:
+                        self._disk.note_vetted()
+                elif await vetting.all_agree():  # only their history differs, and that is soon dropped
+                    await asyncio.sleep(_VETTING_REST * (time.monotonic() - began))
+                elif (copies := await self._copies_among_voters()) is not None and all(
+                    self._config.address < other for other in copies
+                ):
+                    return _IN_DOUBT
+
+    async def _copies_among_voters(self) -> list[Address] | None:
+        """Of the other two. None unless both vote."""
+        others = self._seat.others
+        stances = await asyncio.gather(*map(self._stance_of, others))
+        if not all(each and each.phase == "voting" for each in stances):
+            return None
+        return [other for other, each in zip(others, stances, strict=True) if each and each.is_copy]
 
     async def _see_founded(self, way: Way) -> int:
         """Ends only by raising `_Deserted`. etcd answers no one until it has taken part in a quorum."""

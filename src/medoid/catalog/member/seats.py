@@ -20,6 +20,8 @@ PROGRESS = "etcd-progress/"
 """How far each member's log has been seen to reach: the evidence, kept off its disk, that a disk is old."""
 COMMIT = "kv/txn", {"success": [etcd.delete("never-written")]}
 
+_LOG_KEPT = 5000  # entries; etcd may send its database to a member that is further behind
+
 Member = dict[str, Any]
 
 
@@ -83,6 +85,11 @@ class Seat:
         """Commit through the others, and say whether they find nothing against this disk."""
         seen = await self._etcd.get(self._progress)
         if disk is None or (seen and disk.position.entry < records.decode(seen.value, int)):
+            return False
+        if (
+            int((await self._etcd.call("maintenance/status", {}))["raftIndex"])
+            > disk.position.entry + _LOG_KEPT
+        ):
             return False
         return any(
             int(member["ID"]) == disk.member_id and not member.get("isLearner")

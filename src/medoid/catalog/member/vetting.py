@@ -2,6 +2,9 @@
 
 It is a copy of the leader's database, damage and all. With a vote it would confirm the leader's answers, and
 the two would outvote the sound member. So it waits until the other two agree, or one is plainly the damaged.
+
+A voter that has lagged is sent such a copy too. It becomes a learner unless all three agree.
+Either is no witness in an audit until the other two files are the same, history and all.
 """
 
 import asyncio
@@ -47,17 +50,34 @@ class Vetting:
             with contextlib.suppress(Unavailable, Refused):
                 await self._seat.check_seated()
 
+    async def all_agree(self) -> bool:
+        """On the records as they are now."""
+        one, other = self._seat.others
+        return await self._agree(one, other) and await self._agree(self._config.address, one)
+
     async def _judge(self, one: Address, other: Address) -> str | None:
-        if not self._disk.has_snapshot() or await self._agree(one, other):
+        if not self._disk.has_snapshot():
             return ""
+        if await self._agree(one, other):
+            if await self._agree(self._config.address, one):
+                self._disk.note_copied()  # the history may still be damaged
+                return ""
+            # The leader answers by an index in its memory, and a copy builds its own from the file.
+            status = await self._status(one)
+            if status.get("leader") == status["header"]["member_id"]:
+                one, other = other, one
+            await self._lead(one, instead_of=other)
+            return f"this copy of {other} differs from what both others serve: copying {one} instead"
         of_one, of_other = await self._impossible(one), await self._impossible(other)
         if of_one < of_other or of_other < of_one:
             sound, damaged = (one, other) if of_one < of_other else (other, one)
             if await self._agree(self._config.address, sound):
+                self._disk.note_vetted()
                 return ""
             await self._lead(sound, instead_of=damaged)
             return f"{damaged} is damaged, and this disk may have its damage: copying {sound} instead"
         if self._config.trust_disk:
+            self._disk.note_vetted()
             return ""
         log.error(
             "%s and %s hold different records, and nothing shows which is damaged. This disk is a copy of "
