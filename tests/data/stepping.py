@@ -5,9 +5,11 @@ import contextlib
 from unittest import mock
 
 from medoid.catalog.backups import is_being_restored
+from medoid.catalog.lease import RENEW_EVERY
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.steward import garbage, steward
 from medoid.errors import NotFound
+from medoid.net.loops import every, running
 from tests.data.helpers import coordinator
 
 _MOST_ROUNDS = 60
@@ -41,9 +43,10 @@ class Stepper:
     @contextlib.asynccontextmanager
     async def steward(self):
         with mock.patch.object(garbage, "_GRACE", 0), mock.patch.object(steward, "_rest_since", lambda *_: 0):
-            async with coordinator(self._cluster) as data:
+            async with coordinator(self._cluster) as data, contextlib.AsyncExitStack() as stack:
                 await data.clock.refresh()
-                await data.context.lease.renew()  # to seal
+                await (lease := data.context.lease).renew()  # to seal
+                await stack.enter_async_context(running(every(RENEW_EVERY, lease.renew)))
                 with contextlib.suppress(NotFound):
                     store = data.context.etcd
                     for stored in [] if await is_being_restored(store) else await PURGES.scan(store):
