@@ -11,9 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 import medoid
-from medoid.coordinator.members import NODES
+from medoid.catalog import etcd
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.node import config
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.operations.load import answer, fill
+from tests.operations.test_etcd_members import until
 from tests.support.cluster import eventually, run_medoid
 from tests.support.foreground import Machines
 
@@ -225,6 +228,48 @@ def test_an_unmounted_path_is_not_taken_for_a_new_disk(site):
     disk.rename(path)
     site.machines.start("node", 3)
     site.wait_for(THREE | {"m3-0": "m3"})
+
+
+def test_a_mount_that_an_earlier_coordinator_dropped_is_recorded_without_a_restart(site):
+    async def drop_and_await():
+        async with site.machines.etcd() as store:
+            node = (await NODES.get(store, "m0-0")).record
+            await store.txn((), [NODES.put(node.name, replace(node, mount="")), etcd.put(CHANGED, b"")])
+
+            async def is_back():
+                return (await NODES.get(store, "m0-0")).record == node
+
+            await until(is_back)
+
+    asyncio.run(drop_and_await())
+
+
+def test_a_killed_coordinator_is_down_though_another_has_its_address(site):
+    def coordinators():
+        return {each.name: each.up for each in site.client.status().processes if each.role == "coordinator"}
+
+    site.machines.start("coordinator", 1, "--name", "before")
+    eventually(lambda: coordinators().get("before"))
+    site.machines.kill("coordinator", 1)
+    site.machines.start("coordinator", 1, "--name", "after")
+    eventually(lambda: coordinators().get("after"))
+    assert coordinators()["before"] is False
+    site.run("nodes", "remove", "before")
+    assert "before" not in coordinators()
+    site.machines.kill("coordinator", 1)
+    site.run("nodes", "remove", "after")
+
+
+def test_machines_with_one_hostname_are_different_boxes(tmp_path, monkeypatch):
+    """Or their free disk and their cores would count once."""
+    monkeypatch.setattr(config, "_BOOT_ID", boot_id := tmp_path / "boot_id")
+
+    def box(boot, name):
+        boot_id.write_text(boot)
+        place = {"name": name, "machine": "m", "origin": "", "data_dir": tmp_path / name, "box_dir": tmp_path}
+        return config.NodeConfig(**place, coordinators=(), security=None, cores=1, memory=1).box
+
+    assert box("one", "a-0") == box("one", "a-1") != box("other", "b-0")
 
 
 @pytest.mark.parametrize(

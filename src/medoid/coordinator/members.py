@@ -116,7 +116,10 @@ class Members:
     async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
         def seems_so() -> bool:
             known = self.nodes.get(node.name)
-            return bool(known and known.url and not known.has_address_of(node))
+            if not (known and known.url):
+                return False
+            # A coordinator of 0.3.0 drops the mount, which the node's next start will need.
+            return not known.has_address_of(node) or bool(node.mount and not known.mount)
 
         if seems_so():  # every node asks, so only a yes is worth a read
             await self.refresh()

@@ -17,6 +17,7 @@ from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.addresses import Address
 from medoid.net.loops import SingleFlight
+from medoid.protocol.coordinators import is_running
 from medoid.protocol.copies import COPIES
 
 Check = Callable[[], Awaitable[Health]]
@@ -121,7 +122,9 @@ class Prober:
 
     async def _probe(self, process: Process, url: str) -> float:
         began = time.monotonic()
-        process.up = await self._context.peers.probe(url)
+        peers = self._context.peers
+        is_node = process.role == "node"
+        process.up = await (peers.probe(url) if is_node else is_running(peers, process.name, url))
         return time.monotonic() - began
 
     async def _etcd(self) -> tuple[list[Process], Health]:

@@ -1,11 +1,15 @@
 """How a node is set up."""
 
+import contextlib
 import socket
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from medoid.net.security import Security
 from medoid.protocol.nodes import node_url
+
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,6 +32,13 @@ class NodeConfig:
     def url(self) -> str:
         return node_url(self.origin, self.name)
 
-    @property
+    @cached_property
     def box(self) -> str:
-        return f"{socket.gethostname()}:{self.box_dir}"
+        return f"{socket.gethostname()}{_boot()}:{self.box_dir}"
+
+
+def _boot() -> str:
+    """Machines made from one image may all have one hostname, and the same folders and devices."""
+    with contextlib.suppress(OSError):
+        return "-" + _BOOT_ID.read_text()[:8]
+    return ""

@@ -11,6 +11,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.coordinator.upgrade import RELEASE_0_4, require_upgraded
 from medoid.errors import Conflict, NotFound
+from medoid.protocol.coordinators import is_running
 from medoid.protocol.nodes import NodeInfo
 
 
@@ -83,7 +84,8 @@ class NodeRoutes:
                 raise Conflict(f"{node.name} is up and not yet drained: run `medoid nodes drain` first")
         dead = []
         for known in await coordinators.list_all(self._context.etcd):
-            if names & {known.name, known.machine} and not await self._context.peers.probe(known.url):
+            is_meant = names & {known.name, known.machine}
+            if is_meant and not await is_running(self._context.peers, known.name, known.url):
                 dead.append(known.name)
             elif known.name in names:
                 raise Conflict(f"{known.name} is up: stop it first")
