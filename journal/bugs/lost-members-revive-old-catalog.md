@@ -7,6 +7,17 @@
   A later founding on its disk could not be the sign, since that is also how a member with the wrong disk looks.
 - **Test.** `tests/operations/test_etcd_admission.py`.
 - **Cost.** An emptied member whose `--members` has neither of the present two holds up a full restart, until that list is put right.
-- **Open:** if all three old members come back after a restore on other machines, they ask no one who knows, and the nodes serve both catalogs.
-  `tests/operations/test_etcd_foundings.py` shows it, expected to fail. No fix was built. Nodes would have to refuse the calls of another founding,
-  and to tell which of two is the later, since they may join either.
+
+## All three members came back (`--all`)
+
+- **Also** `emptied-member-revives-old-catalog`: two came back beside the third, which was emptied but kept its `--members`.
+- **Cause.** They ask no one who knows. The restored catalog bears the lost one's name, and nodes served any coordinator with the secret.
+- **Fix.** Before it takes the name, a restore leaves a *succession* on the nodes: the name, its own founding, and the earlier heirs that the nodes knew. `abandon`
+  does the same. Calls say which name and founding they are made for, and a node serves only heirs that no later one lists. Coordinators exchange these records with a few
+  machines each second, and before their first write after a start or a pause. One that finds itself replaced stops its work and answers 503.
+- **Not chosen.** A list of barred foundings misses a catalog of 0.3.0, which has none until it returns. An order by the clock would let a late disk bar the only live catalog,
+  after a restore with `--skip-lost` that saw none of the disks of the one before. Two such restores do not know of each other, and neither is barred.
+- **Tests.** `tests/operations/test_etcd_foundings.py`, `tests/node/test_succession.py`.
+- **Cost.** Up to four small calls and two reads of etcd a second for each coordinator. A restore that is cut short at its last step has already given up the old catalog.
+- **Limits.** A coordinator that reaches no node that knows, or is of 0.3.0, still takes changes that need no node, such as a new token. They stay in the old catalog.
+  Nodes of 0.3.0 refuse nothing.

@@ -3,7 +3,9 @@
 import asyncio
 import os
 import shutil
+import urllib.request
 from unittest import mock
+from urllib.error import HTTPError
 
 import pytest
 
@@ -100,28 +102,48 @@ async def test_a_founding_that_two_founders_forget_starts_again(machines, tmp_pa
         await member_ids(store)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="nodes serve the coordinators of any catalog")
+def boot(machines, members, coordinator, nodes=()):
+    machines.members = members
+    for i in members:
+        machines.start("etcd", i)
+    machines.start("coordinator", coordinator)
+    for i in nodes:
+        machines.start("node", i)
+    env = machines.env("http", coordinators=[coordinator])
+    client = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
+    if nodes:
+        eventually(lambda: sum(each.role == "node" for each in client.status().processes) == 3)
+    return env, client
+
+
+def kill_all(machines):
+    for process in list(machines.processes):
+        machines.kill(*process)
+
+
+def assert_given_up(env):
+    """From its first answer on, also for a write that meets no node."""
+    url, headers = env["MEDOID_URL"], {"Authorization": f"Bearer {env['MEDOID_TOKEN']}"}
+
+    def refuses():
+        request = urllib.request.Request(f"{url}/v1/catalog/backups", method="DELETE", headers=headers)
+        with pytest.raises(OSError) as refusal:
+            urllib.request.urlopen(request, timeout=60)
+        return isinstance(refusal.value, HTTPError) and b"has been given up" in refusal.value.read()
+
+    eventually(refuses)
+    with pytest.raises(medoid.Unavailable, match="has been given up"):
+        medoid.Client(url, env["MEDOID_TOKEN"], patience=1).collection("rows").insert([2], [[3, 4]])
+
+
 def test_a_catalog_that_was_restored_elsewhere_takes_no_writes_when_all_its_members_return(tmp_path):
+    backup, old, new, nodes = tmp_path / "backup.json", [0, 1, 2], [3, 4, 5], [0, 1, 2]
     with Machines(tmp_path, count=6) as machines:
-
-        def boot(members, coordinator, *nodes):
-            machines.members = members
-            for i in members:
-                machines.start("etcd", i)
-            machines.start("coordinator", coordinator)
-            for i in nodes:
-                machines.start("node", i)
-            env = machines.env("http", coordinators=[coordinator])
-            client = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
-            eventually(lambda: sum(each.role == "node" for each in client.status().processes) == 3)
-            return env, client
-
-        env, client = boot([0, 1, 2], 0, 0, 1, 2)
+        env, client = boot(machines, old, 0, nodes)
         client.create_collection("rows", dim=2).insert([1], [[1, 2]])
-        run_medoid("catalog", "backup", tmp_path / "backup.json", env=env)
-        for process in list(machines.processes):
-            machines.kill(*process)
-        env, _ = boot([3, 4, 5], 1, 0, 1, 2)
-        run_medoid("catalog", "restore", tmp_path / "backup.json", env=env)
-        with pytest.raises(medoid.Error):
-            boot([0, 1, 2], 0)[1].collection("rows").insert([2], [[3, 4]])
+        run_medoid("catalog", "backup", backup, env=env)
+        kill_all(machines)
+        env, client = boot(machines, new, 1, nodes)
+        run_medoid("catalog", "restore", backup, env=env)
+        assert_given_up(boot(machines, old, 0)[0])
+        client.collection("rows").insert([3], [[5, 6]])

@@ -309,6 +309,11 @@ class Etcd:
         """How many of each table's records fill a page. etcd can limit only their number."""
 
     @property
+    def founding(self) -> str:
+        """What tells this catalog from all others. It is known from the first transaction on."""
+        return (self._founding or b"").decode()
+
+    @property
     def failing_for(self) -> float:
         """Seconds since an attempt at the records failed, if none has succeeded since."""
         return max(0, time.monotonic() - self._failing_since)

@@ -26,6 +26,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import whereabouts
 from medoid.coordinator.steward.garbage import grace
 from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.succession import take_over
 from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
@@ -142,6 +143,7 @@ class Backups:
         if catalog not in lost and catalog not in await foreign.abandoned(self._etcd):
             raise NotFound(f"no running node holds the files of another catalog called {catalog}")
         stand_ins = sorted(lost.get(catalog, set()) - {catalog})
+        await take_over(self._data.context, [catalog, *stand_ins])
         # Its own name first, after which none of its backups is restored.
         await self._etcd.in_batches(
             (ABANDONED.put(name, True) for name in [catalog, *stand_ins]), [unrestored]

@@ -27,6 +27,7 @@ from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.leftovers import Leftovers
+from medoid.coordinator.succession import take_over, tell_nodes
 from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
@@ -74,6 +75,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         more = "".join(f". {what} {some_of(some)}" for what, some in told.items() if some)
         raise Conflict(f"{backups.in_use()}. This backup was restored into it before{more}")
     await Finished(data.context, RELEASE_0_4)()  # the lost catalog's least release went with it
+    await tell_nodes(data.context)
     await asyncio.sleep(2)  # until every coordinator has read the new clock
     await data.publish_roll()
     await data.context.members.refresh()
@@ -144,6 +146,7 @@ class _Restore:
             # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
             # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
+            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
             await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
             asked = set(again) if is_sure else found.keys() - lost
             done = Done(

@@ -15,14 +15,20 @@ from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.succession import Standing
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.protocol.coordinators import NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
     keep_freed_pages()
+
+    async def name(_: None, __: memoryview) -> str:
+        return config.name
+
     async with Peers(config.security, KEEP_CONNECTIONS) as peers, open_session(config.security) as session:
         etcd = Etcd(config.etcd, session)
         members = Members(etcd, peers)
@@ -32,7 +38,11 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         executor = Executor(context, data)
         jobs = Jobs(context, data, executor)
 
+        standing = Standing(context, data.clock)
+        peers.caller = standing.caller
         app = make_app(config.security)
+        app.middlewares.append(standing.admit)
+        serve(app, NAME, name)
         serve(app, JOIN, members.join)
         serve(app, FORMER_NAME, members.former_name)
         serve(app, IS_DISPLACED, members.is_displaced)
@@ -42,17 +52,23 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             *JobRoutes(data, executor, jobs).routes(),
         ]
         api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
-        async with running(
-            etcd.end_when_lost(),
-            context.lease.keep(config.security),
-            every(history.TELL_EVERY, lambda: history.tell_what_is_read(etcd, context.lease)),
-            every(0.5, members.refresh),
-            every(1, members.keep_warm),
-            every(0.3, jobs.oversee),
-            executor.crews.run(),
-            collect_seldom(),
-            data.background(),
-            steward.run(),
-            api.run(),
-        ):
+
+        async def work() -> None:
+            async with running(
+                context.lease.keep(config.security),
+                every(history.TELL_EVERY, lambda: history.tell_what_is_read(etcd, context.lease)),
+                every(0.5, members.refresh),
+                every(1, members.keep_warm),
+                every(0.3, jobs.oversee),
+                executor.crews.run(),
+                collect_seldom(),
+                data.background(),
+                steward.run(),
+                api.run(),
+            ):
+                await standing.until_replaced()
+            # From now on it only says why it refuses, and ends once its etcd members have been emptied.
+            await every(1, members.refresh)
+
+        async with running(etcd.end_when_lost(), work()):
             await run_until_signalled(app, listener)

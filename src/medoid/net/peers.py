@@ -11,7 +11,7 @@ import errno
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Self
@@ -26,6 +26,7 @@ from medoid.net.security import Security
 from medoid.net.server import PING
 from medoid.net.wire import SLICE, Body, Bulk, M, R, Rpc, read_body
 
+CALLER = "Medoid-Caller"
 PING_AFTER = 0.4
 PATIENCE = 1.5
 _MOST_PATIENCE = 6.0
@@ -96,6 +97,8 @@ class Peers:
         """Peers whose answer to a ping is long overdue, though they are not yet given up."""
         self.kin: Mapping[str, Sequence[str]] = {}
         """The peers that may fail along with each. They are pinged too when it stops answering."""
+        self.caller: Callable[[], str] = lambda: ""
+        """For which catalog the calls are made, if for any. Release 0.3.0 sends no such header."""
 
     async def __aenter__(self) -> Self:
         self._session = open_session(self._security, self._keep_seconds)
@@ -123,7 +126,7 @@ class Peers:
         """Call it while `watching`."""
         line = await if_open(self._session).ws_connect(
             url + path,
-            headers={"Authorization": self._security.header},
+            headers=self._headers(),
             max_msg_size=0,
             timeout=aiohttp.ClientWSTimeout(ws_close=_TICK),
         )
@@ -206,8 +209,11 @@ class Peers:
         """Whether the peer answers now."""
         return await asyncio.shield(self._start_probe(url))
 
+    def _headers(self) -> dict[str, str]:
+        return {"Authorization": self._security.header, CALLER: self.caller() or "-"}
+
     async def _exchange(self, url: str, rpc: Rpc[M, R], body: Body) -> tuple[R, memoryview]:
-        headers = {"Authorization": self._security.header, "Content-Length": str(body.size)}
+        headers = {**self._headers(), "Content-Length": str(body.size)}
 
         async def post() -> aiohttp.ClientResponse:
             data = body.joined() if body.size <= SLICE else body.slices()

@@ -39,7 +39,7 @@ def make_app(security: Security, node: str = "") -> web.Application:
 
     async def unknown(request: web.Request) -> web.StreamResponse:
         """During an upgrade the caller must turn to another process, and a 404 would end its job."""
-        _check_secret(request)
+        check_secret(request)
         raise Unavailable(f"this process runs a release that has no {request.path}")
 
     serve(app, PING, ping)
@@ -68,7 +68,7 @@ def serve(
     """
 
     async def handle(request: web.Request) -> web.StreamResponse:
-        _check_secret(request)
+        check_secret(request)
         if (size := request.content_length or 0) > _LONGEST_CALL:
             raise TooLarge(f"a call may have {_LONGEST_CALL:,} bytes")
         try:
@@ -97,7 +97,7 @@ def serve_line(
     """Accept WebSockets, each for as long as its `handler` runs."""
 
     async def handle(request: web.Request) -> web.StreamResponse:
-        _check_secret(request)
+        check_secret(request)
         line = web.WebSocketResponse(max_msg_size=0, compress=False, timeout=0.1)
         if not request.headers.get("Sec-WebSocket-Key", "").isascii():  # aiohttp expects only bad base64
             raise BadRequest("Sec-WebSocket-Key must be base64")
@@ -113,7 +113,7 @@ def serve_line(
     app.router.add_get(app[_ROOT] + path, handle)
 
 
-def _check_secret(request: web.Request) -> None:
+def check_secret(request: web.Request) -> None:
     if not request.app[_SECURITY].admits(request.headers.get("Authorization", "")):
         raise Unauthorized("this call needs the cluster's secret")
 

@@ -11,6 +11,7 @@ from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.joining import disk_id, stay_joined
+from medoid.node.succession import Successions
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
@@ -32,6 +33,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
 
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
+        Successions(config.name, config.data_dir).guard(app)
         serve(app, WHO, who)
         serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)

@@ -1,0 +1,175 @@
+"""Telling the nodes which catalogs this one has replaced, and learning whether it has been replaced."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import time
+from collections.abc import Collection, Iterable
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from msgspec.structs import replace
+
+from medoid.api.operations import some_of
+from medoid.catalog.clock import Clock
+from medoid.catalog.least_release import LEAST_RELEASE
+from medoid.catalog.tables import Table
+from medoid.coordinator.context import Context
+from medoid.coordinator.upgrade import RELEASE_0_4
+from medoid.errors import Conflict, Error, Unavailable
+from medoid.net.loops import SingleFlight, every, first_of, running
+from medoid.net.server import PING
+from medoid.protocol.coordinators import NAME
+from medoid.protocol.copies import QUORUM
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.succession import GIVEN_UP, SUCCESSIONS, Succession, is_replaced
+
+log = logging.getLogger(__name__)
+
+TAKEN_OVER = Table("taken-over/", Succession)  # by the catalog's name
+_ASK_EVERY = 1.0  # seconds; a restore waits longer before it returns
+_RETELL = 60.0
+_STALE = 10.0
+_PATIENCE = 10.0
+_MACHINES_ASKED = 2 * QUORUM
+
+
+async def take_over(context: Context, catalogs: Collection[str]) -> None:
+    """Afterwards the nodes serve no other catalog under these names."""
+    store = context.etcd
+    await context.members.refresh()
+    heir = _heir(context, await _own(context))
+    heard = await _tell_all(context, [])
+    known = {each for some in heard.values() for each in some if each.catalog in catalogs}
+    if any(heir in each.earlier for each in known):
+        raise Conflict(
+            "another restore on other etcd members has replaced this one. To restore here all the same, "
+            "empty these members' folders first"
+        )
+    for catalog in catalogs:
+        earlier = {name for s in known if s.catalog == catalog for name in (s.heir, *s.earlier)} - {heir}
+        await store.txn((), [TAKEN_OVER.put(catalog, Succession(catalog, heir, frozenset(earlier)))])
+    silent = heard.keys() - await tell_nodes(context)
+    if len({node.machine for node in silent}) >= QUORUM:
+        names = some_of(sorted(node.name for node in silent))
+        raise Unavailable(f"{names} stopped answering: start every node and try again")
+
+
+async def tell_nodes(context: Context) -> Collection[NodeInfo]:
+    """Returns those that have been told."""
+    return await _tell_all(context, await _own(context))
+
+
+class Standing:
+    """Whether this coordinator's catalog is still the one that the nodes serve."""
+
+    def __init__(self, context: Context, clock: Clock) -> None:
+        self._context = context
+        self._clock = clock
+        self._own: list[Succession] = []
+        self._told: set[NodeInfo] = set()
+        self._asking = SingleFlight[None]()
+        self._asked_at = -math.inf
+        self._replaced = asyncio.Event()
+
+    def caller(self) -> str:
+        """What its calls to the nodes say."""
+        return f"{self._clock.time.catalog} {_heir(self._context, self._own)}".strip()
+
+    @web.middleware
+    async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Some writes meet no node. So after a start or a pause they wait until the nodes have been asked."""
+        may_write = request.method != "GET" and request.path not in (PING.path, NAME.path)
+        if may_write and not self._replaced.is_set() and time.monotonic() - self._asked_at > _STALE:
+            await self._ask()
+        if self._replaced.is_set():
+            raise Unavailable(GIVEN_UP)
+        return await handler(request)
+
+    async def until_replaced(self) -> None:
+        async with running(
+            every(_ASK_EVERY, self._ask),
+            every(_ASK_EVERY, self._tell_rest),
+            every(_RETELL, self._forget_told),
+        ):
+            await self._replaced.wait()
+
+    async def _ask(self) -> None:
+        await self._asking.run(None, self._ask_some)
+
+    async def _ask_some(self) -> None:
+        """A restore has told all machines but one, unless its operator has agreed to go on without more."""
+        context = self._context
+        if not self._clock.time.catalog:
+            await self._clock.refresh()
+        if not context.members.nodes:
+            await context.members.refresh()
+        catalog = self._clock.time.catalog  # before the records, which a restore writes before the name
+        if (own := await _own(context)) != self._own:
+            self._own, self._told = own, set()
+        nodes = list(_able(context))
+        random.shuffle(nodes)
+        nodes.sort(key=lambda node: not context.peers.answers(node.url))
+        machines = dict[str, NodeInfo]()
+        for node in nodes:
+            machines.setdefault(node.machine, node)
+        asked = list(machines.values())[:_MACHINES_ASKED]
+        answers, enough = list[NodeInfo](), asyncio.Event()
+
+        async def ask(node: NodeInfo) -> None:
+            if (known := await _exchange(context, node, own)) is not None:
+                if is_replaced(catalog, _heir(context, own), {*known, *own}):
+                    log.error("%s (heard from %s)", GIVEN_UP, node.name)
+                    self._replaced.set()
+                answers.append(node)
+                if len(answers) == QUORUM:
+                    enough.set()
+
+        async def ask_all() -> None:
+            await asyncio.gather(*map(ask, asked))
+
+        await first_of(ask_all(), enough.wait())
+        self._asked_at = time.monotonic()
+
+    async def _tell_rest(self) -> None:
+        """Those that are new, or were away."""
+        context, told = self._context, self._told
+        if self._own:
+            rest = [node for node in _able(context) if node not in told and context.peers.is_up(node.url)]
+            told.update(await _tell_all(context, self._own, rest))
+
+    async def _forget_told(self) -> None:
+        """A disk may have gone back to an old image."""
+        self._told = set()
+
+
+def _heir(context: Context, own: list[Succession]) -> str:
+    return own[0].heir if own else context.etcd.founding
+
+
+async def _own(context: Context) -> list[Succession]:
+    if not (stored := await TAKEN_OVER.scan(context.etcd)):
+        return []
+    least = await LEAST_RELEASE.get(context.etcd, "")
+    return [replace(each.record, is_upgraded=bool(least and least.record >= RELEASE_0_4)) for each in stored]
+
+
+def _able(context: Context) -> Iterable[NodeInfo]:
+    return (node for node in context.members.nodes.values() if node.url and node.algorithm >= RELEASE_0_4)
+
+
+async def _tell_all(
+    context: Context, own: list[Succession], nodes: list[NodeInfo] | None = None
+) -> dict[NodeInfo, list[Succession]]:
+    """What each that answered knows."""
+    nodes = list(_able(context)) if nodes is None else nodes
+    known = await asyncio.gather(*(_exchange(context, node, own) for node in nodes))
+    return {node: some for node, some in zip(nodes, known, strict=True) if some is not None}
+
+
+async def _exchange(context: Context, node: NodeInfo, own: list[Succession]) -> list[Succession] | None:
+    with contextlib.suppress(Error):
+        return await context.peers.call(node.url, SUCCESSIONS, own, timeout=_PATIENCE)
+    return None
