@@ -74,7 +74,7 @@ class Disk:
     def unvetted_copy(self) -> int | None:
         """What tells this database from the next, if it may have come from the leader and is not yet vetted.
 
-        etcd puts such a one in the old file's place. So it does when it defragments, which costs a comparison.
+        etcd puts such a one in the old file's place. So it does when it defragments, at little cost here.
         """
         if (now := self._inode()) and self._database not in (None, now):
             self.note_copied()
