@@ -149,3 +149,13 @@ def test_a_reader_pays_for_the_bytes_that_only_it_keeps(cluster, churn):
         rows.insert(*((wide, text) if churn == "wide" else (narrow,)))
         rows.snapshot()
     assert charges(rows) == pytest.approx((live, stored(rows) - live), rel=0.05)
+
+
+def test_a_reader_pays_for_the_old_rows_that_it_keeps_if_they_are_mostly_booleans(cluster):
+    rows = Tracked(cluster, partitions=2, dim=16)
+    flags = {f"flag{number}x": np.arange(5000) % 3 == 0 for number in range(100)}
+    for _ in range(4):
+        rows.insert(range(5000), flags)
+        rows.snapshot()
+    size = stored(rows)
+    assert charges(rows) == pytest.approx((size / 4, 3 * size / 4), rel=0.1)

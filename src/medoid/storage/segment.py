@@ -65,6 +65,11 @@ def widths(versions: Ragged) -> np.ndarray:
     return total
 
 
+def least_bytes(width: int, rows: int, schema: Schema) -> int:
+    """What rows of that total width take if no attribute is sparse. A boolean then takes next to nothing."""
+    return max(width - _PLACE_BYTES * rows * len(schema.attributes), 0)
+
+
 def with_widths(keys: pa.Table, size: int) -> pa.Table:
     """The keys of a file of `size` bytes. If it has no widths, its versions count as equally wide."""
     if WIDTH in keys.column_names:

@@ -29,6 +29,7 @@ from medoid.coordinator.steward.stock import Stock
 from medoid.errors import Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
+from medoid.storage.segment import least_bytes
 
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
@@ -96,7 +97,7 @@ class _Count:
         size = sum(segment.file.size for segment in segments)
         mean = mean_width(segments)
         kept = kept_by_others(owner, earlier, head.died, head.weights, mean)
-        live = head.weights.live if head.weights else head.rows * mean
+        live = least_bytes(head.weights.live, head.rows, head.schema) if head.weights else head.rows * mean
         stored = min(kept.total(), max(size - live, 0))
         for team, own in kept.items():
             self.files("jobs", team, stored * own / kept.total())
