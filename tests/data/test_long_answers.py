@@ -1,5 +1,8 @@
 """The repeat of a request gets the first answer, however long that was."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import msgspec
 import numpy as np
 import pytest
@@ -45,3 +48,22 @@ def test_the_repeat_of_a_job_with_a_long_filter_gets_the_same_job(cluster):
 def test_release_3_reads_the_record_of_a_long_answer_as_one_that_was_not_kept():
     earlier = msgspec.defstruct("Answer", [("status", int), ("text", str | None)])
     assert records.decode(records.encode(Answer.of_reply(bytes(5000))), earlier) == earlier(200, None)
+
+
+@pytest.mark.parametrize("made", ["snapshots", "collections"])
+def test_overlapping_copies_of_a_request_do_not_refuse_what_it_has_made(cluster, made):
+    points = cluster.client().create_collection(made, 2)
+    points.insert([0], np.ones((1, 2)))
+    path, more = ("/snapshots/snapshots", {}) if made == "snapshots" else ("", {"dim": 2})
+
+    def send(name, request, url):
+        sent = {"Authorization": f"Bearer {cluster.token}", headers.REQUEST: request}
+        url, message = f"{url}/v1/collections{path}", {"name": name, **more}
+        return urllib3.request("POST", url, json=message, headers=sent, timeout=120)
+
+    for name in (f"v{turn}" for turn in range(12)):
+        now = cluster.transport().request("GET", "/v1/collections").headers[headers.NOW]
+        with ThreadPoolExecutor(4) as pool:
+            replies = list(pool.map(partial(send, name, f"{now}.same"), 2 * list(cluster.urls)))
+        assert {(reply.status, reply.data) for reply in replies} == {(200, replies[0].data)}
+        assert send(name, f"{now}.other", cluster.urls[0]).status == 409

@@ -110,7 +110,7 @@ class _Handlers:
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
-        return await self._info(await self._data.collections.create(call.body, call.caller.team))
+        return await self._info(await self._data.collections.create(_named(call), call.caller.team))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
         """List every team's collections."""
@@ -208,7 +208,7 @@ class _Handlers:
 
     async def create_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Name the collection as it is now, with every write that has been acknowledged."""
-        request: api.CreateSnapshot = call.body
+        request: api.CreateSnapshot = _named(call)
         collection = (await self._find_own(call)).record if request.name else await self._find(call)
         record = await self._data.snapshots.create(
             collection, request.name, request.partial, request.request_id, call.caller.team
@@ -373,6 +373,11 @@ def _newest(names: list[str]) -> list[str]:
     """The names, less all but the newest automatic ones."""
     older = set([name for name in names if name.startswith(api.AUTOMATIC)][:-_AUTOMATIC_NAMED])
     return [name for name in names if name not in older]
+
+
+def _named(call: Call) -> Any:
+    """Its body, with an ID by which one copy of the request knows what another has made."""
+    return msgspec.structs.replace(call.body, request_id=call.body.request_id or call.request_id)
 
 
 def _owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:

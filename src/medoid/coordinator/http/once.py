@@ -24,7 +24,8 @@ _STALE = (
     f"if it is still wanted, send it with a new {headers.REQUEST}"
 )
 
-Handle = Callable[[Fence], Awaitable[web.StreamResponse]]
+Handle = Callable[[str, Fence], Awaitable[web.StreamResponse]]
+"""It is first given a name that all copies of the request share."""
 
 
 class Once:
@@ -54,15 +55,16 @@ class Once:
         meant = match[0], team, request.method, request.raw_path, request.headers.get(headers.COLLECTION)
         digest = xxh3_128(repr(meant).encode())
         digest.update(body or b"")
-        arrive = partial(Copy, self._etcd, ticket, revision, digest.hexdigest())
+        name = digest.hexdigest()
+        arrive = partial(Copy, self._etcd, ticket, revision, name)
         if own_receipt:
-            return await self._unless_refused(arrive(marks=False), team, handle)
+            return await self._unless_refused(arrive(marks=False), team, name, handle)
         standing = None
         while standing is None:
             copy, reply = arrive(), None
             try:
                 with copy.fence:
-                    reply = await handle(copy.fence)
+                    reply = await handle(name, copy.fence)
                 answer = await _success(reply)
             except (Fenced, BadRequest) as error:
                 answer = _refusal(error)
@@ -80,15 +82,15 @@ class Once:
             )
         return reply
 
-    async def _unless_refused(self, copy: Copy, team: str, handle: Handle) -> web.StreamResponse:
+    async def _unless_refused(self, copy: Copy, team: str, name: str, handle: Handle) -> web.StreamResponse:
         """Where a success leaves a receipt, only one answer needs a record: a full quota, which may pass."""
         try:
             with copy.fence:
-                return await handle(copy.fence)
+                return await handle(name, copy.fence)
         except (Fenced, TooLarge) as error:
             standing = await self._settle(copy, team, _refusal(error)) or _refusal(error)
         with contextlib.suppress(Fenced, TooLarge), copy.fence:  # another copy may have landed just before
-            return await handle(copy.fence)
+            return await handle(name, copy.fence)
         raise from_status(standing.status, standing.text or "")
 
     async def _settle(self, copy: Copy, team: str, answer: Answer) -> Answer | None:

@@ -45,6 +45,8 @@ class Call:
     body: Any
     """The route's message, or the raw bytes if the route takes bulk bodies."""
     fence: Fence | None = None
+    request_id: str | None = None
+    """The same in every copy of a request that has the header which names it."""
 
     @property
     def uid(self) -> str | None:
@@ -139,10 +141,10 @@ class Router:
             except UNREADABLE as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 
-            async def handle(fence: Fence | None) -> web.StreamResponse:
+            async def handle(request_id: str | None, fence: Fence | None) -> web.StreamResponse:
                 with permitted_by(caller.token):
                     reply = await route.handler(
-                        Call(request, caller, dict(request.match_info), query, body, fence)
+                        Call(request, caller, dict(request.match_info), query, body, fence, request_id)
                     )
                 if isinstance(reply, web.StreamResponse):
                     return reply
@@ -150,4 +152,4 @@ class Router:
 
             if route.fenced and headers.REQUEST in request.headers:
                 return await self._once.serve(request, caller.team, raw, handle, route.own_receipt)
-            return await handle(None)
+            return await handle(None, None)
