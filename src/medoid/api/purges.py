@@ -34,6 +34,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """They held some of the rows, and restore the collection without them."""
     waits_for_nodes: list[str] = []
     """They do not answer or cannot delete, and will erase their copies when they can."""
+    waits_for_space: list[str] = []
+    """These nodes hold a file with the rows that could not be rewritten, as a disk had no room."""
     waits_for_backups: list[str] = []
     """They keep files that may hold the rows, and cannot be searched. A lost catalog is "catalog NAME"."""
     waits_for_collections: list[str] = []
@@ -45,6 +47,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
         catalogs = [each for each in self.waits_for_backups if each.startswith(LOST_CATALOG)]
         waits = {
             "these nodes will erase their copies once they answer and can delete": self.waits_for_nodes,
+            "it waits for disk space, up to twice a file's size, to rewrite files of": self.waits_for_space,
             "these backups may hold the rows until `medoid catalog release`": [
                 each for each in self.waits_for_backups if each not in catalogs
             ],

@@ -23,6 +23,8 @@ from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import UNFINISHED, Draft, Mapped
 
+DISK_FULL, WRITE_REFUSED = "its disk is full", "its disk refused a write"
+"""How its errors say so. Only their text reaches a coordinator."""
 _NAME = re.compile(r"[a-z0-9-]{1,64}")
 _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _PROBE_SIZE = 1 << 20
@@ -131,7 +133,7 @@ class Disk:
     def _check_room(self, size: int, use_reserve: bool) -> None:
         self._check_folder()
         if not use_reserve and self._spare() < size:
-            raise Unavailable("its disk is full")
+            raise Unavailable(DISK_FULL)
 
     def _store(self, name: str, stamp: int, unfinished: Path, descriptor: int) -> None:
         if not _NAME.fullmatch(name):
@@ -160,7 +162,7 @@ class Disk:
         except OSError as error:
             if not is_shortage(error):
                 self._refused = max(self._refused or 0, size)
-            raise Unavailable(f"its disk refused a write: {error.strerror}") from None
+            raise Unavailable(f"{WRITE_REFUSED}: {error.strerror}") from None
 
     @contextlib.contextmanager
     def _unfinished(self) -> Iterator[tuple[Path, BinaryIO]]:

@@ -33,6 +33,7 @@ from medoid.errors import Error, Unavailable
 from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
+from medoid.storage.disk import DISK_FULL, WRITE_REFUSED
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +49,7 @@ class Erasure:
         self._etcd = data.context.etcd
         self._stored = stored
         self._reach = reach
+        self._cramped: set[str] = set()
 
     async def step(self) -> bool:
         """Do some of what is left, and move the purge on once that is nothing. False if it must wait."""
@@ -63,6 +65,9 @@ class Erasure:
                     reach.collection, lambda head, now: (head, without(reach.segments, rewritten, now)), stamp
                 )
             mended = [await self._mend(each, rewritten, stamp) for each in reach.backups]
+        cramped = sorted(self._cramped)[:MOST_NAMED] if reach.in_catalog and not purge.erased else []
+        if cramped != self._stored.record.info.waits_for_space:
+            await self._note(info=replace(self._stored.record.info, waits_for_space=cramped))
         if cleared := [each.held.backup for each in reach.backups if each.is_clear]:
             await self._note(cleared=[*purge.cleared, *cleared])
         if not (purge.erased or reach.in_catalog or any(mended)):
@@ -127,6 +132,8 @@ class Erasure:
                             await rewrite(found, index, old)
                 except Error as error:
                     log.warning("a purge of %s must wait: %s", self._stored.record.info.collection, error)
+                    if DISK_FULL in str(error) or WRITE_REFUSED in str(error):
+                        self._cramped.update(old.file.holders)
 
         by_first_hash = defaultdict(list)
         for found in self._reach.segments, *(each.segments for each in self._reach.backups):
