@@ -79,3 +79,18 @@ def test_a_file_that_a_box_cannot_hold_is_purged_and_repaired(start_cluster):
     refilled = [path.read_bytes() for path in copies(cluster, "segment", ["node-0"])]
     assert any(rows.rows[8] in data and gone not in data for data in refilled)
     rows.check()
+
+
+@pytest.mark.parametrize(
+    "at_once",
+    [500, pytest.param(8000, marks=pytest.mark.xfail(reason="one request's rows are sealed whole"))],
+)
+def test_a_backlog_for_one_partition_is_sealed_within_the_memory_of_its_box(start_cluster, at_once):
+    cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
+    nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
+    rows = Tracked(cluster, partitions=1, dim=4096)
+    for first in range(0, 8000, at_once):  # 130 MB
+        rows.send(range(first, first + at_once), rows.vectors(at_once))
+    with repeated(lambda: max(node.memory_full_info().uss for node in nodes)) as held:
+        assert rows.call("POST", "/snapshots", {})["rows"] == 8000
+    assert max(held) <= 1.1 * (256 << 20)

@@ -15,6 +15,7 @@ _BYTES_A_PARTITION = 4 << 20  # of one epoch: large enough that its segments are
 _LEAST_EPOCH, _MOST_EPOCH = 256 << 20, 4 << 30
 _SMALL_BYTES = 64 << 20  # of small batches in one epoch, which pass through the coordinator
 _EPOCH_BATCHES = 2000
+_PARTS_IN_MEMORY = 16  # a seal holds its part six times, and leaves most of the memory to others
 _EPOCHS_BEHIND = 3
 _SEAL_AFTER = 5
 _ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
@@ -27,10 +28,18 @@ def _fullness(partitions: int, count: int, small: int, bulk: int) -> float:
     return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes)
 
 
-def next_epoch(collection: Collection, waiting: Sequence[Stored[Batch]]) -> Sequence[Stored[Batch]]:
-    """The first of the waiting batches, which are in commit order, up to an epoch's worth."""
-    sizes = {False: 0, True: 0}
+def next_epoch(
+    collection: Collection, waiting: Sequence[Stored[Batch]], memory: int = 0
+) -> Sequence[Stored[Batch]]:
+    """The first of the waiting batches, which are in commit order, up to an epoch's worth.
+
+    `memory` is the least of any box, if that is known. A partition's part must fit there.
+    """
+    sizes, part = {False: 0, True: 0}, 0
     for count, batch in enumerate(waiting, 1):
+        part += batch.record.file.size // collection.partitions_of(batch.record)
+        if count > 1 and 0 < memory < _PARTS_IN_MEMORY * part:
+            return waiting[: count - 1]
         sizes[batch.record.bulk] += batch.record.file.size
         if _fullness(collection.partitions_of(batch.record), count, sizes[False], sizes[True]) >= 1:
             return waiting[:count]

@@ -125,7 +125,8 @@ class Sealer:
         head = await self._head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
-        if waiting := next_epoch(collection, batches[len(sealed) :]):
+        memory = min((node.memory for node in self._context.members.nodes.values() if node.memory), default=0)
+        if waiting := next_epoch(collection, batches[len(sealed) :], memory):
             asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
             (*_, reads), unfinished = await asyncio.gather(
                 self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
