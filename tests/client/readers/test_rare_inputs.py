@@ -167,8 +167,8 @@ def test_times_of_a_stepped_unit_keep_their_dates(unit, given):
 
 def test_a_list_with_two_columns_that_may_hold_the_ids_is_refused():
     points = medoid.Points(X, attributes={"user_id": list(range(12))})
-    for others in {"key": [0, 1]}, {"image_id": [0, 1], "emb": X[:2].tolist()}:
-        parquet("cut.parquet", id=[11, 10], **others)
+    for others in {"key": [0, 1, 2]}, {"key": [0, 1, 1]}, {"image_id": [0, 1, 1], "emb": X[:3].tolist()}:
+        parquet("cut.parquet", id=[11, 10, 10], **others)
         with pytest.raises(BadRequest, match="the IDs could be in 'id', '"):
             points.select(12, exclude="cut.parquet")
     for others in {"user_id": [3, 4]}, {"copy_id": [3, 4]}, {"key": ["a", "b"]}, {"key": [11, 10]}:

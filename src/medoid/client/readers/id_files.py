@@ -107,8 +107,8 @@ def _check_sole_choice(
         is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
         fits = reader.kinds.get(other) in ("int64", id_type)
         if is_named and fits and other not in attributes:
-            values = reader.texts(other)
-            if len(values.unique()) == len(values) > 0 and not values.equals(reader.texts(name)):
+            values, chosen = reader.texts(other), reader.texts(name)
+            if len(values.unique()) >= len(chosen.unique()) > 0 and not values.equals(chosen):
                 raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
     _log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
 
