@@ -6,5 +6,6 @@
 - **Fix.** It is also refused if a second column is no attribute, is named like IDs, and has as many different values, which fit. Otherwise stderr names the column taken.
 - **Tried.** Asking that all its values differ, which one repeated row defeated (`list-with-repeat-takes-other-column`, from the same tester).
 - **Not done.** Recording the column, which existing collections would lack. So an ID column with a name such as `sample` gets only that line.
+  The last test of `tests/client/test_whole_calls.py` shows it, expected to fail.
 - **Test.** `tests/client/readers/test_rare_inputs.py`.
 - **Cost.** Such a list must be saved with its IDs alone.

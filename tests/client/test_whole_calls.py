@@ -1,5 +1,6 @@
 """A call that is refused has written nothing, two runs share no target, and one that is stopped can go on."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -198,3 +199,13 @@ def test_an_export_that_was_split_keeps_the_type_of_that_column(client, name, va
     exported = client.export(name, "whole")
     pq.write_to_dataset(pq.read_table("whole"), "split", partition_cols=["key"])
     assert medoid.Points.read("split").select(1).snapshot_digest == exported.digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection does not record its ID column")
+def test_a_list_is_not_read_by_a_column_that_the_import_left_out(client, name):
+    rows = pa.table({"sample": IDS[:12], "id": IDS[:12][::-1], "emb": X[:12].tolist()})
+    pq.write_table(rows, "rows.parquet")
+    pq.write_table(rows.select(["sample", "id"])[:2], "cut.parquet")
+    client.import_files(name, "rows.parquet", id_column="sample", attributes=[])
+    with contextlib.suppress(medoid.BadRequest):
+        assert sorted(client.collection(name).select(12, exclude="cut.parquet").ids) == list(range(2, 12))
