@@ -15,7 +15,7 @@ from medoid.api.operations import MakeBackup
 from medoid.api.purges import PurgeInfo
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS
-from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.holds import UNKNOWN, Label
 from medoid.catalog.purges import PURGES, UNHELD, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.backups import Backups
@@ -530,7 +530,9 @@ async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanw
             await remnants.step(stored, Listing(floor=1, catalog="catalog", abandoned=set()), holds)
         return remnants._record.call_args.args[1].info.state
 
-    assert await state(SimpleNamespace(backup="backup", uid=UNKNOWN, files={file})) == "waiting"
+    assert (
+        await state(SimpleNamespace(backup="backup", uid=UNKNOWN, files={file}, label=Label())) == "waiting"
+    )
     survey.holdings["new"].names.add(survey.holdings["old"].names.pop())
     assert await state() == "collecting"
     survey.holdings["new"].names.clear()

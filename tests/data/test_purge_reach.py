@@ -11,14 +11,14 @@ import urllib3
 from msgspec.structs import replace
 
 from medoid.api.jobs import ARROW
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BLOBS, USED_NAMES
 from medoid.catalog.holds import HOLDS, decode_hold, encode_hold
 from medoid.errors import BadRequest
 from tests.data.helpers import coordinator
 from tests.data.test_downloads import ROWS
 from tests.data.test_purge import People
 from tests.data.test_purge_orders import Crowd
-from tests.operations.test_backups import back_up
+from tests.operations.test_backups import back_up, lose_catalog
 from tests.operations.test_quotas import team_client
 
 
@@ -167,18 +167,75 @@ def test_a_purge_spares_a_dropped_collection_that_is(cluster, steward, tmp_path,
     assert (crowd.ids(), cluster.client().job(job.id).info.repeatable) == (set(crowd.names), True)
 
 
-def test_a_backup_of_release_3_that_may_have_such_a_collection_is_named(cluster, steward, tmp_path):
-    async def forget_the_names():
+def test_a_purge_does_not_respell_an_id_for_a_dropped_collection(cluster, steward, tmp_path):
+    client, file = cluster.client(), tmp_path / "backup.json"
+    numbered = client.create_collection("respelled", 2)
+    numbered.insert([20, 21], [[1, 2], [3, 4]])
+    back_up(cluster, file)
+    numbered.drop()
+    client.create_collection("respelled", 2, id_type="string")
+    message = {"ids": ["20.0", "21"], "purge": True}
+    cluster.transport().call("POST", "/v1/collections/respelled/deletes", message=message)
+    steward.until()
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    points = cluster.client().collection("respelled")
+    assert pa.concat_tables(points.read_rows(points.snapshot().name))["$id"].to_pylist() == [20]
+
+
+def forget_the_names(cluster, backup):
+    """Release 0.3.0 kept none, of a backup's collections or of those that it dropped."""
+
+    async def forget():
         async with coordinator(cluster) as data:
             label, files = decode_hold(await data.blobs.read(HOLDS + backup))
-            await data.context.etcd.txn((), [BLOBS.delete(HOLDS + backup)])
-            await data.blobs.put(HOLDS + backup, encode_hold(replace(label, collections={}), files))
+            await data.context.etcd.txn((), [BLOBS.delete(HOLDS + backup), USED_NAMES.delete_under("")])
+            await data.blobs.put(
+                HOLDS + backup, encode_hold(replace(label, collections={}, begun=None), files)
+            )
 
+    asyncio.run(forget())
+
+
+def test_a_backup_of_release_3_that_may_have_such_a_collection_is_named(cluster, steward, tmp_path):
     bystander = Crowd(cluster)
     crowd, backup, _ = dropped_and_made_again(cluster, tmp_path / "backup.json")
-    asyncio.run(forget_the_names())
+    forget_the_names(cluster, backup)
     state, others = crowd.purge(crowd.names[:1]), bystander.purge(bystander.names[:1])
     steward.until("waiting")
     assert (state()["waits_for_backups"], others()["state"]) == ([backup], "done")
     cluster.run("catalog", "release")
     steward.until()
+
+
+def test_a_restore_of_such_a_backup_carries_the_purge_on_and_spares_later_collections(
+    cluster, steward, tmp_path
+):
+    crowd, backup, _ = dropped_and_made_again(cluster, old := tmp_path / "old.json")
+    forget_the_names(cluster, backup)
+    state = crowd.purge(crowd.names[:2])
+    steward.until("waiting")
+    assert state()["waits_for_backups"] == [backup]
+    cluster.client().collection(crowd.name).drop()
+    People(cluster.client(), crowd.name).write(crowd.names[:3])
+    cluster.run("catalog", "backup", later := tmp_path / "later.json")
+    crowd.restore(later)
+    assert crowd.ids() == set(crowd.names[:3])
+    crowd.restore(old)
+    assert crowd.ids() == set(crowd.names[2:])
+    steward.take_over()
+    steward.until()
+    crowd.restore(old)
+    assert crowd.ids() == set(crowd.names[2:])
+
+
+def test_a_resumed_purge_does_not_wait_for_a_later_collection_of_its_name(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    crowd.purge(crowd.names[:1])
+    crowd.points.drop()
+    People(cluster.client(), crowd.name).write(crowd.names[:1])
+    back_up(cluster, file := tmp_path / "backup.json")
+    crowd.restore(file)
+    steward.take_over()
+    steward.until()
+    assert crowd.ids() == set(crowd.names[:1])

@@ -10,9 +10,10 @@ from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.data.test_drains import left_on, tick
 from tests.data.test_purge_orders import Crowd
-from tests.data.test_restore_doubts import await_copies
-from tests.data.test_restore_nodes import lose_catalog_without
+from tests.data.test_restore_doubts import await_copies, miss_a_purge, problems, restore
+from tests.data.test_restore_nodes import lose_catalog_without, nodes
 from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.cluster import eventually
 
 
 @pytest.fixture
@@ -61,3 +62,48 @@ def test_a_node_with_only_a_lost_catalogs_layouts_is_not_drained(cluster, stewar
     plan(cluster.home, Wishes(nodes=4))
     lose_catalog_without(cluster)
     assert asyncio.run(drain()) == 1
+
+
+def test_word_of_a_missed_purge_is_neither_drained_nor_lost_with_its_disk(cluster, steward, tmp_path):
+    def start(name):
+        cluster.start(name)
+        eventually(lambda: nodes(cluster).get(name), what=name)
+
+    def add_a_node_that_stays_away(_):
+        plan(cluster.home, Wishes(nodes=5))
+        start("node-3")
+        steward.do("purge")  # which writes the roll
+
+    async def drain():
+        async with steward.steward() as (data, acting):
+            await data.context.members.set_draining(["node-1"], True)
+            for _ in range(5):
+                await tick(data, 20)
+                await acting._mend()
+            return await left_on(acting, "node-1")
+
+    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json", add_a_node_that_stays_away)
+    lose_catalog_without(cluster, "node-1", "node-3")
+    restore(cluster, crowd, file)
+    start("node-1")
+    assert asyncio.run(drain())
+    cluster.kill("node-1")
+    eventually(lambda: f"back into {crowd.name}: ask" in problems(cluster), what="word of the purge")
+    crowd.purge(crowd.names[:3])
+    assert "back into" not in problems(cluster)
+
+
+def test_a_write_with_only_a_request_id_is_not_made_again_after_a_restore(cluster, tmp_path):
+    def delete(name, request):
+        path = f"/v1/collections/{crowd.name}/deletes"
+        cluster.transport().call("POST", path, message={"ids": [name]}, query={"request_id": request})
+
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    delete(crowd.names[0], "saved")
+    crowd.write(crowd.names[:1])
+    back_up(cluster, file)
+    delete(crowd.names[1], "undone")
+    crowd.restore(file)
+    delete(crowd.names[0], "saved")
+    delete(crowd.names[1], "undone")
+    assert crowd.ids() == set(crowd.names) - {crowd.names[1]}

@@ -5,6 +5,7 @@ would be wrong later: leases, other jobs, and writes that are not sealed.
 """
 
 import asyncio
+import math
 from collections.abc import Iterator
 
 import msgspec
@@ -27,6 +28,7 @@ from medoid.catalog.data import (
     RETIRED_BY_PURGE,
     SCHEMAS,
     SNAPSHOTS,
+    UNTIMED_RECEIPTS,
     Collection,
     File,
     Head,
@@ -36,8 +38,8 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.gaps import ASK_AGAIN
-from medoid.catalog.holds import HOLDS, Identity, Label, Since
+from medoid.catalog.gaps import ASK_AGAIN, Moment
+from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
 from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import MENDS, Mend
@@ -65,6 +67,8 @@ class Saved(msgspec.Struct, kw_only=True):
     imports: dict[str, Import] = {}
     parts: dict[str, Receipt] = {}
     """Those of the imports whose rows it has."""
+    receipts: dict[str, Receipt] = {}
+    """Those of its writes with a request ID and no ticket, whose retries cannot be refused as old."""
     blobs: dict[str, File] = {}
     """Its manifests, and its kept jobs' files."""
     jobs: list[JobRecord] = []
@@ -94,11 +98,15 @@ class Backup(msgspec.Struct, kw_only=True):
     """Likewise."""
 
     @property
+    def begun(self) -> Moment:
+        return self.time.now, begun_at(self.id)
+
+    @property
     def label(self) -> Label:
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
         identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
-        return Label(epochs, purges, collections=identities)
+        return Label(epochs, purges, collections=identities, begun=self.begun)
 
 
 class _Sealed(msgspec.Struct):
@@ -149,6 +157,7 @@ def decode(file: bytes) -> Backup:
 async def read_collections(store: Etcd) -> list[Saved]:
     """All of them as they are at one moment."""
     tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS, ID_CLAIMS, PURGES, PARTS]
+    tables.append(UNTIMED_RECEIPTS)
     # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
     revision = (await store.txn((), ())).revision
     prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
@@ -161,8 +170,9 @@ async def read_collections(store: Etcd) -> list[Saved]:
     saved = {
         each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
     }
-    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "parts", "blobs"
-    # A part's receipt is written with its batch.
+    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "parts", "receipts", "blobs"
+    owners = saved | {f"@{each.collection.name}": each for each in saved.values()}
+    # A receipt is written with its batch.
     unsealed = {
         batch.created
         for batch in await BATCHES.scan(store, revision=revision)
@@ -170,8 +180,8 @@ async def read_collections(store: Etcd) -> list[Saved]:
     }
     for field, part in zip(fields, parts, strict=True):
         for stored in part:
-            owner = saved.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
-            if field == "parts" and stored.created in unsealed:
+            owner = owners.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
+            if field in ("parts", "receipts") and stored.created in unsealed:
                 continue
             if owner and (field != "purges" or stored.record.is_sealed_by(owner.head.epoch)):
                 getattr(owner, field)[stored.key] = stored.record
@@ -263,6 +273,13 @@ def none_unfinished(progress: Stored[Progress] | None) -> Compare:
 
 def in_use() -> Conflict:
     return Conflict("a backup is restored only into a new catalog, and this one has been used")
+
+
+async def write_receipts(store: Etcd, backup: Backup, guard: Compare, window: float) -> None:
+    """They last for a whole request window again."""
+    if receipts := {key: each for saved in backup.collections for key, each in saved.receipts.items()}:
+        lease = int((await store.call("lease/grant", {"TTL": math.ceil(window)}))["ID"])
+        await store.in_batches((UNTIMED_RECEIPTS.put(*each, lease) for each in receipts.items()), [guard])
 
 
 async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int = LEAP) -> None:

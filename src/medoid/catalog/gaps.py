@@ -22,6 +22,9 @@ class Gap(msgspec.Struct, frozen=True):
 
 GAPS = Table("restore-gaps", list[Gap])
 ASK_AGAIN = Table("purge-again/", bool)  # uid: it may have rows that were purged, until its next purge
+MISSED = Table(
+    "missed-purges/", bool
+)  # uid: a late disk has shown a purge of it, which waits to be made again
 
 
 async def read_gaps(store: Etcd, revision: int = 0) -> list[Gap]:

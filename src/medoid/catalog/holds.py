@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
 from medoid.catalog.data import BLOBS, Collection
 from medoid.catalog.etcd import MAX_OPS, Etcd
+from medoid.catalog.gaps import Moment
 from medoid.catalog.tables import Table
 from medoid.errors import NotFound
 from medoid.rows.schema import IdType
@@ -64,6 +65,8 @@ class Label(msgspec.Struct, frozen=True):
     """Backups, or parts, that only the UNKNOWN files keep, with the clock before which purges mended each."""
     collections: dict[str, Identity] = {}
     """By uid. Release 0.3.0 did not say."""
+    begun: Moment | None = None
+    """Nor this. Unlike a revision, it can be compared across restores."""
 
     def namesakes(self, name: str, owner: str, uid: str) -> dict[str, Identity]:
         """The team's other collections of that name."""

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import msgspec
 
 from medoid.api.purges import PurgeInfo
+from medoid.catalog.gaps import Moment
 from medoid.catalog.tables import Table
 
 EVERY_EPOCH = 1 << 32
@@ -43,8 +44,8 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     """Dropped collections of this name and owner that backups hold, by uid. Each has a purge with this ID."""
     part_of: str = ""
     """In the purge of such a one, the key of the purge that was asked for."""
-    is_name_reused: bool = False
-    """A collection of this name may have been dropped before."""
+    asked: Moment | None = None
+    """When it began. Release 0.3.0 did not say."""
 
     @property
     def key(self) -> str:

@@ -16,12 +16,13 @@ from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import File
 from medoid.catalog.foreign import writer
 from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
-from medoid.catalog.holds import HOLDS, Hold, begun_at, decode_hold, latest, part_of
+from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
 from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, marked_uids
 from medoid.coordinator.data.missed_holds import missed_holds
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purges import former_purges
 from medoid.coordinator.data.replicas import ROLL_KIND
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts, read_named
@@ -62,6 +63,8 @@ class Leftovers:
         """By backup."""
         self.purges: dict[str, FoundPurge] = {}
         """The unfinished ones, by key."""
+        self.widened: list[tuple[Purge, pa.Table]] = []
+        """Those that must reach a namesake in the backup too, and their parts. Each needs a new list."""
         self.erased_by: dict[str, int] = {}
         self._nodes: list[NodeInfo] = []
         self.unread: set[str] = set()
@@ -87,7 +90,7 @@ class Leftovers:
         own = sorted(
             (each for each in rolls if each.catalog == backup.time.catalog), key=lambda each: each.at
         )
-        self._nodes, self.known_until = backup.nodes, _begun(backup)
+        self._nodes, self.known_until = backup.nodes, backup.begun
         self.stand_ins = set(backup.stand_ins).union(*(each.stand_ins for each in own))
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
         if not own or own[-1].at < self.known_until:
@@ -102,6 +105,7 @@ class Leftovers:
         self.gaps, self.known_until, self.lost_purges = roll.gaps, roll.at, list(roll.ask_again)
         for key, file in roll.under(ids_name("")).items():
             await self._find_purge(key, self._places.moved(file))
+        await self._widen_purges(backup)
         for name, file in roll.under(HOLDS).items():
             try:
                 self.holds[name] = await self._hold(name, self._places.moved(file))
@@ -124,7 +128,7 @@ class Leftovers:
             self.others = latest(self.others, others)
             unread_holds += unread
         if backup.id in unread_holds:  # only that says whether a purge has passed a collection over
-            self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, _begun(backup))]
+            self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, backup.begun)]
 
     async def _has_list_of_release_2(self, backup: Backup) -> bool:
         named = {file.name for saved in backup.collections for file in saved.blobs.values()}
@@ -148,6 +152,21 @@ class Leftovers:
                 self.purges[key] = FoundPurge(records.decode(record, Purge), file, ids)
         if key not in self.purges:
             self.lost_purges.append(key.partition("/")[0])
+
+    async def _widen_purges(self, backup: Backup) -> None:
+        """A hold may not have told a purge what a dropped collection was called, but the backup does."""
+        by_name = {
+            (each.collection.name, each.collection.owner): each.collection for each in backup.collections
+        }
+        for purge, _, ids in self.purges.values():
+            former = by_name.get((purge.info.collection, purge.owner))
+            if not former or purge.part_of or purge.remade or former.uid in (purge.uid, *purge.formers):
+                continue
+            if purge.asked is None:  # so it may as well be a later collection, whose rows stay
+                self.lost_purges.append(former.uid)
+            elif backup.begun < purge.asked:
+                self.widened.append((replace(purge, formers=[*purge.formers, former.uid]), ids))
+                self.widened += await former_purges(purge, ids, {former.uid: Identity.of(former)})
 
     def missing(self, holders: set[str], writers: Container[str]) -> list[NodeInfo]:
         """The lost catalog's nodes whose disks are out of reach. Release 0.2.0 named only files' holders."""
@@ -206,17 +225,13 @@ class Leftovers:
         return await read_named(self._data.context, self._data.replicas, name, self._places.get(name, ()))
 
 
-def _begun(backup: Backup) -> Moment:
-    return backup.time.now, begun_at(backup.id)
-
-
 def _is_untouched(later: Roll, missed: Roll, backup: Backup) -> bool:
     """The purges on the roll that a restore `missed` mended the backups that it holds.
 
     Whatever was made, held again or mended after that restore has their rows.
     """
     return (
-        _begun(backup) <= missed.at
+        backup.begun <= missed.at
         and all(later.under(prefix).keys() <= missed.under(prefix).keys() for prefix in (HOLDS, ids_name("")))
         and latest(later.erased_by, missed.erased_by) == missed.erased_by
     )

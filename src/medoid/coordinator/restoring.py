@@ -25,8 +25,9 @@ from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_nam
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purges import encode_list
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
-from medoid.coordinator.leftovers import Leftovers
+from medoid.coordinator.leftovers import FoundPurge, Leftovers
 from medoid.coordinator.succession import take_over, tell_nodes
 from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
 from medoid.errors import Conflict, Unavailable
@@ -134,6 +135,7 @@ class _Restore:
             now = max(int(self._left.known_until[0]), self._places.latest_stamp) + LEAP
             for each in whole:
                 await self._write(each.saved, guard, now - int(backup.time.now))
+            await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
             await self._hold(whole, guard, is_sure and not (self._left.lost_holds or self._left.others), now)
             await self._resume_purges(whole, guard, now)
             await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
@@ -288,7 +290,12 @@ class _Restore:
     async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
         sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
-        restored, found = {each.mend.uid for each in whole}, self._left.purges
+        restored, found = {each.mend.uid for each in whole}, dict(self._left.purges)
+        for purge, ids in self._left.widened:
+            await self._put(name := ids_name(purge.key), bytes(encode_list(purge, ids)), "blob", guard)
+            if (written := await BLOBS.get(self._etcd, name)) is None:
+                raise Unavailable(_TAKEN_OVER)
+            found[purge.key] = FoundPurge(purge, written.record, ids)
         epochs = self._backup.label.epochs
         for key, (purge, *_) in found.items():
             # With no later epoch, it has nothing from after the purges that this one stands for.

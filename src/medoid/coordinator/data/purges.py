@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
-from medoid.catalog.data import BLOBS, HEADS, USED_NAMES, Collection, File, name_bucket
+from medoid.catalog.clock import TIME
+from medoid.catalog.data import BLOBS, HEADS, Collection, File
 from medoid.catalog.etcd import Compare, Op
-from medoid.catalog.gaps import ASK_AGAIN
+from medoid.catalog.gaps import ASK_AGAIN, MISSED
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, Remade, ids_name
@@ -24,7 +25,7 @@ from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded, require_upgraded
 from medoid.errors import Busy, NotFound, Unavailable
-from medoid.rows.ids import usable_ids
+from medoid.rows.ids import integers_in_text, usable_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
@@ -57,7 +58,10 @@ async def former_purges(
     """As `new_purge`, for each dropped collection that could have had any of the IDs."""
 
     def arranged(former: Identity) -> pa.Table:
-        ids = usable_ids(wanted[ID].combine_chunks(), former.id_type).drop_null().unique()
+        ids = wanted[ID].combine_chunks()
+        if former.id_type == "int64" and not pa.types.is_integer(ids.type):
+            ids = integers_in_text(ids)  # as it is spelled: "20.0" is not 20
+        ids = usable_ids(ids, former.id_type).drop_null().unique()
         return arrange(pa.table({ID: ids}), 1, former.placement_key)[0]
 
     tables = {uid: await asyncio.to_thread(arranged, former) for uid, former in formers.items()}
@@ -66,6 +70,10 @@ async def former_purges(
         for uid, ids in tables.items()
         if len(ids)
     ]
+
+
+def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
+    return encode_table(ids.replace_schema_metadata({RECORD_KEY: records.encode(purge)}))
 
 
 class Purges:
@@ -87,10 +95,9 @@ class Purges:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
             record, formers = (replace(record, remade=remade), {}) if remade else await self.widened(record)
-            files, ops = {}, []
+            files, ops = {}, [MISSED.delete(collection.uid)]
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
-                labelled = its_ids.replace_schema_metadata({RECORD_KEY: records.encode(each)})
-                files[ids_name(each.key)] = encode_table(labelled)
+                files[ids_name(each.key)] = encode_list(each, its_ids)
                 ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
@@ -106,9 +113,9 @@ class Purges:
                 with contextlib.suppress(Unavailable, NotFound):
                     formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
         formers = dict(list(formers.items())[:_MOST_FORMERS])
-        used = await USED_NAMES.get(self._etcd, name_bucket(name))
-        is_reused = used is not None and used.record in (name, "")
-        return replace(purge, formers=list(formers), is_name_reused=is_reused), formers
+        now = await self._etcd.txn((), [TIME.read("")])
+        asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None
+        return replace(purge, formers=list(formers), asked=asked), formers
 
     async def _label(self, hold: Stored[File]) -> Label:
         async def read() -> Label:

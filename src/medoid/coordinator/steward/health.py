@@ -17,6 +17,7 @@ from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import NodeInfo
 
+ON_DRAINING_NODE = "copies_on_draining_node"
 _LAGGING = 120  # seconds
 _SECOND_LOOK = 0.2
 MANY_BLOBS = 20_000  # more take too long to count while someone waits
@@ -122,7 +123,7 @@ async def check_health(
             if others:  # a restore needs their layouts, results and rolls too, under whichever name
                 writers = set(map(foreign.writer, held.names)) - {listing.catalog} - listing.abandoned
                 left += len(writers if held.answers else others)
-            health.gauges.append(Gauge("copies_on_draining_node", left, {"node": name}))
+            health.gauges.append(Gauge(ON_DRAINING_NODE, left, {"node": name}))
     return health
 
 

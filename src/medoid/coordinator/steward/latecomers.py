@@ -8,18 +8,28 @@ import asyncio
 
 from msgspec.structs import replace
 
-from medoid.api.operations import some_of
+from medoid.api.operations import Health, some_of
 from medoid.catalog import foreign, records
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap, Moment, after_following, read_gaps, unknown_since
+from medoid.catalog.gaps import (
+    ASK_AGAIN,
+    GAPS,
+    MISSED,
+    Gap,
+    Moment,
+    after_following,
+    read_gaps,
+    unknown_since,
+)
 from medoid.catalog.holds import HOLDS, UNKNOWN, decode_hold, encode_hold, latest, part_of
 from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, ids_name
 from medoid.coordinator.data.missed_holds import missed_holds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.roll import Roll, is_roll
 from medoid.coordinator.data.whereabouts import disk_of, read_named, whereabouts
+from medoid.coordinator.steward.health import ON_DRAINING_NODE
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.coordinator.steward.missed_purges import purge_again
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -59,10 +69,24 @@ class Latecomers:
             unread |= await self._widen(guess, listing)
         return unread
 
-    async def problems(self) -> list[str]:
+    async def check(self, health: Health) -> None:
+        """Add what a restore has missed. No node is drained until that is taken in, from files not listed."""
         gaps = await read_gaps(self._etcd)
-        missed = _missed(gaps, (await self._read_rolls())[0]) if gaps else []
+        rolls, unread = await self._read_rolls() if gaps else ([], set())
+        missed = _missed(gaps, rolls)
+        needed = {node for node, held in self._survey.holdings.items() if held.answers} if missed else unread
+        health.gauges = [
+            replace(each, value=each.value + 1)
+            if each.name == ON_DRAINING_NODE and each.labels["node"] in needed
+            else each
+            for each in health.gauges
+        ]
+        health.problems += await self._problems(missed)
+
+    async def _problems(self, missed: list[tuple[Roll, Moment]]) -> list[str]:
         again = {stored.key for stored in await ASK_AGAIN.scan(self._etcd)}
+        if not missed:  # the disk that showed it has gone again
+            again.update(stored.key for stored in await MISSED.scan(self._etcd))
         if not (missed or again):
             return []
         names = {each.record.uid: each.key for each in await COLLECTIONS.scan(self._etcd)}
@@ -70,7 +94,7 @@ class Latecomers:
         if purged := [names[uid] for each in missed for uid in await self._purged(*each, set(names))]:
             problems.append(
                 f"The restore missed a purge of {some_of(sorted(set(purged)))}. It is made again once every "
-                "node has joined or is removed, and no file is deleted until then."
+                "node has joined or is removed, and until then no file is deleted and no drain ends."
             )
         if asked := sorted(names[uid] for uid in again & names.keys()):
             problems.append(
@@ -125,6 +149,8 @@ class Latecomers:
         held = {part_of(each.backup, each.uid) for each in holds}
         others, unread = await missed_holds(roll, held, self._data.replicas, places)
         if (purged or unread) and any(name in context.members.nodes for name in late):
+            noted = {each.key for each in await MISSED.scan(self._etcd)}
+            await self._etcd.in_batches(MISSED.put(uid, True) for uid in purged.keys() - noted)
             return False
         has_every_mend = len({node.machine for node in absent}) < QUORUM
         unknown = {key.partition("/")[0] for key in others} - {each.backup for each in holds}
@@ -132,6 +158,7 @@ class Latecomers:
             own = [each for each in holds if each.uid == uid]
             if not (has_every_mend and await purge_again(self._data, uid, roll, keys, own, places, unknown)):
                 await self._etcd.txn((), [ASK_AGAIN.put(uid, True)])
+        await self._etcd.in_batches(map(MISSED.delete, purged))
         # No purge goes on in a collection that the restore left out, but the next restore may bring it back.
         in_doubt = {key.partition("/")[0] for key in roll.under(ids_name(""))}
         for each in (each for each in holds if each.backup in unread):

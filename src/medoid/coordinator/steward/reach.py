@@ -115,15 +115,22 @@ def uncleared(purge: Purge, holds: list[Held]) -> list[Held]:
 
 def strangers(purge: Purge, asked_at: float, holds: list[Held], live: Container[str]) -> set[str]:
     """The backups that may have an earlier collection of its name which the purge does not reach."""
+    names = {each.uid: its for each in holds if (its := each.label.collections.get(each.uid))}
+    with_own = {each.backup for each in holds if purge.uid == each.uid or purge.uid in each.label.epochs}
 
     def is_former(held: Held) -> bool:
-        if held.uid in held.label.collections:
-            return held.uid in held.label.namesakes(purge.info.collection, purge.owner, purge.uid)
-        return purge.is_name_reused and held.uid not in live
+        if its := names.get(held.uid):
+            return (its.name, its.owner) == (purge.info.collection, purge.owner)
+        # Release 0.3.0 kept no names of what it dropped, but no backup has one name twice.
+        return held.uid not in live and held.backup not in with_own
+
+    def is_earlier(held: Held) -> bool:
+        begun = held.label.begun
+        return begun < purge.asked if begun and purge.asked else held.since <= asked_at
 
     reached = {UNKNOWN, purge.uid, *purge.formers}
     others = [] if purge.remade or purge.part_of else [each for each in holds if each.uid not in reached]
-    return {each.backup for each in others if each.since <= asked_at and is_former(each)}
+    return {each.backup for each in others if is_earlier(each) and is_former(each)}
 
 
 class Look:

@@ -65,9 +65,11 @@ class Remnants:
         suspects, away = self._suspects(stored, listing, innocent - {ids_file})
         keeping = [each for each in unsearched if each.files & suspects]
         left = suspects.difference(*(each.files for each in keeping))
+        live = {each.uid for each in (*listing.unreadable, *(each for each, _ in listing.layouts))}
+        backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)
         when, ops = [], []
         # The list stays for as long as a backup that is kept may have the rows: its restore would need it.
-        if ids and left <= {ids_file} and not (keeping or (away and unsearched)):
+        if ids and left <= {ids_file} and not (backups or (away and unsearched)):
             marks = await ERASED_BY.scan(self._etcd, short := mark_of(purge.uid))
             new = marked({each.key: each.record for each in marks}, purge.uid, purge.at)
             purge = replace(purge, ids_file=ids_file)
@@ -75,8 +77,6 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
-        live = {each.uid for each in (*listing.unreadable, *(each for each, _ in listing.layouts))}
-        backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)
         kept_by = [LOST_CATALOG + name for name in others] + sorted(backups)
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
         info = replace(

@@ -82,7 +82,7 @@ class Steward:
         async with self._health_lock:
             now = await self._clock.now()
             health = await check_health(self._context.etcd, self._health_survey, now, self._lost_catalogs)
-            health.problems += await self._health_latecomers.problems()
+            await self._health_latecomers.check(health)
         health.notes += await self.purger.notes()
         return health
 
