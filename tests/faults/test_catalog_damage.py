@@ -16,10 +16,10 @@ from medoid.catalog.data import HEADS, SEALERS
 from medoid.catalog.etcd import delete, put
 from medoid.catalog.member import audit
 from medoid.catalog.member.admission import STANCE
-from medoid.catalog.member.config import keeper_address
+from medoid.catalog.member.config import keeper_address, name_of
 from medoid.catalog.member.notice import BUSY
 from medoid.catalog.member.program import find_etcd
-from medoid.catalog.member.seats import COMMIT
+from medoid.catalog.member.seats import COMMIT, PROGRESS
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 from medoid.net.peers import Peers
@@ -210,6 +210,13 @@ async def test_a_copy_of_one_of_two_that_differ_does_not_decide_between_them(tmp
         )
         status = await until(lambda: store.call_member(store.urls[1], "maintenance/status", {}, 60))
         assert status.get("isLearner")
+        progress = partial(store.get, PROGRESS + name_of(Address.parse(store.urls[1])))
+        earlier = await progress()
+
+        async def has_reported():  # so that no spare takes its seat
+            return await progress() != earlier
+
+        await until(has_reported)
         await store.txn((), [BUSY.delete("")])
         with pytest.raises(Unavailable, match="learner"):  # or the audit would evict the sound one
             await audit._hashes([Address.parse(url) for url in store.urls], store, store._session)

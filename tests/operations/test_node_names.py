@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog import etcd
-from medoid.coordinator.members import CHANGED, NODES
+from medoid.coordinator.members import CHANGED, NODES, REFUSED
 from medoid.node import config
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.operations.load import answer, fill
@@ -90,6 +90,13 @@ def site(shared):
         if ("node", i) in shared.machines.processes:
             shared.machines.kill("node", i)
         shutil.rmtree(shared.machines.data_dir("node", i), ignore_errors=True)
+        (shared.machines.folder / f"node-{i}.log").write_text("")
+
+    async def forget_refusals():  # or the next test could take them for its own
+        async with shared.machines.etcd() as store:
+            await store.txn((), [REFUSED.delete_under("")])
+
+    asyncio.run(forget_refusals())
     if others := shared.nodes().keys() - THREE.keys():
         shared.run("nodes", "remove", *others)
     shared.wait_for(THREE)
@@ -154,7 +161,7 @@ def test_a_twin_waits_until_its_name_is_free(site):
 def test_a_copy_of_a_folder_is_not_let_in_beside_the_original(site):
     site.copy_folder()
     site.machines.start("node", 4)
-    assert "Stop one of them" in site.problem("m3-0 at")
+    assert "m3-0 at" in site.problem("Stop one of them")
     site.machines.kill("node", 3)  # so the folder has merely moved
     site.wait_for(THREE | {"m3-0": "m4"})
 

@@ -376,7 +376,9 @@ class _Keeper:
             with contextlib.suppress(Unavailable, Refused):
                 await self._seat.check_seated()
             await asyncio.sleep(0.1)
-        if not (fault := await Vetting(self._config, self._seat, self._others, self._disk).fault()):
+        async with running(every(1, self._upkeep.report)):  # or a spare would take its seat, and start over
+            fault = await Vetting(self._config, self._seat, self._others, self._disk).fault()
+        if not fault:
             await self._seat.promote(learner)
         return fault
 

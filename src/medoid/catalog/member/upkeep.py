@@ -31,6 +31,10 @@ class Upkeep:
             await self._call("maintenance/defragment", {}, timeout=300)
         await self._seat.record_progress(int(status["raftIndex"]))
 
+    async def report(self) -> None:
+        """All that a learner does of a step."""
+        await self._seat.record_progress(int((await self._call("maintenance/status", {}))["raftIndex"]))
+
     async def _may_step_out(self) -> bool:
         """Defragmenting blocks a member, so members take turns, and only while both others answer."""
         members = sorted(self._seat.roster.members)
