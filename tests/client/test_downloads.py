@@ -59,3 +59,7 @@ def test_a_stream_starts_at_any_row(cluster, collection):
 def test_a_name_with_a_comma_is_one_column(collection):
     result = collection.submit(3, snapshot="v1").wait(columns=["a,b"])
     assert {name: list(values) for name, values in result.columns.items()} == {"a,b": list(X[result.ids, 2])}
+
+
+def test_columns_may_come_from_an_iterator(collection):
+    assert list(collection.submit(3, snapshot="v1").wait(columns=iter(["a", "b"])).columns) == ["a", "b"]

@@ -1,7 +1,9 @@
 """IDs that were made from a file's name hold the rows of one file, and of no other."""
 
 import os
+import zipfile
 from functools import partial
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -121,6 +123,21 @@ def test_a_url_that_differs_only_in_what_is_hidden_is_no_mended_file(client, nam
     begin("cats")
     with pytest.raises(Conflict, match="--replace"):
         begin("dogs")
+
+
+def test_an_archive_of_the_same_name_in_another_folder_is_no_mended_file(client, name, tmp_path, monkeypatch):
+    def load(folder, rows):
+        (tmp_path / folder).mkdir()
+        monkeypatch.chdir(tmp_path / folder)
+        with zipfile.ZipFile("all.zip", "w") as archive, archive.open("a.npy", "w") as member:
+            np.save(member, rows)
+        client.import_files(name, "zip://a.npy::all.zip", id_from_path="p")
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(medoid.Collection, "finish_import", mock.Mock(side_effect=KeyboardInterrupt))
+        load("cats", X)
+    with pytest.raises(Conflict, match="--replace"):
+        load("dogs", -X[:5])
 
 
 def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, monkeypatch):

@@ -77,6 +77,23 @@ async def test_a_job_is_offered_once_in_each_outage(cluster, monkeypatch, still_
         assert offers == [1, 1, 1, offers_in_all, offers_in_all]
 
 
+async def test_a_coordinator_that_is_still_cut_off_leaves_anothers_offer_to_the_third(cluster):
+    async with coordinator(cluster) as data:
+        jobs = Jobs(data.context, data, Executor(data.context, data))
+        jobs.catalog, jobs._claim = mock.AsyncMock(), mock.AsyncMock()
+        data.context.peers.is_up = lambda _: False
+        jobs._runs["job"] = mock.Mock(stalled_for=10)
+        with mock.patch("medoid.coordinator.jobs.service.time") as clock:
+            claims = []
+            for now, driver in (0, data.context.config.url), (10, cluster.urls[0]), (11, None), (20, None):
+                clock.monotonic.return_value = now
+                jobs.catalog.running.return_value = {"job": mock.Mock(driver=driver)}
+                await jobs.oversee()
+                jobs._runs.clear()
+                claims.append(jobs._claim.await_count)
+        assert claims == [0, 0, 0, 1]
+
+
 async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the_others(cluster, rows):
     async with coordinator(cluster) as data, asyncio.timeout(60):
         snapshot = await data.snapshots.take(rows.name, "v1")

@@ -17,7 +17,7 @@ from tests.operations.test_node_names import Site
 from tests.release.earlier import LAST
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, run_medoid
 from tests.support.foreground import Machines
 
 BACKUP = sparse.FOLDER / "backup.json"
@@ -83,6 +83,7 @@ def test_the_last_release_s_coordinator_is_kept_out_of_an_upgraded_cluster(tmp_p
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first
         env = machines.env("http", coordinators=[1])
+        eventually(lambda: run_medoid("status", "--json", env=env, code=None).stdout, what="its first answer")
         beside = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
         assert answer(beside.collection("rows")) == expected
         eventually(lambda: any("m3-0: upgrade it" in each for each in beside.status().problems))

@@ -233,8 +233,13 @@ def _number(info: ImportInfo) -> int:
 def _place_of(file: File | None) -> str:
     """Host names repeat. Clones of a machine differ in their boots, and its containers in their folders."""
     boot = _BOOT_ID.read_text() if _BOOT_ID.exists() else uuid.getnode()
-    folder = os.stat(file.folder) if file and file.is_local else None
-    return xxhash.xxh32_hexdigest(repr((boot, folder and (folder.st_dev, folder.st_ino))).encode())
+    place: object = None
+    if file and file.is_local:
+        folder = os.stat(file.folder)
+        place = folder.st_dev, folder.st_ino
+    elif file and file.on_disk:  # an archive, whose URL may have a relative path
+        place = os.path.abspath(file.on_disk)
+    return xxhash.xxh32_hexdigest(repr((boot, place)).encode())
 
 
 def _name_of(rows: pa.Table) -> str:

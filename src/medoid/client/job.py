@@ -122,6 +122,7 @@ class Job:
 def _asking_for(columns: Sequence[str] | None) -> dict[str, str | None]:
     if isinstance(columns, str | None):
         return {"columns": columns}
-    if any("," in name for name in columns):
-        return {"column_list": json.dumps(list(columns))}
-    return {"columns": ",".join(columns)}  # which every release knows
+    names = list(columns)
+    if any("," in name for name in names):
+        return {"column_list": json.dumps(names)}
+    return {"columns": ",".join(names)}  # which every release knows

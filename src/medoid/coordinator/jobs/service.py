@@ -178,6 +178,9 @@ class Jobs:
             goes_on = job in runs and not runs[job].info.waiting_for
             if job not in running or (goes_on and offer.down - down):
                 del self._offers[job]
+            elif running[job].driver not in (url, None) and self._executor.crews.is_cut_off():
+                # If that driver offers it too, those that are not cut off go first.
+                self._offers[job] = offer._replace(at=time.monotonic())
         for job, run in runs.items():
             if job not in running:
                 # Not at once: it may be ending the record itself.
