@@ -22,6 +22,9 @@ The rows from NumPy's times on came from a model that tested the earlier fixes t
 | A copied collection has no `--id-from-path` claims | Fixed: [copy-has-no-claims](copy-has-no-claims.md) |
 | NumPy's times of mixed units turned the year 1500 into 2084 | NumPy had cast all to nanoseconds. The cast is now checked, microseconds are tried next, and else the column is refused; with a test |
 | `inf` made a column of a result's JSONL text | In a result, `"inf"` and `"-inf"` among floats are floats; with a test. A column of nothing else cannot be told from text, and stays text |
+| Reading `inf` as a column's name took a first row `0,1,inf,nan` for a header | Only after a name such as `id` is it one; with a test |
+| A link with `+` in a page's script was passed over | It is listed; with a test |
+| Links such as `a.parquet?download=true` may be passed over by a pattern | Not looked into |
 | A CSV shard of only empty rows was called damaged | Its rows are bad rows, and keep their numbers. Without a header they had been dropped, and a file that began with 200 of them was read as empty; with tests |
 | Abandoning an import's ID without its tag returned 200, and ended nothing | It is 404 while an import of that number is unfinished; with a test in `tests/client/test_replacing.py`. A repeat still succeeds |
 | A numbered CSV shard that ends in a blank line is refused | Only if it has one column, where polars writes a missing vector just so, or if the line has delimiters. Either reading moves the later rows' numbers, so the refusal stays, and names the row. Other blank lines are no rows; with a test |

@@ -123,6 +123,19 @@ def test_passes_over_a_coordinator_that_is_too_old_for_the_catalog(serve):
     assert old.seen
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such a coordinator is shunned only for seconds"
+)
+def test_a_coordinator_that_is_too_old_gets_no_work_that_it_would_sit_on(serve, monkeypatch):
+    monkeypatch.setattr("medoid.client.transport._SHUN", 0)
+    too_old = refuse(500, "the catalog holds a record of format 4; this release reads up to 3")
+    old = serve(lambda call: (ok if call.path == "/v1/assignments" else too_old)(call))
+    transport = Transport([old.url, serve(ok).url], None)
+    for path in ["/v1/x"] * 2 + ["/v1/assignments"] * 2:
+        transport.call("GET", path, str)
+    assert "/v1/assignments" not in dict(old.seen)
+
+
 def test_lasting_push_back_ends_with_its_reason(serve):
     server = serve(refuse(429, "sealing lags"))
     with pytest.raises(medoid.Busy, match="sealing lags"):

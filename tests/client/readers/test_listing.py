@@ -255,6 +255,14 @@ def test_links_with_a_colon_or_in_a_script_are_listed(web):
     assert read(f"{web.url}/d/*")[ID] == IDS
 
 
+def test_a_link_with_a_plus_in_a_script_is_listed(web):
+    shards("d/a0.parquet", "d/a1+1.parquet")
+    text(
+        "d/index.html", ['<a href="a0.parquet"></a>', """<script>write('<a href="a1+1.parquet">')</script>"""]
+    )
+    assert read(f"{web.url}/d/*")[ID] == IDS
+
+
 def test_an_array_that_is_rewritten_meanwhile_is_refused():
     npy("a.npy", X)
     os.utime("a.npy", (1e9, 1e9))

@@ -185,3 +185,10 @@ def test_a_list_is_not_read_by_a_column_that_is_an_attribute_of_the_rows():
     points.score([0, 1], columns=["id"]).write("picks.csv")
     for path in "alone.parquet", "picks.csv":
         assert sorted(points.select(12, exclude=path).ids) == list(range(2, 12))
+
+
+@pytest.mark.parametrize("key", ["", "a0,"])
+def test_a_first_row_that_counts_up_to_an_infinity_is_no_header(key):
+    text("a.csv", [f"{key}0,1,inf,nan", *(f"{key and f'a{n},'}0.5,1.5,2.5,{n}.5" for n in range(1, 9))])
+    with pytest.raises(BadRequest):
+        medoid.Points.read("a.csv")

@@ -12,7 +12,7 @@ from medoid.client.readers.files import File
 from medoid.client.readers.reader import column_names
 from medoid.errors import BadRequest
 from medoid.rows import vector_text
-from medoid.rows.columns import check_distinct
+from medoid.rows.columns import ID_NAMES, check_distinct
 from medoid.rows.vector_columns import ADD_A_HEADER
 from medoid.rows.vector_shapes import all_whole
 
@@ -115,7 +115,7 @@ def made_names(first: FirstLine, sample: list[pa.Array], decimal_comma: bool) ->
         numeric != numbers and all(map(str.isdigit, figures if has_names else numeric))
     ):
         return None
-    counted = figures if len(figures) > 1 and numeric == numbers else numbers
+    counted = figures if len(figures) > 1 and numeric == numbers and texts[0].lower() in ID_NAMES else numbers
     if any(counted == list(map(str, range(low, low + len(counted)))) for low in (0, 1)):
         return None  # as pandas numbers the columns of an array
     whole = all(all_whole(vector_text.numbers(column, decimal_comma)[0]) for column in sample[start:end])

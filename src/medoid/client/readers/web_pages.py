@@ -5,7 +5,7 @@ from html.parser import HTMLParser
 from typing import Any
 from urllib.parse import urldefrag, urljoin
 
-_IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=]+)\1""")  # and not put together from pieces
+_IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=]*)\1""")  # not made of pieces
 _NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
 
 
