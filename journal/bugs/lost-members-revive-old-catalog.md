@@ -19,5 +19,5 @@
   after a restore with `--skip-lost` that saw none of the disks of the one before. Two such restores do not know of each other, and neither is barred.
 - **Tests.** `tests/operations/test_etcd_foundings.py`, `tests/node/test_succession.py`.
 - **Cost.** Up to four small calls and two reads of etcd a second for each coordinator. A restore that is cut short at its last step has already given up the old catalog.
-- **Limits.** A coordinator that reaches no node that knows, or is of 0.3.0, still takes changes that need no node, such as a new token. They stay in the old catalog.
+- **Limits.** A coordinator that reaches fewer than two machines that know, or is of 0.3.0, still takes changes that need no node, such as a new token. They stay in the old catalog.
   Nodes of 0.3.0 refuse nothing.

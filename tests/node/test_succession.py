@@ -20,14 +20,14 @@ FIRST, SECOND = Succession("c", "first"), Succession("c", "second", frozenset({"
 
 
 @contextlib.asynccontextmanager
-async def node(folder, *told):
+async def node(folder, *told, security=SECURITY):
     async def remove(*_):
         return None
 
-    app = make_app(SECURITY, "n")
-    Successions("n", folder).guard(app)
+    app = make_app(security, "n")
+    Successions("n", folder, security).guard(app)
     serve(app, REMOVE, remove)
-    async with TestServer(app) as server, Peers(SECURITY) as peers:
+    async with TestServer(app) as server, Peers(security) as peers:
         url = str(server.make_url("/n"))
         for each in told:
             await peers.call(url, SUCCESSIONS, [each])
@@ -73,6 +73,13 @@ async def test_a_refusal_does_not_answer_for_another_node(tmp_path):
         peers.caller = lambda: "c original"
         with pytest.raises(Unreachable):
             await peers.call(url + "ext", REMOVE, Remove([], 0))
+
+
+async def test_what_a_disk_was_told_in_another_cluster_does_not_count(tmp_path):
+    async with node(tmp_path, FIRST, security=Security("another")):
+        pass
+    async with node(tmp_path) as url:
+        assert await served(url, "c original") == ["c original"]
 
 
 async def test_damaged_records_are_told_again(tmp_path):

@@ -12,9 +12,13 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog import etcd
+from medoid.catalog.clock import TIME
 from medoid.coordinator.members import CHANGED, NODES, REFUSED
+from medoid.net.peers import Peers
+from medoid.net.security import load_security
 from medoid.node import config
 from medoid.protocol.nodes import Join, NodeInfo
+from medoid.protocol.succession import SUCCESSIONS, Succession
 from tests.operations.load import answer, fill
 from tests.operations.test_etcd_members import until
 from tests.support.cluster import eventually, run_medoid
@@ -249,6 +253,25 @@ def test_a_mount_that_an_earlier_coordinator_dropped_is_recorded_without_a_resta
             await until(is_back)
 
     asyncio.run(drop_and_await())
+
+
+def test_one_disk_that_takes_the_catalog_for_replaced_does_not_stop_it(site):
+    site.machines.start("node", 3)
+    site.wait_for(THREE | {"m3-0": "m3"})
+
+    async def tell():
+        async with site.machines.etcd() as store:
+            url, name = (
+                (await NODES.get(store, "m3-0")).record.url,
+                (await TIME.get(store, "")).record.catalog,
+            )
+        async with Peers(load_security(site.machines.credentials, tls=False)) as peers:
+            await peers.call(url, SUCCESSIONS, [Succession(name, "a drill")])
+
+    asyncio.run(tell())
+    eventually(lambda: "m3-0 alone takes" in site.machines.log("coordinator", 0), timeout=180)
+    site.client.create_collection("more", dim=2).insert([1], [[1, 2]])
+    site.client.drop_collection("more")
 
 
 def test_a_killed_coordinator_is_down_though_another_has_its_address(site):

@@ -116,21 +116,24 @@ class Standing:
         for node in nodes:
             machines.setdefault(node.machine, node)
         asked = list(machines.values())[:_MACHINES_ASKED]
-        answers, enough = list[NodeInfo](), asyncio.Event()
+        agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
 
         async def ask(node: NodeInfo) -> None:
             if (known := await _exchange(context, node, own)) is not None:
-                if is_replaced(catalog, _heir(context, own), {*known, *own}):
-                    log.error("%s (heard from %s)", GIVEN_UP, node.name)
-                    self._replaced.set()
-                answers.append(node)
-                if len(answers) == QUORUM:
+                refuses = is_replaced(catalog, _heir(context, own), {*known, *own})
+                (refusing if refuses else agreeing).append(node.name)
+                if QUORUM in (len(agreeing), len(refusing)):
                     enough.set()
 
         async def ask_all() -> None:
             await asyncio.gather(*map(ask, asked))
 
         await first_of(ask_all(), enough.wait())
+        if len(refusing) >= QUORUM:
+            log.error("%s (heard from %s)", GIVEN_UP, some_of(refusing))
+            self._replaced.set()
+        elif refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
+            log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
         self._asked_at = time.monotonic()
 
     async def _tell_rest(self) -> None:

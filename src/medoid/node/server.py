@@ -33,7 +33,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
 
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
-        Successions(config.name, config.data_dir).guard(app)
+        Successions(config.name, config.data_dir, config.security).guard(app)
         serve(app, WHO, who)
         serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)

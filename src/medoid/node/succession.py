@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from aiohttp.typedefs import Handler
 
 from medoid.errors import Unavailable
 from medoid.net.peers import CALLER
+from medoid.net.security import Security
 from medoid.net.server import PING, check_secret, serve
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.succession import GIVEN_UP, SUCCESSIONS, Succession, is_replaced
@@ -22,10 +24,11 @@ _OPEN_TO_ALL = tuple(rpc.path for rpc in (PING, WHO, DISK, SUCCESSIONS))
 
 
 class Successions:
-    def __init__(self, name: str, folder: Path) -> None:
+    def __init__(self, name: str, folder: Path, security: Security) -> None:
         self._name = name
         self._file = folder / "successions.json"
-        self._known = self._stored = _load(self._file)
+        self._cluster = hashlib.sha256(security.header.encode()).hexdigest()[:16]
+        self._known = self._stored = _load(self._file, self._cluster)
         self._saving: asyncio.Task[None] | None = None
 
     def guard(self, app: web.Application) -> None:
@@ -60,13 +63,17 @@ class Successions:
     async def _save(self) -> None:
         with contextlib.suppress(OSError):  # they hold while it runs, and the next exchange tries again
             while (known := self._known) != self._stored:
-                await asyncio.to_thread(write_private, self._file, msgspec.json.encode(known))
+                await asyncio.to_thread(
+                    write_private, self._file, msgspec.json.encode({self._cluster: known})
+                )
                 self._stored = known
 
 
-def _load(file: Path) -> frozenset[Succession]:
+def _load(file: Path, cluster: str) -> frozenset[Succession]:
+    """What was told under another secret does not count: the disk may have come from another cluster."""
     try:
-        return msgspec.json.decode(file.read_bytes(), type=frozenset[Succession])
+        stored = msgspec.json.decode(file.read_bytes(), type=dict[str, frozenset[Succession]])
+        return stored.get(cluster, frozenset())
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:

@@ -12,7 +12,7 @@ from medoid.net.wire import Rpc
 
 GIVEN_UP = (
     "this catalog has been given up: its nodes say that it has since been restored or abandoned on other "
-    "etcd members. Use the coordinators of those. Stop this one and its members, and empty their folders"
+    "etcd members. Use the coordinators of those. Stop this one and its members"
 )
 
 
