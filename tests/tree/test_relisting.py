@@ -89,3 +89,16 @@ def test_a_short_list_where_all_gains_are_near_the_least_and_the_rows_are_sample
     monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
     result = points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE)
     assert result.value >= 0.96 * greedys_gains().sum()
+
+
+def test_candidates_come_from_all_rows_though_a_part_judges_them(monkeypatch):
+    monkeypatch.setattr(relisting, "_READ_NUMBERS", 64 * 100_000 // 3)
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 100_000 // 48)
+    rng, options = np.random.default_rng(0), {"objective": "rbf", "gamma": 1.2}
+    hubs = rng.normal(size=(10, 64)) * 3
+    arms = np.concatenate([hub + np.linalg.qr(rng.normal(size=(64, 20)))[0].T for hub in hubs])
+    vectors = arms[np.arange(100_000) % 200] + 0.005 * rng.normal(size=(100_000, 64))
+    vectors[:10] = hubs
+    points = medoid.Points(vectors.astype(np.float16), partitions=8, threads=2)
+    result = points.select(200, min_gain=2000, merge_capacity=20_000, **options)
+    assert result.value >= 0.96 * points.score(range(10), **options).value

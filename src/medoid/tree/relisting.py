@@ -61,13 +61,14 @@ def with_relisted_from(
     first = next(iter(sets.values()))
     if not problem.least_gain or not len(first):
         return sets
-    pieces, size = _enough(problem, pieces, size, first.vectors.shape[1])
-    if not (count := _length(problem, _summed(problem, first, pieces, _NEARLY_ALL * len(first)))):
+    judges, judged = _enough(problem, pieces, size, first.vectors.shape[1])  # but any row may be a pick
+    if not (count := _length(problem, _summed(problem, first, judges, _NEARLY_ALL * len(first)))):
         return sets
     short = replace(problem, k=min(count, len(first)))
     share, stand_ins = room(short.k, first.vectors.shape[1]) / size, first.vectors[: short.k]
-    wholes = (Target(piece.points.vectors, piece.weight) for piece in pieces())
-    parts = [each.take(*each.draw(short, math.ceil(share * len(each)), 10)) for each in wholes]
+    wholes = (Target(piece.points.vectors, piece.weight) for piece in judges())
+    drawn = share * (size / judged)
+    parts = [each.take(*each.draw(short, math.ceil(drawn * len(each)), 10)) for each in wholes]
     rows = Target(np.concatenate([p.vectors for p in parts]), np.concatenate([p.weight for p in parts]))
     del parts
     evidence = short.pooled(*target.trial(short, rows, stand_ins, np.zeros(len(rows), bool)))
@@ -79,7 +80,7 @@ def with_relisted_from(
         kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
     pool = Candidates.of(pa.concat_tables(kept))
     pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
-    return sets | {NAME: _relisted(problem, first, count, pool, rows, partial(_summed, pieces=pieces))}
+    return sets | {NAME: _relisted(problem, first, count, pool, rows, partial(_summed, pieces=judges))}
 
 
 def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
