@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import psutil
 import pytest
 
@@ -93,4 +94,18 @@ def test_a_backlog_for_one_partition_is_sealed_within_the_memory_of_its_box(star
         rows.send(range(first, first + at_once), rows.vectors(at_once))
     with repeated(lambda: max(node.memory_full_info().uss for node in nodes)) as held:
         assert rows.call("POST", "/snapshots", {})["rows"] == 8000
+    assert max(held) <= 1.1 * (256 << 20)
+
+
+@pytest.mark.xfail(reason="a seal's keys, and those of the older segments, are not counted")
+def test_a_delete_of_narrow_rows_is_sealed_within_the_memory_of_its_box(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
+    nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
+    rows = cluster.client().create_collection("narrow", dim=2, partitions=1)
+    for ids in np.arange(3_000_000).reshape(6, -1):
+        rows.insert(ids, np.ones((len(ids), 2), np.float32))
+        rows.snapshot()
+    with repeated(lambda: max(node.memory_full_info().uss for node in nodes)) as held:
+        rows.delete(np.arange(750_000))
+        rows.snapshot()
     assert max(held) <= 1.1 * (256 << 20)

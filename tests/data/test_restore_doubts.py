@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+import medoid
 from medoid.catalog import backups, coordinators, etcd, records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.gaps import Gap, after_following, unknown_since
@@ -15,8 +16,10 @@ from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.errors import Conflict, Error
+from medoid.coordinator.succession import TAKEN_OVER
+from medoid.errors import Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.succession import SUCCESSIONS, Succession
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
@@ -541,3 +544,47 @@ def test_a_roll_is_news_only_if_no_restore_on_the_way_here_has_followed_it():
     }
     for roll in rolls.values():
         assert unknown_since(after_following(gaps, *roll), *roll) is None
+
+
+@pytest.mark.parametrize("is_restored_elsewhere", [False, True])
+def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, steward, is_restored_elsewhere):
+    async def restore_elsewhere():
+        async with coordinator(cluster) as data:
+            (own,) = await TAKEN_OVER.scan(data.context.etcd)
+            later = Succession("abcdef", "later", frozenset({own.record.heir}))
+            for node in data.context.members.nodes.values():
+                await data.context.peers.call(node.url, SUCCESSIONS, [later])
+
+    Crowd(cluster).points.snapshot()
+    segment = next(iter(copies(cluster, "segment")))
+    cluster.down()
+    shutil.copy(segment, foreign := segment.with_name(f"abcdef-segment-{'0' * 20}.1"))
+    cluster.run("up", code=None)  # it is unhealthy beside those files
+    cluster.run("catalog", "abandon", "abcdef")
+    if is_restored_elsewhere:
+        asyncio.run(restore_elsewhere())
+    collect_garbage(steward)
+    assert foreign.exists() == is_restored_elsewhere
+
+
+@pytest.mark.xfail(raises=Unavailable, reason="a restore that left no succession looks like the lost catalog")
+def test_a_catalog_that_release_3_restored_after_this_release_did_is_served(cluster, tmp_path):
+    async def forget():
+        async with cluster.etcd() as store:
+            await store.txn((), [TAKEN_OVER.delete(each.key) for each in await TAKEN_OVER.scan(store)])
+
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    records_of_nodes = {}
+    for _ in range(2):
+        lose_catalog_without(cluster)
+        cluster.run("catalog", "restore", file)
+        records_of_nodes = records_of_nodes or {
+            p: p.read_bytes() for p in cluster.dir.rglob("successions.json")
+        }
+    cluster.kill("coordinator", "node")
+    asyncio.run(forget())  # release 3 records the second restore neither there nor on the nodes
+    for path, content in records_of_nodes.items():
+        path.write_bytes(content)
+    cluster.run("up", "--timeout", 10, code=None)
+    medoid.Client(cluster.urls, cluster.token, patience=5).collection(crowd.name).snapshot("later")

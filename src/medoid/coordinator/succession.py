@@ -62,6 +62,15 @@ async def tell_nodes(context: Context) -> Collection[NodeInfo]:
     return await _tell_all(context, await _own(context))
 
 
+async def names_lost(context: Context, node: NodeInfo) -> set[str]:
+    """Those that this catalog once took over, and that by this node's word have since passed to another."""
+    if node.algorithm < RELEASE_0_4:
+        return set()
+    heir = _heir(context, await _own(context))
+    known = await context.peers.call(node.url, SUCCESSIONS, [], timeout=_PATIENCE)
+    return {each.catalog for each in known if heir in each.earlier}
+
+
 class Standing:
     """Whether this coordinator's catalog is still the one that the nodes serve."""
 

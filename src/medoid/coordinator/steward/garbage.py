@@ -11,6 +11,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.roll import is_roll
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.coordinator.succession import names_lost
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
@@ -81,6 +82,8 @@ class Garbage:
     async def _remove(self, node: str, names: set[str], floor: int) -> None:
         if names:
             with contextlib.suppress(Error):  # the next round finds them again
-                await self._context.peers.call(
-                    self._survey.nodes[node].url, REMOVE, Remove(list(names), floor)
-                )
+                info = self._survey.nodes[node]
+                if floor == ANY_STAMP:  # an abandoned catalog may have been restored on other members
+                    lost = await names_lost(self._context, info)
+                    names = {name for name in names if name.partition("-")[0] not in lost}
+                await self._context.peers.call(info.url, REMOVE, Remove(list(names), floor))
