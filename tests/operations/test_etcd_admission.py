@@ -17,6 +17,7 @@ from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Disk, Position, _recor
 from medoid.catalog.member.program import environment
 from medoid.catalog.member.roster import Roster
 from medoid.net.addresses import Address
+from tests.support.cluster import eventually
 
 NAMES = "abc"
 
@@ -108,8 +109,10 @@ def test_empty_founders_wait_for_every_spare_since_it_may_have_a_seat():
 
 def test_the_disk_is_read_as_etcd_wrote_it_and_a_torn_end_is_left_out(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1)
-    cluster.down()
     folder = cluster.data_dir("etcd-0")
+    # `up` can return before this keeper has noted that, and until then a broken log rightly counts as none.
+    eventually(lambda: not Disk(folder)._is_founding(), what="the end of the founding")
+    cluster.down()
     whole = Disk(folder).read()
     assert whole.member_id and whole.position.term >= 2 and whole.position.entry > 5
 
