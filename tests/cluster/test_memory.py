@@ -1,6 +1,7 @@
 """`--memory` as a limit, seen from outside the nodes."""
 
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import numpy as np
 import psutil
@@ -55,8 +56,9 @@ def test_a_merge_stays_within_the_memory_of_its_box(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
     nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
     rows = Tracked(cluster, partitions=1, dim=4096)
-    for first in range(0, 8000, 500):  # 130 MB, in seals that fit
-        rows.send(range(first, first + 500), rows.vectors(500))
+    # 130 MB, in seals that fit. The last is an eighth of it: with less, it is not worth a merge of its own.
+    for first, stop in pairwise([*range(0, 7001, 500), 8000]):
+        rows.send(range(first, stop), rows.vectors(stop - first))
         rows.call("POST", "/snapshots", {})
     with repeated(lambda: sum(node.memory_full_info().uss for node in nodes)) as held:
         eventually(lambda: len(rows.layout().partitions[0].segments) == 1, 180, "the merge")
