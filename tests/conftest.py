@@ -3,12 +3,17 @@
 import contextlib
 import os
 import signal
+from unittest import mock
 
 import pytest
 
 from tests.support.cluster import Cluster
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
+
+# Hypothesis draws on the constants of whichever of our modules are loaded, even when derandomized. So a
+# test's examples would depend on the tests that the same worker happened to run before it.
+mock.patch("hypothesis.internal.conjecture.providers.is_local_module_file", lambda _: False).start()
 
 # These take a minute or so, or more. Started last, they would run on alone while the other workers idle.
 _SLOW_FILES = (
