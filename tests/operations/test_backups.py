@@ -151,6 +151,16 @@ def ask_for_backup(cluster, keep=2):
     return cluster.transport().call("POST", BACKUPS, message={"keep": keep})["record"]["backup"]["id"]
 
 
+def whole_status(cluster):
+    """Of one that is not healthy. On a starved machine a part of it may time out."""
+
+    def read():
+        said = cluster.run("status", code=3).stdout
+        return "could not be read" not in said and "does not answer" not in said and said
+
+    return eventually(read, what="the whole status")
+
+
 def test_the_daily_backup_of_a_lost_catalog_harms_nothing(start_cluster, tmp_path):
     cluster, file = start_cluster(nodes=3), tmp_path / "catalog.json"
     expected = answer(fill(cluster.client(), "kept"))
@@ -161,7 +171,7 @@ def test_the_daily_backup_of_a_lost_catalog_harms_nothing(start_cluster, tmp_pat
     refusal = cluster.run("catalog", "backup", file, code=None)
     assert file.read_bytes() == good
     assert (refusal.returncode, "catalog restore" in refusal.stderr) == (2, True)
-    assert f"another catalog, {lost}" in cluster.run("status", code=3).stdout
+    assert f"another catalog, {lost}" in whole_status(cluster)
     # Nor does a script that names its files by date, or that uses curl, get a backup of nothing.
     cluster.run("catalog", "backup", tmp_path / "tuesday.json", code=2)
     with pytest.raises(Conflict, match=lost):
@@ -321,7 +331,8 @@ def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(
 
 
 def test_a_client_from_before_a_restore_goes_on(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3)
+    # With more coordinators a slow write is sent to a second one too, and is then rightly in doubt.
+    cluster = start_cluster(nodes=3, coordinators=1)
     inserter, deleter = (
         fill(cluster.client(), "kept", rows=100, partitions=1),
         cluster.client().collection("kept"),
