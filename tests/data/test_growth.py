@@ -1,8 +1,11 @@
 """What is replaced, expired or dropped goes away, and nothing else does."""
 
 import asyncio
+import time
 
 from medoid.catalog import etcd
+from medoid.catalog.data import BLOBS
+from medoid.catalog.layout import FRAMES
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
 
@@ -15,17 +18,27 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
     dropped.insert(range(100))
     dropped.snapshot("v1")
     dropped.call("DELETE")
+
+    async def frames():
+        async with cluster.etcd() as store:
+            return sorted(await BLOBS.scan(store, FRAMES), key=lambda blob: blob.revision)
+
     for round in range(6):
         points.insert(range(10_000))
+        asked = time.monotonic()
         points.snapshot(f"v{round}", request_id=f"v{round}")
+        if round == 2:
+            its_frame, kept_until = asyncio.run(frames())[-1].key, asked + 60
     for step in range(60):
         points.insert([step, 10_000 + step])
         last = points.snapshot()
     assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
     for round in (0, 1, 3, 4, 5):
         points.call("DELETE", f"/snapshots/v{round}")
-    # If all that took a minute, v2's frame has given way to the later ones. The repeat makes it again.
-    points.call("POST", "/snapshots", {"name": "v2", "request_id": "v2"})
+    eventually(lambda: {blob.key for blob in asyncio.run(frames())} <= {its_frame}, timeout=120)
+    if not asyncio.run(frames()):
+        assert time.monotonic() > kept_until, "a frame gives way to later ones only after a minute"
+        points.call("POST", "/snapshots", {"name": "v2", "request_id": "v2"})  # which makes it again
 
     async def pinned(change):
         async with coordinator(cluster) as data:

@@ -25,8 +25,10 @@ PING = Rpc("ping", type(None), type(None))
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
 _HELD_WHOLE = 16 << 20
 _FIRST_HEADERS = 60.0  # seconds, at the least
+_TO_FINISH = 0.2  # seconds that requests have once the process is told to stop
 _SECURITY = web.AppKey("security", Security)
 _ROOT = web.AppKey("root", str)
+_Serving = dict[web.RequestHandler, asyncio.Task[None]]  # each connection's task
 
 
 def make_app(security: Security, node: str = "") -> web.Application:
@@ -167,18 +169,19 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
         access_log=None,
         auto_decompress=False,
         handler_cancellation=True,
-        shutdown_timeout=0.1,
         read_bufsize=4 * SLICE,
     )
     await runner.setup()
     assert runner.server
     # No middleware would do, as aiohttp answers an Expect header before any runs.
     make_request = runner.server.request_factory
-    have_asked = set[web.RequestHandler]()
+    have_asked: _Serving = {}
 
     def note_request(*parts: Any) -> web.BaseRequest:
         request = make_request(*parts)
-        have_asked.add(request.protocol)
+        if (connection := request.protocol) not in have_asked:
+            have_asked[connection] = request.task
+            request.task.add_done_callback(lambda _: have_asked.pop(connection))
         return _with_headers_as_text(request)
 
     runner.server.request_factory = note_request
@@ -186,14 +189,28 @@ async def run_until_signalled(app: web.Application, listener: socket.socket) -> 
         await web.SockSite(runner, listener, ssl_context=app[_SECURITY].server_tls, backlog=4096).start()
         await first_of(stop.wait(), _close_silent(runner.server, have_asked))
     finally:
-        await runner.cleanup()
+        for site in runner.sites:
+            await site.stop()
+        await _close_all(runner.server, have_asked)
 
 
-async def _close_silent(server: web.Server, have_asked: set[web.RequestHandler]) -> NoReturn:
+async def _close_all(server: web.Server, have_asked: _Serving) -> None:
+    """Not by `runner.cleanup`, which logs an InvalidStateError if a request ends as its time runs out."""
+    server.pre_shutdown()
+    try:
+        if have_asked:
+            await asyncio.wait(have_asked.values(), timeout=_TO_FINISH)
+    finally:
+        for task in have_asked.values():
+            task.cancel()
+        for connection in server.connections:
+            connection.force_close()
+
+
+async def _close_silent(server: web.Server, have_asked: _Serving) -> NoReturn:
     """aiohttp waits for ever for a connection's first headers, which need no token."""
     while True:
         earlier = set(server.connections)
-        have_asked &= earlier
         await asyncio.sleep(_FIRST_HEADERS)
-        for connection in earlier.intersection(server.connections) - have_asked:
+        for connection in earlier.intersection(server.connections) - have_asked.keys():
             connection.force_close()
