@@ -29,15 +29,21 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
         points.snapshot(f"v{round}", request_id=f"v{round}")
         if round == 2:
             its_frame, kept_until = asyncio.run(frames())[-1].key, asked + 60
+
+    def has_its_frame():
+        is_there = any(blob.key == its_frame for blob in asyncio.run(frames()))
+        assert is_there or time.monotonic() > kept_until, "it gives way to later ones only after a minute"
+        return is_there
+
     for step in range(60):
+        has_its_frame()
         points.insert([step, 10_000 + step])
         last = points.snapshot()
     assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
     for round in (0, 1, 3, 4, 5):
         points.call("DELETE", f"/snapshots/v{round}")
     eventually(lambda: {blob.key for blob in asyncio.run(frames())} <= {its_frame}, timeout=120)
-    if not asyncio.run(frames()):
-        assert time.monotonic() > kept_until, "a frame gives way to later ones only after a minute"
+    if not has_its_frame():
         points.call("POST", "/snapshots", {"name": "v2", "request_id": "v2"})  # which makes it again
 
     async def pinned(change):
