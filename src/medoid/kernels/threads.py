@@ -1,5 +1,6 @@
 """Spreads a task's work over its threads."""
 
+import contextvars
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
@@ -13,5 +14,6 @@ def map_in_threads(work: Callable[[Item], Result], items: Iterable[Item], thread
     """With one thread it stays in the caller's: a pool would pass the GIL back and forth for each item."""
     if threads == 1:
         return list(map(work, items))
+    context = contextvars.copy_context()  # so that they are stopped with their task
     with Pool(threads) as pool:
-        return list(pool.map(work, items))
+        return list(pool.map(lambda item: context.copy().run(work, item), items))

@@ -5,6 +5,7 @@ from types import ModuleType
 
 from medoid.errors import BadRequest
 from medoid.kernels._native import _loops
+from medoid.kernels.stopping import end_if_stopped
 
 KERNELS = (*_loops.supported(), "numpy")
 """What this machine can run, fastest first."""
@@ -20,5 +21,6 @@ def kernel() -> str:
 
 def loops(reference: ModuleType) -> ModuleType:
     """The loops of the kernel in use. `reference` has the same functions in NumPy."""
+    end_if_stopped()
     name = kernel()
     return reference if name == "numpy" else getattr(_loops, name)

@@ -6,6 +6,7 @@ import logging
 import os
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -19,6 +20,7 @@ from aiohttp import web
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
 from medoid.jobs.tasks import Inputs, Job, Outgrown, Task
+from medoid.kernels.stopping import STOP
 from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
 from medoid.net.server import serve
@@ -56,7 +58,7 @@ log = logging.getLogger(__name__)
 _QUICK_NICENESS, _LONG_NICENESS = 6, 14
 _SPARE_THREADS_FROM = 0.25
 """Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
-_UNCLAIMED_SECONDS = 30  # for which an output, or a task's inputs, wait for a caller to come back
+_UNCLAIMED_SECONDS = 30  # for which a task, its inputs or its output wait for a caller to come back
 
 
 class Runner:
@@ -76,6 +78,7 @@ class Runner:
         self._flights = SingleFlight[Done | Lost]()
         self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
+        self._callers = Counter[str]()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
 
@@ -95,13 +98,14 @@ class Runner:
         self._check_fits(order, start.task.memory)
         start = with_needed_columns(order, start)
         key = output_key(order.digest, order.stage, start.task.index)
-        if key in self._computing:
-            await asyncio.wait([self._computing[key]])
-        if output := self._cache.get(key, order.job):
-            return _done(output, cached=True)
-        if start.spare and self._board.is_full():
-            raise Busy(f"the box of {name} has no core to spare")
-        outcome = await self._flights.run(key, lambda: self._with_room(key, order, start, tell))
+        with self._waiting_for(key):
+            if key in self._computing:
+                await asyncio.wait([self._computing[key]])
+            if output := self._cache.get(key, order.job):
+                return _done(output, cached=True)
+            if start.spare and self._board.is_full():
+                raise Busy(f"the box of {name} has no core to spare")
+            outcome = await self._flights.run(key, lambda: self._with_room(key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
         return outcome
 
@@ -109,6 +113,16 @@ class Runner:
         key = output_key(order.digest, order.stage, index)
         if old := self._partitions.get(key):
             self._partitions[key] = msgspec.structs.replace(old, pieces=partition.pieces)
+
+    @contextlib.contextmanager
+    def _waiting_for(self, key: str) -> Iterator[None]:
+        self._callers[key] += 1
+        try:
+            yield
+        finally:
+            self._callers[key] -= 1
+            if not self._callers[key]:
+                del self._callers[key]
 
     @contextlib.contextmanager
     def _following(self, key: str, start: Start) -> Iterator[None]:
@@ -195,7 +209,7 @@ class Runner:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
 
             inputs = Inputs(None, pulled, named, threads, task.memory, grow=grow)
-            # A thread cannot be stopped, so from here on the task keeps its memory even if its caller leaves.
+            # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(
                 self._compute(key, order, start, inputs, is_quick, account, stack.pop_all())
@@ -277,6 +291,7 @@ class Runner:
                         run_task(job, order.stage, start.task, replace(inputs, share=share))
                     ),
                     is_quick,
+                    lambda: key in self._callers,
                 )
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
@@ -311,7 +326,9 @@ async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:
         raise
 
 
-async def _in_thread(work: Callable[[], Kept], is_quick: Callable[[], bool]) -> tuple[Kept, int]:
+async def _in_thread(
+    work: Callable[[], Kept], is_quick: Callable[[], bool], is_wanted: Callable[[], bool] = lambda: True
+) -> tuple[Kept, int]:
     """The work's result, and the most memory that this process was seen to hold meanwhile."""
 
     def renice(thread: int, quick: bool) -> None:
@@ -319,7 +336,8 @@ async def _in_thread(work: Callable[[], Kept], is_quick: Callable[[], bool]) -> 
         os.setpriority(os.PRIO_PROCESS, thread, min(19, niceness))
 
     # A thread of its own: niceness cannot be taken back, and an idle node should have no threads.
-    pool, quick, peak = ThreadPoolExecutor(1), is_quick(), 0
+    stop, wanted_at = threading.Event(), time.monotonic()
+    pool, quick, peak = ThreadPoolExecutor(1, initializer=STOP.set, initargs=(stop,)), is_quick(), 0
     try:
         renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
         result = asyncio.wrap_future(pool.submit(work))
@@ -329,6 +347,10 @@ async def _in_thread(work: Callable[[], Kept], is_quick: Callable[[], bool]) -> 
                 peak = max(peak, psutil.Process().memory_info().rss)
             if quick and not (quick := is_quick()):
                 renice(thread, quick)
+            if is_wanted():
+                wanted_at = time.monotonic()
+            elif time.monotonic() - wanted_at > _UNCLAIMED_SECONDS:
+                stop.set()
     finally:
         pool.shutdown(wait=False)
     return result.result(), peak

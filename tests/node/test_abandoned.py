@@ -1,0 +1,98 @@
+"""A task that nobody waits for ends, and gives its memory back."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.request import Request
+from medoid.jobs.tasks import Job, Output, Task
+from medoid.kernels import reference
+from medoid.kernels._native import loops
+from medoid.kernels.threads import map_in_threads
+from medoid.net.loops import running
+from medoid.node.box.board import Board
+from medoid.node.tasks import runner
+from medoid.protocol.tasks import Done, Order, Start
+from medoid.rows.schema import Schema
+
+JOB = Job(kind="select", request=Request(k=1), schema=Schema(dim=2), rows=(1,))
+ORDER = Order(
+    job="j",
+    team="t",
+    algorithm=ALGORITHM_VERSION,
+    digest="d",
+    plan=msgspec.Raw(msgspec.msgpack.encode(JOB)),
+    stage="leaf",
+    files={},
+    relays=[],
+    keeper=None,
+    quick=False,
+    due=0,
+)
+
+
+@pytest.fixture
+async def node(tmp_path, monkeypatch):
+    """Its task calls kernels from two threads until it `may_end`."""
+    loop, may_end = asyncio.get_running_loop(), threading.Event()
+    began, ended, runs = asyncio.Event(), asyncio.Event(), []
+
+    def compute(_):
+        while not may_end.wait(0.01):
+            loops(reference)
+
+    def run_task(*_):
+        runs.append(loop.call_soon_threadsafe(began.set))
+        try:
+            map_in_threads(compute, range(2), 2)
+        finally:
+            loop.call_soon_threadsafe(ended.set)
+        return Output(pa.table({"x": np.zeros(1)}))
+
+    monkeypatch.setattr(runner, "run_task", run_task)
+    config = SimpleNamespace(
+        name="n", url="n", box="b", machine="m", data_dir=tmp_path, cores=2, memory=1 << 30
+    )
+    board = Board(tmp_path, config.cores, config.memory)
+    tasks = runner.Runner(config, None, SimpleNamespace(share=None), board)
+
+    def ask():
+        return asyncio.create_task(
+            tasks.run(ORDER, Start("n", Task(index=0), None, [], threads=1, spare=False), print)
+        )
+
+    async with running(board.run()):
+        yield SimpleNamespace(ask=ask, began=began, ended=ended, may_end=may_end, runs=runs)
+        may_end.set()
+
+
+async def test_it_is_stopped_and_a_later_caller_gets_it_anew(node, monkeypatch):
+    async with asyncio.timeout(30):
+        first = node.ask()
+        await node.began.wait()
+        with monkeypatch.context() as patch:
+            patch.setattr(runner, "_UNCLAIMED_SECONDS", 0)
+            first.cancel()
+            await node.ended.wait()
+        node.may_end.set()
+        assert isinstance(await node.ask(), Done) and len(node.runs) == 2
+
+
+async def test_it_goes_on_for_a_caller_that_has_come_back(node, monkeypatch):
+    async with asyncio.timeout(30):
+        first = node.ask()
+        await node.began.wait()
+        first.cancel()
+        second = node.ask()
+        await asyncio.wait([first])
+        with monkeypatch.context() as patch:
+            patch.setattr(runner, "_UNCLAIMED_SECONDS", 0)
+            await asyncio.sleep(0.5)
+        node.may_end.set()
+        assert (await second).cached and len(node.runs) == 1
