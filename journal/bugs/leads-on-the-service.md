@@ -26,3 +26,6 @@ They came from the list of known bugs, with no script. [Those on files](leads-on
 | A rolling upgrade refuses a `score` of 0.2.0 with a seed | Unchanged. Its record cannot tell `auto` from a number, and the refusal says to submit it again |
 | One job spent 17 s outside its stages | Not seen again, and its cause is not known. No answer was wrong |
 | Quick tasks wait for long ones in a burst | They do not on the board: `tests/node/test_board.py`. The burst of 55 jobs was not run again |
+| Cancelled tasks keep computing | [Fixed](cancelled-task-computes-on.md) |
+| A purge with over 30 namesakes waits for ever | [It ends](purge-of-many-namesakes.md) when the backups that it names are released |
+| An old client's drain through a coordinator of 0.3.0 returns early | Both are that release's code. This client refuses that coordinator's answer, and the changelog has the upgrade step |

@@ -67,3 +67,9 @@ def test_overlapping_copies_of_a_request_do_not_refuse_what_it_has_made(cluster,
             replies = list(pool.map(partial(send, name, f"{now}.same"), 2 * list(cluster.urls)))
         assert {(reply.status, reply.data) for reply in replies} == {(200, replies[0].data)}
         assert send(name, f"{now}.other", cluster.urls[0]).status == 409
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer must fit one record of the catalog")
+def test_the_answer_with_a_large_backup_is_kept_for_its_repeat():
+    backup = np.random.default_rng(0).bytes(1 << 20).hex().encode()
+    assert Answer.of_reply(backup).reply() is not None

@@ -112,7 +112,7 @@ class Purges:
             for hold in await BLOBS.scan(self._etcd, HOLDS):
                 with contextlib.suppress(Unavailable, NotFound):
                     formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
-        formers = dict(list(formers.items())[:_MOST_FORMERS])
+        formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first
         now = await self._etcd.txn((), [TIME.read("")])
         asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None
         return replace(purge, formers=list(formers), asked=asked), formers
