@@ -25,7 +25,7 @@ async def test_requests_end_in_every_turn_of_the_loop_after_sigterm(caplog):
                 await asyncio.Event().wait()
             for _ in range(turns):
                 await asyncio.sleep(0)
-            time.sleep(0.03)  # noqa: ASYNC251
+            time.sleep(0.03)
             return web.Response()
         finally:
             ended.release()
