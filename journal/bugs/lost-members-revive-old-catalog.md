@@ -21,3 +21,12 @@
 - **Cost.** Up to four small calls and two reads of etcd a second for each coordinator. A restore that is cut short at its last step has already given up the old catalog.
 - **Limits.** A coordinator that reaches fewer than two machines that know, or is of 0.3.0, still takes changes that need no node, such as a new token. They stay in the old catalog.
   Nodes of 0.3.0 refuse nothing.
+
+## What stays open
+
+- **A coordinator that reaches under two informed machines.** With none, it is in just the state of a live catalog whose nodes are down, and that must go on: revoking a token or removing a node
+  cannot wait for nodes. With one, it is in the state of `moved-disk-stops-live-catalog`, where stopping was the bug. Release 0.3.0 asks no one, and cannot be changed.
+  Test: `test_a_returning_coordinator_asks_the_nodes_before_its_first_answer`, with one machine, expected to fail.
+- **Two restores with `--skip-lost` that share no disk.** Each has only acted on disks that the other never saw, and both may have acknowledged rows. The nodes later see the same two records whether the first
+  or the second is the one in use, and the clocks are equal. So any rule bars the only live catalog in one of the two histories.
+  Test: `test_only_one_of_two_restores_that_shared_no_disk_is_served`, expected to fail.

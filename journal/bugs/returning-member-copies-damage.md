@@ -9,6 +9,6 @@
 - **Also** (`vetting-misses-damaged-history`, same finder): with the bit in the leader's record of a deletion, the other two agreed, and a learner got its vote with the deleted
   record back. It now compares its own copy too, and copies the other member if that differs. It is no witness until the other two files have one hash.
 - **Tests.** `tests/faults/test_catalog_damage.py`, the last two.
-- **Cost.** A defragmented file looks the same, so each defragmentation is followed by one hash of both others. A member that was long away is a learner for a while.
+- **Cost.** A defragmented file looked the same, until `defragmented-member-gives-up-disk`. A member that was long away is a learner for a while.
 - **Limit.** After a pause or a cut, the copy votes for as long as that comparison takes. Meanwhile it can confirm a damaged key or revision, though not a damaged value.
 - **Not chosen.** Looking for impossible records before giving up a disk. It misses a bit that makes another possible revision, and leaves two damaged members in place.

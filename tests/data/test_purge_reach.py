@@ -208,6 +208,22 @@ def test_a_backup_of_release_3_that_may_have_such_a_collection_is_named(cluster,
     steward.until()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the backup's file has the name")
+def test_a_purge_ends_beside_a_backup_of_release_3_with_another_dropped_collection(
+    cluster, steward, tmp_path
+):
+    other = Crowd(cluster)
+    forget_the_names(cluster, back_up(cluster, tmp_path / "backup.json"))
+    other.points.drop()
+    crowd = Crowd(cluster)
+    state = crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    waits = state()["waits_for_backups"]
+    cluster.run("catalog", "release")
+    steward.until()
+    assert not waits
+
+
 def test_a_restore_of_such_a_backup_carries_the_purge_on_and_spares_later_collections(
     cluster, steward, tmp_path
 ):

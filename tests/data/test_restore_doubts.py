@@ -1,12 +1,15 @@
 """What a restore could not see is kept, is looked at when it turns up, and is known to the next restore."""
 
 import asyncio
+import contextlib
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
+import urllib3
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
-import medoid
 from medoid.catalog import backups, coordinators, etcd, records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.gaps import Gap, after_following, unknown_since
@@ -16,7 +19,7 @@ from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.coordinator.succession import TAKEN_OVER
+from medoid.coordinator.succession import TAKEN_OVER, Standing
 from medoid.errors import Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.succession import SUCCESSIONS, Succession
@@ -567,24 +570,70 @@ def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, stewar
     assert foreign.exists() == is_restored_elsewhere
 
 
-@pytest.mark.xfail(raises=Unavailable, reason="a restore that left no succession looks like the lost catalog")
-def test_a_catalog_that_release_3_restored_after_this_release_did_is_served(cluster, tmp_path):
+def restore_unrecorded(cluster, file):
+    """As release 0.3.0 does, which leaves no succession in the catalog or on the nodes."""
+
     async def forget():
         async with cluster.etcd() as store:
-            await store.txn((), [TAKEN_OVER.delete(each.key) for each in await TAKEN_OVER.scan(store)])
+            await store.txn((), [TAKEN_OVER.delete_under("")])
 
+    before = {path: path.read_bytes() for path in cluster.dir.rglob("successions.json")}
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", file)
+    cluster.kill("coordinator", "node")
+    asyncio.run(forget())
+    for path in cluster.dir.rglob("successions.json"):
+        path.write_bytes(before.get(path, b"{}"))
+
+
+def test_a_catalog_that_release_3_restored_after_this_release_did_is_served(cluster, tmp_path):
     crowd, file = Crowd(cluster), tmp_path / "backup.json"
     back_up(cluster, file)
-    records_of_nodes = {}
-    for _ in range(2):
-        lose_catalog_without(cluster)
-        cluster.run("catalog", "restore", file)
-        records_of_nodes = records_of_nodes or {
-            p: p.read_bytes() for p in cluster.dir.rglob("successions.json")
-        }
-    cluster.kill("coordinator", "node")
-    asyncio.run(forget())  # release 3 records the second restore neither there nor on the nodes
-    for path, content in records_of_nodes.items():
-        path.write_bytes(content)
-    cluster.run("up", "--timeout", 10, code=None)
-    medoid.Client(cluster.urls, cluster.token, patience=5).collection(crowd.name).snapshot("later")
+    crowd.restore(file)
+    (first,) = {each.record.heir for each in scan(cluster, TAKEN_OVER)}
+    restore_unrecorded(cluster, file)
+    cluster.up()
+    crowd.points = cluster.client().collection(crowd.name)
+    crowd.write(["later"])
+    assert crowd.ids() == {"later", *crowd.names}
+    assert [each.record.earlier for each in scan(cluster, TAKEN_OVER)] == [{first}]
+
+
+def test_one_that_it_restored_before_is_not(cluster, tmp_path):
+    async def restore_elsewhere():
+        async with coordinator(cluster) as data:
+            await data.clock.refresh()
+            # By a restore that missed all its files, and so set about the same clock.
+            later = Succession(data.clock.time.catalog, "later", at=int(data.clock.time.now) - 100)
+            for node in data.context.members.nodes.values():
+                await data.context.peers.call(node.url, SUCCESSIONS, [later])
+
+    Crowd(cluster)
+    back_up(cluster, file := tmp_path / "backup.json")
+    restore_unrecorded(cluster, file)
+    cluster.up()
+    asyncio.run(restore_elsewhere())
+
+    def is_refused():
+        reply = urllib3.request("GET", f"{cluster.urls[0]}/v1/collections", headers=secret, timeout=60)
+        return b"has been given up" in reply.data
+
+    secret = {"Authorization": f"Bearer {cluster.token}"}
+    eventually(is_refused)
+    assert not scan(cluster, TAKEN_OVER)
+
+
+UNDER_TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk may be from a drill")
+
+
+@pytest.mark.parametrize("method, informed", [("GET", 3), pytest.param("POST", 1, marks=UNDER_TWO)])
+async def test_a_returning_coordinator_asks_the_nodes_before_its_first_answer(cluster, method, informed):
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        await data.context.members.refresh()
+        later, handler = Succession(data.clock.time.catalog, "later"), AsyncMock()
+        for node in list(data.context.members.nodes.values())[:informed]:
+            await data.context.peers.call(node.url, SUCCESSIONS, [later])
+        with contextlib.suppress(Unavailable):
+            await Standing(data.context, data.clock).admit(make_mocked_request(method, "/v1/tokens"), handler)
+    assert not handler.called

@@ -1,16 +1,21 @@
 """What a lost catalog had begun or named means the same after its restore."""
 
 import asyncio
+import shutil
 
 import pytest
 
 from medoid.api.collections import BeginImport
+from medoid.catalog.data import DROPPED, PARTS, UNTIMED_RECEIPTS
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.data.test_drains import left_on, tick
+from tests.data.test_meant import CHANGES, plain
+from tests.data.test_purge import People
 from tests.data.test_purge_orders import Crowd
-from tests.data.test_restore_doubts import await_copies, miss_a_purge, problems, restore
+from tests.data.test_purge_reach import forget_the_names
+from tests.data.test_restore_doubts import await_copies, come_back, miss_a_purge, problems, restore
 from tests.data.test_restore_nodes import lose_catalog_without, nodes
 from tests.operations.test_backups import back_up, lose_catalog
 from tests.support.cluster import eventually
@@ -107,3 +112,88 @@ def test_a_write_with_only_a_request_id_is_not_made_again_after_a_restore(cluste
     delete(crowd.names[0], "saved")
     delete(crowd.names[1], "undone")
     assert crowd.ids() == set(crowd.names) - {crowd.names[1]}
+
+
+def test_a_late_request_for_a_dropped_collection_is_still_refused_after_restores(cluster, tmp_path):
+    async def expire():
+        async with cluster.etcd() as store:
+            await store.txn((), [DROPPED.delete_under("")])
+
+    client, file = cluster.client(), tmp_path / "backup.json"
+    for name in ("again", "afterwards"):
+        client.create_collection(name, 2).drop()
+    for name in ("again", "first"):
+        client.create_collection(name, 2)
+    asyncio.run(expire())
+    create = {"name": "retried", "dim": 2, "request_id": "once"}
+    assert plain(cluster, "POST", "collections", create).status == 200
+    client.drop_collection("retried")
+    back_up(cluster, file)
+    client.create_collection("lost", 2)
+    cluster.run("catalog", "backup", tmp_path / "later.json")
+    for _ in range(2):
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", file)
+        back_up(cluster, file := tmp_path / "next.json")
+    for name in ("afterwards", "lost", "new"):
+        cluster.client().create_collection(name, 2)
+    for name in ("again", "afterwards", "lost", "first", "new"):
+        statuses = {
+            plain(cluster, how, f"collections/{name}{to}", body).status for how, to, body in CHANGES[:2]
+        }
+        assert (name, statuses) == (name, {200 if name in ("first", "new") else 412})
+    assert plain(cluster, "POST", "collections", create).status == 409
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no backup has the name")
+def test_a_late_request_for_a_collection_that_no_backup_had_is_refused(cluster, tmp_path):
+    back_up(cluster, file := tmp_path / "backup.json")
+    cluster.client().create_collection("lost", 2)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    cluster.client().create_collection("lost", 2)
+    assert plain(cluster, "DELETE", "collections/lost").status == 412
+
+
+@pytest.mark.parametrize("seen_by", ["the steward", "the next restore"])
+def test_a_missed_purge_that_waited_for_a_namesake_is_told_of(cluster, steward, tmp_path, seen_by):
+    crowd, bystander, file = Crowd(cluster), Crowd(cluster), tmp_path / "backup.json"
+    forget_the_names(cluster, back_up(cluster, file))
+    crowd.points.drop()
+    People(cluster.client(), crowd.name).write(crowd.names[:1])
+    await_copies(cluster, steward)
+    cluster.kill("node-2")
+    shutil.copytree(cluster.data_dir("node-0"), image := tmp_path / "image")
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    cluster.down()
+    cluster.wipe("node-0")
+    shutil.copytree(image, cluster.data_dir("node-0"))
+    lose_catalog_without(cluster, "node-1")
+    restore(cluster, crowd, file)
+    if seen_by == "the steward":
+        come_back(cluster)
+        eventually(lambda: steward.do("mend") or f"back into {crowd.name}: ask" in problems(cluster), 30)
+        assert bystander.name not in problems(cluster)
+    else:
+        cluster.run("catalog", "backup", file := tmp_path / "with-the-rows.json")
+        lose_catalog_without(cluster)
+        assert f"a purge of {crowd.name} was" in cluster.run("catalog", "restore", file, code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 saved no receipts")
+def test_a_retry_is_not_made_again_after_the_restore_of_a_backup_by_release_3(cluster, tmp_path):
+    async def forget():
+        async with cluster.etcd() as store:
+            await store.txn((), [UNTIMED_RECEIPTS.delete_under(""), PARTS.delete_under("")])
+
+    points, file = cluster.client().create_collection("rows", 2), tmp_path / "backup.json"
+    insert = "POST", "collections/rows/rows?request_id=once", {"rows": [{"id": 1, "vector": [1, 0]}]}
+    plain(cluster, *insert)
+    points.delete([1])
+    asyncio.run(forget())
+    back_up(cluster, file)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    plain(cluster, *insert)
+    assert cluster.client().collection("rows").snapshot().rows == 0

@@ -13,19 +13,19 @@ from medoid.net.server import make_app, serve
 from medoid.net.wire import Body
 from medoid.node.succession import Successions
 from medoid.protocol.files import REMOVE, Remove
-from medoid.protocol.succession import SUCCESSIONS, Succession
+from medoid.protocol.succession import LEAP, SUCCESSIONS, Succession
 
 SECURITY = Security("secret")
 FIRST, SECOND = Succession("c", "first"), Succession("c", "second", frozenset({"first"}))
 
 
 @contextlib.asynccontextmanager
-async def node(folder, *told, security=SECURITY):
+async def node(folder, *told, security=SECURITY, coordinators=("http://a:1",), stamp=0):
     async def remove(*_):
         return None
 
     app = make_app(security, "n")
-    Successions("n", folder, security).guard(app)
+    Successions("n", folder, security, coordinators, stamp).guard(app)
     serve(app, REMOVE, remove)
     async with TestServer(app) as server, Peers(security) as peers:
         url = str(server.make_url("/n"))
@@ -60,12 +60,27 @@ async def test_a_late_disk_does_not_bar_a_restore_that_never_heard_of_its_heir(t
         assert await served(url, "c original", "c third") == ["c third"]
 
 
+async def status_for_release_3(url):
+    body, headers = Body(Remove([], 0), ()).joined(), {"Authorization": SECURITY.header}
+    async with aiohttp.ClientSession() as session:
+        return (await session.post(url + REMOVE.path, data=body, headers=headers)).status
+
+
 @pytest.mark.parametrize("is_upgraded, status", [(False, 200), (True, 503)])
 async def test_calls_of_release_3_are_refused_once_the_heir_has_none(tmp_path, is_upgraded, status):
-    told, body = Succession("c", "first", is_upgraded=is_upgraded), Body(Remove([], 0), ()).joined()
-    async with node(tmp_path, told) as url, aiohttp.ClientSession() as session:
-        reply = await session.post(url + REMOVE.path, data=body, headers={"Authorization": SECURITY.header})
-        assert reply.status == status
+    async with node(tmp_path, Succession("c", "first", is_upgraded=is_upgraded)) as url:
+        assert await status_for_release_3(url) == status
+
+
+@pytest.mark.parametrize(
+    "stamp, later, status", [(LEAP + 10**7, [], 503), (2 * LEAP, [], 200), (LEAP, [SECOND], 200)]
+)
+async def test_they_are_taken_again_after_a_later_restore(tmp_path, stamp, later, status):
+    async with node(
+        tmp_path, Succession("c", "first", is_upgraded=True, at=LEAP), *later, stamp=stamp
+    ) as url:
+        assert await status_for_release_3(url) == status
+        assert await served(url, "c original") == []
 
 
 async def test_a_refusal_does_not_answer_for_another_node(tmp_path):
@@ -76,10 +91,25 @@ async def test_a_refusal_does_not_answer_for_another_node(tmp_path):
 
 
 async def test_what_a_disk_was_told_in_another_cluster_does_not_count(tmp_path):
-    async with node(tmp_path, FIRST, security=Security("another")):
+    async with node(tmp_path, FIRST, security=Security("another"), coordinators=["http://b:1"]):
         pass
     async with node(tmp_path) as url:
         assert await served(url, "c original") == ["c original"]
+
+
+async def test_records_outlast_a_new_secret_and_new_coordinators_in_turn(tmp_path):
+    moved = ["http://b:1"]
+    async with node(tmp_path, FIRST, security=Security("leaked")):
+        pass
+    for told, where in ([], {}), ([FIRST], {}), ([], {"coordinators": moved}):
+        async with node(tmp_path, *told, **where) as url:
+            assert await served(url, "c original", "c first") == ["c first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells which of the two is wanted")
+async def test_only_one_of_two_restores_that_shared_no_disk_is_served(tmp_path):
+    async with node(tmp_path, FIRST, Succession("c", "unaware")) as url:
+        assert len(await served(url, "c first", "c unaware")) == 1
 
 
 async def test_damaged_records_are_told_again(tmp_path):

@@ -20,6 +20,7 @@ from medoid.catalog.data import (
     BLOBS,
     BY_UID,
     COLLECTIONS,
+    DROPPED,
     HEADS,
     ID_CLAIMS,
     IMPORTS,
@@ -29,12 +30,15 @@ from medoid.catalog.data import (
     SCHEMAS,
     SNAPSHOTS,
     UNTIMED_RECEIPTS,
+    USED_NAMES,
     Collection,
+    Dropped,
     File,
     Head,
     Import,
     Receipt,
     SnapshotRecord,
+    name_bucket,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
@@ -45,13 +49,13 @@ from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import MENDS, Mend
 from medoid.catalog.purges import PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored, Table
+from medoid.catalog.used_names import add_marks, was_used
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.succession import LEAP as LEAP
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
 
-LEAP = 10**8
-"""Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
 _EPOCHS = "epochs/"
 _UNDOING = "-"  # in place of a plan
 
@@ -77,6 +81,8 @@ class Saved(msgspec.Struct, kw_only=True):
     """The unfinished ones whose deletes it has."""
     lacks_writes: bool = False
     """Some could not be sealed, since they were on no running node."""
+    has_used_name: bool = False
+    """An earlier collection may have had it."""
 
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
@@ -96,6 +102,9 @@ class Backup(msgspec.Struct, kw_only=True):
     """For a restore that finds no roll."""
     stand_ins: list[str] = []
     """Likewise."""
+    used_names: dict[str, str] = {}
+    dropped: dict[str, Dropped | str] = {}
+    """With these two, a late request for a dropped collection is still refused."""
 
     @property
     def begun(self) -> Moment:
@@ -167,8 +176,14 @@ async def read_collections(store: Etcd) -> list[Saved]:
         for table, entries in zip([*tables, BLOBS], reads, strict=True)
     )
     head_of = {head.key: head.record for head in heads}
+    marks = {each.key: each for each in await USED_NAMES.scan(store, revision=revision)}
     saved = {
-        each.record.uid: Saved(collection=each.record, head=head_of[each.record.uid]) for each in collections
+        each.record.uid: Saved(
+            collection=each.record,
+            head=head_of[each.record.uid],
+            has_used_name=was_used(each, marks.get(name_bucket(each.key))),
+        )
+        for each in collections
     }
     fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "parts", "receipts", "blobs"
     owners = saved | {f"@{each.collection.name}": each for each in saved.values()}
@@ -280,6 +295,16 @@ async def write_receipts(store: Etcd, backup: Backup, guard: Compare, window: fl
     if receipts := {key: each for saved in backup.collections for key, each in saved.receipts.items()}:
         lease = int((await store.call("lease/grant", {"TTL": math.ceil(window)}))["ID"])
         await store.in_batches((UNTIMED_RECEIPTS.put(*each, lease) for each in receipts.items()), [guard])
+
+
+async def write_dropped(store: Etcd, backup: Backup, guard: Compare, leap: int) -> None:
+    """Call it after the collections are written: a mark counts only against those that are newer."""
+    await add_marks(store, backup.used_names.items(), guard)
+    dropped = (
+        DROPPED.put(key, replace(each, at=each.at + leap) if isinstance(each, Dropped) else each)
+        for key, each in backup.dropped.items()
+    )
+    await store.in_batches(dropped, [guard])
 
 
 async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int = LEAP) -> None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
-from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, DROPPED, USED_NAMES, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
 from medoid.catalog.mends import MENDS
@@ -68,6 +68,8 @@ class Backups:
                 keep=keep,
                 nodes=list(self._data.context.members.nodes.values()),
                 stand_ins=sorted(await foreign.abandoned(self._etcd)),
+                used_names={each.key: each.record for each in await USED_NAMES.scan(self._etcd)},
+                dropped={each.key: each.record for each in await DROPPED.scan(self._etcd)},
             )
             for saved in backup.collections:
                 saved.lacks_writes = saved.collection.uid in unsealed

@@ -20,7 +20,7 @@ from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, par
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
 from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, marked_uids
-from medoid.coordinator.data.missed_holds import missed_holds
+from medoid.coordinator.data.missed_holds import missed_holds, missed_namesakes
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges
 from medoid.coordinator.data.replicas import ROLL_KIND
@@ -127,8 +127,20 @@ class Leftovers:
             others, unread = await missed_holds(earlier, held, self._data.replicas, self._places)
             self.others = latest(self.others, others)
             unread_holds += unread
+        await self._doubt_namesakes(backup, [roll, *(earlier for earlier, *_ in missed)])
         if backup.id in unread_holds:  # only that says whether a purge has passed a collection over
             self.lost_purges += [uid for uid in backup.label.epochs if roll.has_erased(uid, backup.begun)]
+
+    async def _doubt_namesakes(self, backup: Backup, rolls: list[Roll]) -> None:
+        """Those of the purges that cannot go on."""
+        backups = [(each.hold.label, set(each.hold.files)) for each in self.holds.values()]
+        backups.append((own := backup.label, set(own.epochs)))
+        lists = {key: file for roll in rolls for key, file in roll.under(ids_name("")).items()}
+        for key in sorted(lists.keys() - self.purges.keys()):
+            file = self._places.moved(lists[key])
+            self.lost_purges += await missed_namesakes(
+                key, file, self._data.replicas, backups, own.collections
+            )
 
     async def _has_list_of_release_2(self, backup: Backup) -> bool:
         named = {file.name for saved in backup.collections for file in saved.blobs.values()}

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
-from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
+from medoid.catalog.backups import RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File, name_bucket
 from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap
@@ -23,6 +23,7 @@ from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tokens import Tokens
+from medoid.catalog.used_names import add_marks
 from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
@@ -33,6 +34,7 @@ from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.succession import LEAP
 from medoid.rows.schema import ID
 
 _TAKEN_OVER = "another attempt at this restore has taken over"
@@ -133,8 +135,11 @@ class _Restore:
             await self._data.context.members.expect(missing, guard)
             # An earlier restore may have put the clock further than this backup knows.
             now = max(int(self._left.known_until[0]), self._places.latest_stamp) + LEAP
+            leap = now - int(backup.time.now)
+            await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
             for each in whole:
-                await self._write(each.saved, guard, now - int(backup.time.now))
+                await self._write(each.saved, guard, leap)
+            await backups.write_dropped(self._etcd, backup, guard, leap)
             await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
             await self._hold(whole, guard, is_sure and not (self._left.lost_holds or self._left.others), now)
             await self._resume_purges(whole, guard, now)
@@ -148,7 +153,7 @@ class _Restore:
             # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
             # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
-            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
+            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)], now)
             await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
             asked = set(again) if is_sure else found.keys() - lost
             done = Done(
@@ -169,6 +174,13 @@ class _Restore:
         left, mends = self._left, {each.mend.uid: each.mend_file and each.mend_file.name for each in whole}
         others = {name: sorted(hold.needed) for name, hold in left.holds.items()}
         return digest_of(mends, others, sorted(left.purges), sorted(left.lost_purges), sorted(left.others))
+
+    def _used(self, whole: list[_Whole]) -> set[str]:
+        """The names that are known to have stood for other collections than these."""
+        restored = {each.mend.uid for each in whole}
+        labels = self._backup.label, *(each.hold.label for each in self._left.holds.values())
+        lost = {its.name for label in labels for uid, its in label.collections.items() if uid not in restored}
+        return lost | {each.saved.collection.name for each in whole if each.saved.has_used_name}
 
     def _doubt(self, missing: list[NodeInfo]) -> list[str]:
         """Why the roll and the mends that were found may not be the last, if that is so."""

@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
+from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import Clock
 from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.tables import Table
@@ -34,14 +35,20 @@ _RETELL = 60.0
 _STALE = 10.0
 _PATIENCE = 10.0
 _MACHINES_ASKED = 2 * QUORUM
+_NEVER_WAIT = PING.path, NAME.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
+"""These must answer while etcd or the nodes do not."""
 
 
-async def take_over(context: Context, catalogs: Collection[str]) -> None:
-    """Afterwards the nodes serve no other catalog under these names."""
-    store = context.etcd
+async def take_over(context: Context, catalogs: Collection[str], at: int = 0) -> None:
+    """Afterwards the nodes serve no other catalog under these names. A restore gives its new clock."""
     await context.members.refresh()
-    heir = _heir(context, await _own(context))
-    heard = await _tell_all(context, [])
+    await _succeed(context, catalogs, at, await _tell_all(context, []))
+
+
+async def _succeed(
+    context: Context, catalogs: Collection[str], at: int, heard: dict[NodeInfo, list[Succession]]
+) -> None:
+    store, heir = context.etcd, _heir(context, await _own(context))
     known = {each for some in heard.values() for each in some if each.catalog in catalogs}
     if any(heir in each.earlier for each in known):
         raise Conflict(
@@ -50,7 +57,7 @@ async def take_over(context: Context, catalogs: Collection[str]) -> None:
         )
     for catalog in catalogs:
         earlier = {name for s in known if s.catalog == catalog for name in (s.heir, *s.earlier)} - {heir}
-        await store.txn((), [TAKEN_OVER.put(catalog, Succession(catalog, heir, frozenset(earlier)))])
+        await store.txn((), [TAKEN_OVER.put(catalog, Succession(catalog, heir, frozenset(earlier), at=at))])
     silent = heard.keys() - await tell_nodes(context)
     if len({node.machine for node in silent}) >= QUORUM:
         names = some_of(sorted(node.name for node in silent))
@@ -89,10 +96,11 @@ class Standing:
 
     @web.middleware
     async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Some writes meet no node. So after a start or a pause they wait until the nodes have been asked."""
-        may_write = request.method != "GET" and request.path not in (PING.path, NAME.path)
-        if may_write and not self._replaced.is_set() and time.monotonic() - self._asked_at > _STALE:
-            await self._ask()
+        """Some requests meet no node. So after a start or a pause all wait until the nodes are asked."""
+        for _ in range(2):  # the first round may have begun before the pause
+            is_stale = time.monotonic() - self._asked_at > _STALE
+            if is_stale and request.path not in _NEVER_WAIT and not self._replaced.is_set():
+                await self._ask()
         if self._replaced.is_set():
             raise Unavailable(GIVEN_UP)
         return await handler(request)
@@ -110,7 +118,7 @@ class Standing:
 
     async def _ask_some(self) -> None:
         """A restore has told all machines but one, unless its operator has agreed to go on without more."""
-        context = self._context
+        context, began = self._context, time.monotonic()
         if not self._clock.time.catalog:
             await self._clock.refresh()
         if not context.members.nodes:
@@ -126,9 +134,11 @@ class Standing:
             machines.setdefault(node.machine, node)
         asked = list(machines.values())[:_MACHINES_ASKED]
         agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
+        heard = set[Succession]()
 
         async def ask(node: NodeInfo) -> None:
             if (known := await _exchange(context, node, own)) is not None:
+                heard.update(known)
                 refuses = is_replaced(catalog, _heir(context, own), {*known, *own})
                 (refusing if refuses else agreeing).append(node.name)
                 if QUORUM in (len(agreeing), len(refusing)):
@@ -138,12 +148,36 @@ class Standing:
             await asyncio.gather(*map(ask, asked))
 
         await first_of(ask_all(), enough.wait())
-        if len(refusing) >= QUORUM:
+        if refusing and await self._claims_its_restore(heard):
+            log.info("release 0.3.0 has restored this catalog since the last restore that its nodes knew of")
+        elif len(refusing) >= QUORUM:
             log.error("%s (heard from %s)", GIVEN_UP, some_of(refusing))
             self._replaced.set()
         elif refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
             log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
-        self._asked_at = time.monotonic()
+        self._asked_at = min(time.monotonic(), began + _PATIENCE)
+
+    async def _claims_its_restore(self, heard: set[Succession]) -> bool:
+        """Leave the record that release 0.3.0 did not, if its restore of this catalog was the last one."""
+        context, moment = self._context, self._clock.time
+        heir = _heir(context, self._own)
+
+        def is_last(known: Iterable[Succession]) -> bool:
+            others = [each for each in known if each.catalog == moment.catalog and each.heir != heir]
+            return all(each.is_restored_again(moment.now) and heir not in each.earlier for each in others)
+
+        if any(each.catalog == moment.catalog for each in self._own) or not is_last(heard):
+            return False
+        if not (restore := await RESTORE.get(context.etcd, "")) or restore.record.finished_by is None:
+            return False
+        everyone = await _tell_all(context, [])
+        if not all(map(is_last, everyone.values())):
+            return False
+        machines = {node.machine for node in _able(context)}
+        if len({node.machine for node in everyone}) < min(QUORUM, len(machines)):
+            raise Unavailable("too few nodes answer to tell whether this catalog has been replaced")
+        await _succeed(context, [moment.catalog], int(moment.now), everyone)
+        return True
 
     async def _tell_rest(self) -> None:
         """Those that are new, or were away."""

@@ -33,11 +33,12 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
 
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
-        Successions(config.name, config.data_dir, config.security).guard(app)
         serve(app, WHO, who)
         serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board)
+        stamp = files.latest_stamp()
+        Successions(config.name, config.data_dir, config.security, config.coordinators, stamp).guard(app)
         runner = Runner(config, peers, files, board)
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)

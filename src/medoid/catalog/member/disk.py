@@ -53,6 +53,7 @@ class Disk:
         self._folder = folder
         self._database = self._inode()
         self._is_copy = (folder / _COPIED).exists()
+        self._defragmented_at = -1
 
     def read(self) -> Contents | None:
         """None if this member has never been part of a working cluster."""
@@ -74,12 +75,29 @@ class Disk:
     def unvetted_copy(self) -> int | None:
         """What tells this database from the next, if it may have come from the leader and is not yet vetted.
 
-        etcd puts such a one in the old file's place. So it does when it defragments, at little cost here.
+        etcd puts such a one in the old file's place, after it has saved a snapshot that is past its own log.
         """
-        if (now := self._inode()) and self._database not in (None, now):
+        is_another = (now := self._inode()) and self._database not in (None, now)
+        if is_another and self._last_snapshot() > self._defragmented_at:
             self.note_copied()
         self._database = now or self._database
         return self._database if self._is_copy else None
+
+    @contextlib.contextmanager
+    def defragmenting(self, applied: int) -> Iterator[None]:
+        """That makes another file too, which is no copy. `applied` is an entry that the database has."""
+        self.unvetted_copy()
+        self._defragmented_at = applied
+        try:
+            yield
+        finally:
+            self.unvetted_copy()
+            self._defragmented_at = -1
+
+    def _last_snapshot(self) -> int:
+        """Its entry. Their names are TERM-ENTRY.snap."""
+        names = (path.stem for path in self._folder.glob("member/snap/*-*.snap"))
+        return max((int(name.rpartition("-")[2], 16) for name in names), default=0)
 
     def note_copied(self) -> None:
         self._is_copy = True

@@ -102,7 +102,7 @@ class _Keeper:
         self._seat = Seat(config, others, self._disk)
         # The option may outlive its purpose, and the machine that it names may have a seat again.
         self._replaces = None if self._seat.saved.epoch else config.replaces
-        self._upkeep = Upkeep(config, others, self._seat)
+        self._upkeep = Upkeep(config, others, self._seat, self._disk)
         self._token = ""
         if self._seat.has_strange_disk:
             log.warning("%s is the folder of a cluster on other machines", config.data_dir)

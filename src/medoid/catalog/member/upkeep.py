@@ -7,6 +7,7 @@ from typing import Any
 
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.config import MemberConfig, client_url
+from medoid.catalog.member.disk import Disk
 from medoid.catalog.member.seats import Seat
 
 log = logging.getLogger(__name__)
@@ -16,10 +17,11 @@ _WORTH_FREEING = 1 / 32  # of the quota
 
 
 class Upkeep:
-    def __init__(self, config: MemberConfig, store: Etcd, seat: Seat) -> None:
+    def __init__(self, config: MemberConfig, store: Etcd, seat: Seat, disk: Disk) -> None:
         self._config = config
         self._etcd = store
         self._seat = seat
+        self._disk = disk
 
     async def step(self) -> None:
         status = await self._call("maintenance/status", {})
@@ -28,12 +30,16 @@ class Upkeep:
         size, used = int(status["dbSize"]), int(status["dbSizeInUse"])
         if size - used > max(used, self._config.quota * _WORTH_FREEING) and await self._may_step_out():
             log.info("defragmenting: %d of %d bytes are in use", used, size)
-            await self._call("maintenance/defragment", {}, timeout=300)
+            await self._defragment()
         await self._seat.record_progress(int(status["raftIndex"]))
 
     async def report(self) -> None:
         """All that a learner does of a step."""
         await self._seat.record_progress(int((await self._call("maintenance/status", {}))["raftIndex"]))
+
+    async def _defragment(self) -> None:
+        with self._disk.defragmenting(int((await self._call("maintenance/status", {}))["raftAppliedIndex"])):
+            await self._call("maintenance/defragment", {}, timeout=300)
 
     async def _may_step_out(self) -> bool:
         """Defragmenting blocks a member, so members take turns, and only while both others answer."""
@@ -50,7 +56,7 @@ class Upkeep:
             await self._call(
                 "kv/compaction", {"revision": status["header"]["revision"], "physical": True}, 300
             )
-        await self._call("maintenance/defragment", {}, timeout=300)
+        await self._defragment()
         size = int((await self._call("maintenance/status", {}))["dbSize"])
         if size > 0.9 * self._config.quota:
             log.error("the catalog holds %d bytes and is full: raise --quota", size)

@@ -21,6 +21,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
+from medoid.catalog.used_names import joined
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.checks import check_schema
@@ -114,7 +115,7 @@ class Collections:
             outcome = await self._etcd.txn(
                 [COLLECTIONS.unchanged(stored), PINS.none_under(under), as_read],
                 [
-                    USED_NAMES.put(bucket, "" if mark and mark.record != name else name),
+                    USED_NAMES.put(bucket, joined(mark.record if mark else None, name)),
                     COLLECTIONS.delete(name),
                     DROPPED.put(f"{name}/{collection.request_id}", dropped),
                     HEADS.delete(collection.uid),

@@ -1,13 +1,17 @@
 """What a roll that a restore has missed tells of backups: purges had mended whatever it holds."""
 
-from collections.abc import Set
+from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
-from medoid.catalog.holds import HOLDS, UNKNOWN, decode_hold, latest, part_of
+from medoid.catalog import records
+from medoid.catalog.data import File
+from medoid.catalog.holds import HOLDS, UNKNOWN, Identity, Label, decode_hold, latest, part_of
+from medoid.catalog.purges import RECORD_KEY, Purge
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.errors import Unavailable
+from medoid.rows.ipc import decode_table
 
 
 class MissedHolds(NamedTuple):
@@ -35,3 +39,32 @@ async def missed_holds(roll: Roll, held: Set[str], replicas: Replicas, places: W
     known = {backup for part in held if part_of(backup := part.partition("/")[0], UNKNOWN) not in held}
     others = {key: at for key, at in found.items() if key not in held and key not in known}
     return MissedHolds(others, [backup for backup in unread if backup in others])
+
+
+async def missed_namesakes(
+    key: str,
+    file: File,
+    replicas: Replicas,
+    backups: Iterable[tuple[Label, Set[str]]],
+    known: Mapping[str, Identity],
+) -> set[str]:
+    """The dropped collections that an unfinished purge may have waited for, having no part for them.
+
+    `file` is its list. Each backup comes with its collections, and `known` names some that labels do not.
+    """
+    uid = key.partition("/")[0]
+    others = [(label, uids - {UNKNOWN}) for label, uids in backups if uid not in {*uids, *label.epochs}]
+    try:
+        record = (decode_table(await replicas.read(file)).schema.metadata or {}).get(RECORD_KEY)
+    except Unavailable:  # only the list has the name, but a purge has parts for those that labels name
+        return {each for label, uids in others if not label.collections for each in uids}
+    if not record or (purge := records.decode(record, Purge)).part_of or purge.remade:
+        return set()
+    names = {each: its for label, _ in others for each, its in label.collections.items()} | dict(known)
+    return {
+        each
+        for label, uids in others
+        if not (label.begun and purge.asked and label.begun >= purge.asked)
+        for each in uids - set(purge.formers)
+        if (its := names.get(each)) is None or (its.name, its.owner) == (purge.info.collection, purge.owner)
+    }

@@ -4,6 +4,7 @@ from medoid.api import headers
 from medoid.catalog.data import DROPPED, USED_NAMES, Collection, name_bucket
 from medoid.catalog.etcd import Fenced
 from medoid.catalog.tables import Stored
+from medoid.catalog.used_names import was_used
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call
 from medoid.errors import Stale
@@ -20,8 +21,7 @@ async def collection_to_change(data: Data, call: Call, name: str, uid: str | Non
         return stored
     asked = [USED_NAMES.read(name_bucket(name)), DROPPED.read_under(f"{name}/", limit=1)]
     used, dropped = (await data.context.etcd.txn((), asked)).reads
-    mark = USED_NAMES.one(used)
-    if dropped or (mark and mark.record in (name, "") and mark.created < stored.created):
+    if dropped or was_used(stored, USED_NAMES.one(used)):
         raise Stale(
             f"an earlier collection may have been named {name!r}, and this request may have been meant for "
             f"it: to change the present one, send the header {headers.COLLECTION} with the uid that "

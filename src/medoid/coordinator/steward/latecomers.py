@@ -23,12 +23,12 @@ from medoid.catalog.gaps import (
     read_gaps,
     unknown_since,
 )
-from medoid.catalog.holds import HOLDS, UNKNOWN, decode_hold, encode_hold, latest, part_of
+from medoid.catalog.holds import HOLDS, UNKNOWN, Identity, Label, decode_hold, encode_hold, latest, part_of
 from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, ids_name
-from medoid.coordinator.data.missed_holds import missed_holds
+from medoid.coordinator.data.missed_holds import missed_holds, missed_namesakes
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.roll import Roll, is_roll
-from medoid.coordinator.data.whereabouts import disk_of, read_named, whereabouts
+from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, read_named, whereabouts
 from medoid.coordinator.steward.health import ON_DRAINING_NODE
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.coordinator.steward.missed_purges import purge_again
@@ -128,10 +128,29 @@ class Latecomers:
         """For each of the collections that has had a purge, the keys of those that were unfinished."""
         purged: dict[str, list[str]] = {uid: [] for uid in uids if roll.has_erased(uid, since)}
         for key in roll.under(ids_name("")):
-            is_known = any((await self._etcd.txn((), [PURGES.read(key), FINISHED_PURGES.read(key)])).reads)
-            if (uid := key.partition("/")[0]) in uids and not is_known:
+            if (uid := key.partition("/")[0]) in uids and not await self._is_known(key):
                 purged.setdefault(uid, []).append(key)
         return purged
+
+    async def _is_known(self, purge: str) -> bool:
+        return any((await self._etcd.txn((), [PURGES.read(purge), FINISHED_PURGES.read(purge)])).reads)
+
+    async def _namesakes(self, roll: Roll, holds: list[Held], places: Whereabouts) -> set[str]:
+        """The earlier collections that the roll's purges had yet to reach, here or in backups."""
+        restore, live = await RESTORE.get(self._etcd, ""), await COLLECTIONS.scan(self._etcd)
+        known = {each.record.uid: Identity.of(each.record) for each in live}
+        restored = {each.record.uid for each in live if restore and each.created < restore.revision}
+        # The restored backup may have been released since.
+        backups = {"": (Label(collections=known), restored)}
+        for each in holds:
+            backups.setdefault(each.backup, (each.label, set()))[1].add(each.uid)
+        found = set[str]()
+        for key, file in roll.under(ids_name("")).items():
+            if not await self._is_known(key):
+                found |= await missed_namesakes(
+                    key, places.moved(file), self._data.replicas, backups.values(), known
+                )
+        return found
 
     async def _follow(self, roll: Roll, since: Moment, listing: Listing) -> bool:
         """Take in what a missed roll tells. False while that waits for nodes."""
@@ -159,12 +178,13 @@ class Latecomers:
             if not (has_every_mend and await purge_again(self._data, uid, roll, keys, own, places, unknown)):
                 await self._etcd.txn((), [ASK_AGAIN.put(uid, True)])
         await self._etcd.in_batches(map(MISSED.delete, purged))
+        namesakes = await self._namesakes(roll, holds, places)
         # No purge goes on in a collection that the restore left out, but the next restore may bring it back.
         in_doubt = {key.partition("/")[0] for key in roll.under(ids_name(""))}
         for each in (each for each in holds if each.backup in unread):
             in_doubt.update(uid for uid in each.label.epochs if roll.has_erased(uid, since))
         await self._etcd.in_batches(
-            ASK_AGAIN.put(uid, True) for uid in (in_doubt - uids).union(roll.ask_again)
+            ASK_AGAIN.put(uid, True) for uid in (in_doubt - uids).union(roll.ask_again, namesakes)
         )
         await self._etcd.in_batches(ABANDONED.put(name, True) for name in writers - {roll.catalog})
         listing.abandoned |= writers - {roll.catalog}

@@ -1,0 +1,72 @@
+"""Successions, widths, and a backup's receipts and used names keep their meaning."""
+
+import json
+import tarfile
+
+import pytest
+
+from medoid.catalog import backups
+from medoid.coordinator.succession import TAKEN_OVER
+from tests.data.test_meant import plain
+from tests.data.test_purge_restores import scan
+from tests.golden import folder, succeeded
+from tests.golden.test_stored_data import reopen, rows
+from tests.node.test_succession import node, served, status_for_release_3
+
+ANSWERS = json.loads((succeeded.FOLDER / "answers.json").read_text())
+CATALOG = backups.decode((succeeded.FOLDER / "backup.json").read_bytes()).time.catalog
+
+
+def files_named(part):
+    with tarfile.open(succeeded.FOLDER / "nodes.tar.xz") as archive:
+        return [archive.extractfile(each).read() for each in archive if part in each.name]
+
+
+def succession():
+    key = TAKEN_OVER.prefix + CATALOG
+    (value,) = (each["value"] for each in folder.read_catalog(succeeded.FOLDER) if each["key"].endswith(key))
+    return json.JSONDecoder().raw_decode(value[value.index('{"catalog"') :])[0]
+
+
+def assert_whole(cluster):
+    assert rows(cluster, "noted", "whole") == succeeded.ROWS
+    assert cluster.client().collection("noted").snapshot().digest == ANSWERS["digest"]
+    assert plain(cluster, *succeeded.BEGIN_IMPORT).json()["parts"] == [1]
+    assert plain(cluster, "DELETE", "collections/again").status == 412
+
+
+def test_the_record_has_what_it_is_for():
+    segments = files_named("-segment-")
+    assert segments and all(b"$width" in each for each in segments)
+    assert succession()["earlier"] and succession()["at"]
+
+
+def test_every_row_and_record_is_there(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), succeeded.FOLDER)
+    assert_whole(cluster)
+    assert {each.record.heir for each in scan(cluster, TAKEN_OVER)} == {succession()["heir"]}
+    points = cluster.client().collection("noted")
+    points.delete([0])  # a seal reads the stored widths
+    assert points.snapshot().rows == len(succeeded.ROWS) - 2
+
+
+def test_the_backup_restores_with_its_receipts(start_cluster):
+    cluster = start_cluster(nodes=folder.NODES, coordinators=1)
+    folder.load_files(cluster, succeeded.FOLDER)
+    cluster.up().run("catalog", "restore", succeeded.FOLDER / "backup.json")
+    assert plain(cluster, *succeeded.INSERT).status == 200  # and the deleted row does not come back
+    assert_whole(cluster)
+    cluster.client().drop_collection("again")
+    assert plain(cluster, *succeeded.CREATE).status == 409
+
+
+@pytest.mark.parametrize("has_clock", [True, False])
+async def test_a_node_still_serves_only_the_last_heir(tmp_path, has_clock):
+    """The first records of format 4 had no clock."""
+    stored = json.loads(files_named("successions.json")[0])
+    for each in () if has_clock else (each for some in stored.values() for each in some):
+        del each["at"]
+    (tmp_path / "successions.json").write_text(json.dumps(stored))
+    callers = [f"{CATALOG} {each}" for each in ("original", *succession()["earlier"], succession()["heir"])]
+    async with node(tmp_path, coordinators=ANSWERS["coordinators"]) as url:
+        assert (await served(url, *callers), await status_for_release_3(url)) == (callers[-1:], 503)
