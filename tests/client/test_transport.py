@@ -16,9 +16,11 @@ import pytest
 import urllib3
 
 import medoid
+from medoid.api.operations import ALGORITHM_HEADER
 from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
 from medoid.rows.ipc import encode_table
+from tests.support.cluster import eventually
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -27,16 +29,18 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.path == "/ping":
-            return self.answer(404, {})
+            status, headers = self.server.ping
+            return self.answer(status, {}, headers=headers)
         self.server.seen.append((self.path, body))
         self.server.script(self)
 
     do_POST = do_GET
 
-    def answer(self, status, body, cut=None):
+    def answer(self, status, body, cut=None, headers=None):
         body = body if isinstance(body, bytes) else json.dumps(body).encode()
         self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
+        for name, value in {"Content-Length": str(len(body)), **(headers or {})}.items():
+            self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body[:cut])
         self.close_connection = cut is not None
@@ -52,6 +56,7 @@ def serve():
     def start(script):
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         server.script, server.seen, server.url = script, [], f"http://127.0.0.1:{server.server_port}"
+        server.ping = 404, {}
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         servers.append(server)
         return server
@@ -123,17 +128,38 @@ def test_passes_over_a_coordinator_that_is_too_old_for_the_catalog(serve):
     assert old.seen
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="such a coordinator is shunned only for seconds"
-)
-def test_a_coordinator_that_is_too_old_gets_no_work_that_it_would_sit_on(serve, monkeypatch):
-    monkeypatch.setattr("medoid.client.transport._SHUN", 0)
-    too_old = refuse(500, "the catalog holds a record of format 4; this release reads up to 3")
-    old = serve(lambda call: (ok if call.path == "/v1/assignments" else too_old)(call))
-    transport = Transport([old.url, serve(ok).url], None)
-    for path in ["/v1/x"] * 2 + ["/v1/assignments"] * 2:
-        transport.call("GET", path, str)
-    assert "/v1/assignments" not in dict(old.seen)
+@pytest.fixture
+def old_and_new(serve):
+    """A new client, which asks the coordinator of release 0.3.0 first."""
+
+    def start(script):
+        old, new = serve(script), serve(ok)
+        old.ping, new.ping = (200, {}), (200, {ALGORITHM_HEADER: "4"})
+        transport = Transport([new.url, old.url], None)
+        transport._turn = 0
+        return transport, old, new
+
+    return start
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_work_that_a_coordinator_of_an_earlier_release_sits_on_goes_to_another(old_and_new, stream):
+    release = threading.Event()
+    transport, old, new = old_and_new(lambda _: release.wait(60))
+    try:
+        assert transport.request("GET", "/v1/assignments", stream=stream, limit=30).url == new.url
+    finally:
+        release.set()
+    assert eventually(lambda: old.seen)
+
+
+def test_a_field_that_an_earlier_release_lacks_goes_to_a_later_one_if_there_is_any(old_and_new):
+    transport, old, _ = old_and_new(
+        refuse(400, "the request is not valid: Object contains unknown field `rows`")
+    )
+    assert transport.call("POST", "/v1/imports", str) == "ok" and old.seen
+    with pytest.raises(medoid.BadRequest, match="unknown field"):
+        Transport([old.url], None).call("POST", "/v1/imports")
 
 
 def test_lasting_push_back_ends_with_its_reason(serve):

@@ -6,6 +6,8 @@ import re
 import pytest
 import urllib3
 
+from medoid.api.operations import ALGORITHM_HEADER
+from medoid.client.transport import Transport
 from medoid.errors import Forbidden, Unauthorized
 from medoid.protocol.files import INVENTORY, READ
 from medoid.protocol.nodes import JOIN
@@ -114,3 +116,7 @@ def test_no_token_is_written_anywhere(cluster):
 
 def test_the_local_secret_is_not_sent_to_a_url_from_elsewhere(cluster):
     assert "needs a token" in cluster.run("status", env={"MEDOID_URL": cluster.urls[0]}, code=2).stderr
+
+
+def test_a_ping_needs_no_token_and_tells_this_release_from_earlier_ones(cluster):
+    assert ALGORITHM_HEADER in Transport(cluster.urls, None).request("GET", "/ping").headers

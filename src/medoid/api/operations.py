@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+ALGORITHM_HEADER = "Medoid-Algorithm"
+"""In the reply to /ping, from release 0.4.0 on: the version that the coordinator's jobs run."""
 Role = Literal["read", "write", "admin"]
 Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import msgspec
 from aiohttp import web
 
-from medoid.api.operations import Status, StatusQuery
+from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.coordinator.data.plane import Data
@@ -82,7 +82,7 @@ class PublicApi:
     async def _ping(self, _: web.Request) -> web.Response:
         if self._context.etcd.failing_for > _CUT_OFF_AFTER:
             raise Unavailable("this coordinator cannot reach the catalog (etcd)")
-        return web.Response(text="ok\n")
+        return web.Response(text="ok\n", headers={ALGORITHM_HEADER: str(ALGORITHM_VERSION)})
 
     async def _describe(self, _: web.Request) -> web.Response:
         return web.Response(body=self._description, content_type="application/json")
