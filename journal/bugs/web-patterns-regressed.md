@@ -4,6 +4,7 @@
 - **Showed** as refusals behind `simplecache::` and for `//` or `./` in the URL, and as 100 of 200 rows for a link with a colon or in a script.
 - **Cause.** The new reader of pages compared tidied links with an untidied folder, took `a:b` for a scheme, and skipped scripts. A cache was asked for its kind in place of its store.
 - **Fix.** Each of these.
-- **Kept.** A failing page of a folder above still refuses a pattern of Parquet files. It may list a table's log, and only "not found" means absent. The changelog says so.
+- **Also.** A failing page of a folder above refused a pattern of Parquet files, since it may list a table's log. The logs are now asked for by name, if the server
+  tells them from a made-up name. A redirect of both to another host that is out of reach counts as a denial, like 403.
 - **Test.** `tests/client/readers/test_listing.py`.
-- **Cost.** None.
+- **Cost.** If the page fails and the names do too, the pattern is still refused: only "not found" means absent.

@@ -27,6 +27,10 @@ class Files(http.server.SimpleHTTPRequestHandler):
         fault = self.server.fault(self.path.rstrip("/"))
         if fault == "hang up":
             return self.connection.shutdown(socket.SHUT_RDWR)
+        if fault == "login":
+            self.send_response(302)
+            self.send_header("Location", f"http://127.0.0.2:{self.server.server_port}/login")
+            return self.end_headers()
         if fault:
             return self.send_error(fault)
         if not (wanted := re.fullmatch(r"bytes=([0-9]+)-([0-9]+)", self.headers.get("Range", ""))):
@@ -314,3 +318,46 @@ def test_repeated_slashes_in_a_pattern_count_as_one(web, tmp_path, pattern):
     fsspec.filesystem("memory").pipe({f"{tmp_path}/{path}": Path(path).read_bytes() for path in paths})
     for place in ".", web.url, f"memory://{tmp_path}":
         assert read(f"{place}/{pattern}")[ID] == IDS
+
+
+def page(folder, *links):
+    text(f"{folder}/index.html", [f'<a href="{link}"></a>' for link in links])
+
+
+@pytest.mark.parametrize("pattern", ["**/*.parquet", "**/*.parquet*"])
+def test_a_pattern_finds_each_file_once_whatever_query_its_link_has(web, pattern):
+    shards("d/a.parquet", "d/b.parquet", "d/c.parquet", "d/e/p.parquet")
+    page("d", "a.parquet", "a.parquet?raw=1", "b.parquet?download=true", "c.parquet?to=x/.y", "e/?C=N")
+    text("d/e/index.html", ["""<script>write('<a href="p.parquet?a=1&amp;b=2">')</script>"""])
+    assert read(f"{web.url}/d/{pattern}")[ID] == IDS
+    page("d", "a.parquet?version=1", "a.parquet?version=2")
+    with pytest.raises(BadRequest, match="several queries"):
+        read(f"{web.url}/d/{pattern}")
+
+
+@pytest.mark.parametrize("fault", ["hang up", 500, 503, "login"])
+def test_a_table_is_told_by_its_log_when_the_page_above_fails(web, fault):
+    shards("top/d/a0.parquet", "top/d/a1.parquet")
+    web.fault = {"/top": fault}.get
+    assert read(f"{web.url}/top/d/*.parquet")[ID] == IDS
+    text("top/_delta_log/0.json", ["{}"])
+    with pytest.raises(BadRequest, match="deleted and outdated rows"):
+        read(f"{web.url}/top/d/*.parquet")
+    web.fault = lambda path: None if f"{path}/".startswith("/top/d/") else fault
+    if fault == "login":  # which denies the rest of the site, as 403 does
+        assert read(f"{web.url}/top/d/*.parquet")[ID] == IDS
+    else:
+        with pytest.raises(BadRequest, match="cannot be read"):
+            read(f"{web.url}/top/d/*.parquet")
+
+
+@pytest.mark.parametrize("pattern", ["**/*.parquet", "*/*.parquet"])
+def test_a_pattern_enters_folders_that_are_linked_without_a_slash(web, pattern):
+    shards("d/a/p.parquet", "d/b.c/p.parquet", "d/v1.2/p.parquet")
+    text("d/LICENSE", ["free"])
+    links = {"a/": "a/", "/d/b.c": "b.c/", "v1.2": "v1.2", "a": "a", "LICENSE": "LICENSE", "gone": "gone"}
+    text("d/index.html", [f'<a href="{link}">{name}</a>' for link, name in links.items()])
+    assert read(f"{web.url}/d/{pattern}")[ID] == IDS
+    web.fault = {"/d/v1.2": 503}.get
+    with pytest.raises(BadRequest, match="cannot be read"):
+        read(f"{web.url}/d/{pattern}")

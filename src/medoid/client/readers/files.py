@@ -21,7 +21,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
-from medoid.client.readers import listing, tar_files
+from medoid.client.readers import listing, tar_files, web_ranges
 from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
 
 PathLike = str | os.PathLike[str]
@@ -262,7 +262,7 @@ def find_files(path: PathLike) -> list[Found]:
         raise BadRequest(f"{name} is a pipe, and rows are read more than once; save them in a file first")
     with reading(name):
         try:
-            filesystem, root = url_to_fs(given)
+            filesystem, root = url_to_fs(given, **web_ranges.options_for(given))
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
@@ -292,13 +292,27 @@ def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]
     pattern = listing.with_single_slashes(filesystem, pattern, literal)
     paths = listing.matches(filesystem, pattern, literal)
     paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
-    found, hidden = [], set()
+    found, hidden, listed = [], set(), set(paths)
+    links = dict[str, str]()
     for path in paths:
-        if start := _hidden_start(filesystem, path, pattern, literal):
+        place = listing.without_query(filesystem, path)
+        if start := _hidden_start(filesystem, place, pattern, literal):
             hidden.add(name_of(filesystem, start))
+        elif place != path and place in listed:  # another view of a file that has a plain link
+            hidden.add(name_of(filesystem, path))
+        elif links.setdefault(place, path) != path and _is_named_like(place, pattern):
+            raise BadRequest(
+                f"{shown(place)} is linked with several queries, which may give the same rows or others; "
+                "name each URL to read"
+            )
         else:
             found.append(found_at(filesystem, path))
     return [first._replace(hidden=sorted({*first.hidden, *hidden})) for first in found[:1]] + found[1:]
+
+
+def _is_named_like(url: str, pattern: str) -> bool:
+    """As `a.npy?raw=1` is, and `get?file=a.npy` is not."""
+    return fnmatchcase(unquote(posixpath.basename(url)), unquote(posixpath.basename(pattern)))
 
 
 def _hidden_start(filesystem: Any, path: str, pattern: str, literal: int) -> str | None:

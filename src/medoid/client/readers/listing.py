@@ -9,10 +9,12 @@ import posixpath
 import re
 import secrets
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import unquote, urlsplit
 
 from medoid.client.readers import tar_files, web_pages
+from medoid.errors import BadRequest
 
 Info = dict[str, Any]
 
@@ -39,6 +41,11 @@ def unquoted(filesystem: Any, path: str) -> str:
     return unquote(path) if is_web(filesystem) else path
 
 
+def without_query(filesystem: Any, path: str) -> str:
+    """A link such as `a.parquet?download=true` is to the file `a.parquet`."""
+    return path.partition("?")[0] if is_web(filesystem) else path
+
+
 def look_up(filesystem: Any, path: str) -> Info | None:
     try:
         return filesystem.info(path)
@@ -48,17 +55,18 @@ def look_up(filesystem: Any, path: str) -> Info | None:
         return None
 
 
-def is_there(filesystem: Any, path: str) -> bool:
+def is_there(filesystem: Any, path: str, is_denial: Callable[[BaseException], bool] | None = None) -> bool:
     """For a name that the user did not give. Some stores deny whatever they lack, such as a made-up name."""
+    is_denial = is_denial or _is_denial
     try:
         return look_up(filesystem, path) is not None
     except Exception as error:
-        if not _is_denial(error):
+        if not is_denial(error):
             raise
         try:
-            look_up(filesystem, posixpath.join(posixpath.dirname(path), secrets.token_hex(8)))
+            look_up(filesystem, _made_up(posixpath.dirname(path)))
         except Exception as other:
-            if _is_denial(other):
+            if is_denial(other):
                 return False
         raise
 
@@ -114,8 +122,9 @@ def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
     if _lists_keys(filesystem) and not (is_shallow and all(each["name"].rstrip("/") != root for each in top)):
         walk = _keys(filesystem, root)
     for path, is_folder in walk:
-        plain = unquoted(filesystem, root + re.sub("/+", "/", path.removeprefix(root)))
-        if whole.match(plain) and (is_folder or not pattern.endswith("/")):
+        plain = root + re.sub("/+", "/", path.removeprefix(root))
+        names = (unquoted(filesystem, each) for each in (plain, without_query(filesystem, plain)))
+        if any(map(whole.match, names)) and (is_folder or not pattern.endswith("/")):
             found.append(path)
         elif tar_files.is_tar(filesystem) and may_lead_on(path):
             tar_files.refuse_link_out(filesystem, path, root)
@@ -141,7 +150,14 @@ def holds(filesystem: Any, folder: str, name: str) -> bool:
     except Exception as error:
         if isinstance(error, FileNotFoundError) or _is_denial(error):
             return False
-        raise
+        if is_there(filesystem, _made_up(folder), is_closed := partial(_is_closed, folder)):
+            raise
+    # The page fails, but the server tells the names that it has from others.
+    return any(is_there(filesystem, f"{folder}/{name}{end}", is_closed) for end in ("", "/"))
+
+
+def _made_up(folder: str) -> str:
+    return posixpath.join(folder, secrets.token_hex(8))
 
 
 def _entries(filesystem: Any, folder: str) -> list[Info]:
@@ -170,12 +186,26 @@ def _walk(
         if path == folder.rstrip("/") or (name in (".", "..") and path != "."):
             continue
         # A link that leads nowhere may be to a disk that is not mounted. Editors' locks are such links too.
-        if kind not in ("file", "directory") and enters(path):
+        if kind == "other" and is_web(filesystem):
+            kind = "directory" if enters(path) and _is_web_folder(filesystem, path) else "file"
+        elif kind not in ("file", "directory") and enters(path):
             target = look_up(filesystem, path) if name.startswith(".") else filesystem.info(path)
             kind = target["type"] if target else kind
         yield path, kind == "directory"
         if kind == "directory" and enters(path):
             yield from _walk(filesystem, path, enters, None, above | {place})
+
+
+def _is_web_folder(filesystem: Any, url: str) -> bool:
+    """Some servers link a folder without a slash at its end."""
+    info = look_up(uncached(filesystem), url)
+    if not (info and info.get("mimetype") == "text/html" and is_there(filesystem, f"{url}/")):
+        return False
+    if is_there(filesystem, f"{_made_up(posixpath.dirname(url))}/"):
+        raise BadRequest(
+            f"{url} may or may not be a folder, as its server answers any name; narrow the pattern"
+        )
+    return True
 
 
 def _lists_keys(filesystem: Any) -> bool:
@@ -188,6 +218,12 @@ def _lists_keys(filesystem: Any) -> bool:
 
 def _status(error: BaseException) -> object:
     return getattr(error, "status", None)
+
+
+def _is_closed(url: str, error: BaseException) -> bool:
+    """Whether the server denies a URL, or sends its reader to another host, as for a login."""
+    host = getattr(error, "host", None)  # of a connection that failed
+    return _is_denial(error) or host not in (None, urlsplit(url).hostname)
 
 
 def _is_denial(error: BaseException) -> bool:

@@ -5,7 +5,9 @@ from html.parser import HTMLParser
 from typing import Any
 from urllib.parse import urldefrag, urljoin
 
-_IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=]*)\1""")  # not made of pieces
+# Only a link that is not made of pieces.
+_IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=?&;]*)\1""")
+_ENDING = re.compile(r"\.[0-9]?[A-Za-z][A-Za-z0-9]*$")
 _NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
 
 
@@ -13,17 +15,27 @@ class _Links(HTMLParser):
     def __init__(self) -> None:
         super().__init__()
         self.found: list[str] = []
+        self.shown_as_folders: set[str] = set()
+        self._open: list[str] = []
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        self.found += [value.strip() for name, value in attrs if (tag, name) == ("a", "href") and value]
+        if tag == "a":
+            self._open = [value.strip() for name, value in attrs if name == "href" and value]
+            self.found += self._open
+
+    def handle_endtag(self, tag: str) -> None:
+        if tag == "a":
+            self._open = []
 
     def handle_data(self, data: str) -> None:
+        if re.fullmatch(r"[^/]+/", data.strip()):
+            self.shown_as_folders.update(self._open)
         self.found += re.findall(r"https?://[-\w@:%+.~#?&/=]+", data)
-        self.found += [link for _, link in _IN_SCRIPT.findall(data)]
+        self.found += [link.replace("&amp;", "&") for _, link in _IN_SCRIPT.findall(data)]
 
 
 def entries_at(filesystem: Any, folder: str) -> list[dict[str, Any]]:
-    """The links that lead to somewhere under a folder, in the form of `ls`."""
+    """The links that lead to somewhere under a folder, in the form of `ls`. An "other" may be a folder."""
     page, links = f"{folder.rstrip('/')}/", _Links()
     links.feed(str(filesystem.cat_file(page), errors="replace"))
     links.close()
@@ -36,9 +48,13 @@ def entries_at(filesystem: Any, folder: str) -> list[dict[str, Any]]:
         except ValueError:  # a link to a malformed host, which is not this one
             continue
         inside = next((_bare(url).removeprefix(here) for here in heres if _bare(url).startswith(here)), "")
-        if inside.partition("?")[0]:
-            name = page + inside
-            entries[name] = {"name": name, "type": "directory" if name.endswith("/") else "file"}
+        if path := inside.partition("?")[0]:
+            if path.endswith("/") or link in links.shown_as_folders:
+                name, kind = page + path.rstrip("/"), "directory"  # a query only says how to show its page
+            else:
+                name, kind = page + inside, "file" if "?" in inside or _ENDING.search(path) else "other"
+            if kind == "directory" or name not in entries:
+                entries[name] = {"name": name, "type": kind}
     return list(entries.values())
 
 
