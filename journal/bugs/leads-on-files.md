@@ -24,10 +24,10 @@ The rows from NumPy's times on came from a model that tested the earlier fixes t
 | `inf` made a column of a result's JSONL text | In a result, `"inf"` and `"-inf"` among floats are floats; with a test. A column of nothing else cannot be told from text, and stays text |
 | Reading `inf` as a column's name took a first row `0,1,inf,nan` for a header | Only after a name such as `id` is it one; with a test |
 | A link with `+` in a page's script was passed over | It is listed; with a test |
-| Links such as `a.parquet?download=true` may be passed over by a pattern | Not looked into |
+| Links such as `a.parquet?download=true` may be passed over by a pattern | Fixed: [pattern-skips-links-with-queries](pattern-skips-links-with-queries.md) |
 | A CSV shard of only empty rows was called damaged | Its rows are bad rows, and keep their numbers. Without a header they had been dropped, and a file that began with 200 of them was read as empty; with tests |
 | Abandoning an import's ID without its tag returned 200, and ended nothing | It is 404 while an import of that number is unfinished; with a test in `tests/client/test_replacing.py`. A repeat still succeeds |
-| A numbered CSV shard that ends in a blank line is refused | Only if it has one column, where polars writes a missing vector just so, or if the line has delimiters. Either reading moves the later rows' numbers, so the refusal stays, and names the row. Other blank lines are no rows; with a test |
+| A numbered CSV shard that ends in a blank line is refused | Only [if it has one column](blank-line-ends-shard.md), or if the line has delimiters. Other blank lines are no rows; with a test |
 | A tab after a closing quote was refused | Read again, as a space is; with a test |
 | `tar://**` missed members under `./` | The folder `.` is entered. Beside other members they had been left out silently; with a test |
 | An `.npy` on a server that answers 400 for what it lacks was refused | Any lasting 4xx means absent, if a made-up name gets one too; with a test |

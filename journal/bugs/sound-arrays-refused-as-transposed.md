@@ -9,4 +9,5 @@
 - **Cost.** A transposed array with under 64 points or a multiple of 32 was then read with that note. It is now refused again if its rows are a model's width,
   such as 768, and its columns look like points: some values negative, lengths within a factor of 2, and not centred (`test_rare_inputs.py`).
 - **Open.** Transposed points with no negative value, or each with a mean of 0, still get the note. They are the very arrays that pooled or standardised
-  features make, so no test of the values can refuse one and read the other. The first has a test that is expected to fail.
+  features make, so no test of the values can refuse one and read the other. An `.npy` holds nothing else: its order flag is set by any `.T`, also the one that puts the points in rows.
+  The first has a test that is expected to fail.

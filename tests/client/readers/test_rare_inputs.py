@@ -59,6 +59,25 @@ def test_a_blank_line_after_a_shard_of_several_columns_is_no_row():
     assert read()[ID] == list(range(12))
 
 
+def one_column_shards():
+    """The first ends in a blank line."""
+    text("d/part0.csv", ["emb", *(f'"{row}"' for row in ROWS[:6]), ""])
+    text("d/part1.csv", ["emb", *(f'"{row}"' for row in ROWS[6:])])
+
+
+def test_a_blank_line_after_a_shard_of_one_column_is_named_where_rows_are_numbered():
+    one_column_shards()
+    with pytest.raises(BadRequest, match=r"part0\.csv, row 6.* blank line"):
+        read()
+    assert read(id_from_path="p")[VECTOR] == ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=BadRequest, reason="polars writes a missing vector in the same bytes")
+def test_a_blank_line_after_a_shard_of_one_column_is_no_row():
+    one_column_shards()
+    assert read()[ID] == list(range(12))
+
+
 def test_a_tab_may_follow_a_closing_quote():
     text("a.csv", ["id,emb", *(f'{n},"{row}"\t' for n, row in enumerate(ROWS))])
     assert read("a.csv")[VECTOR] == ROWS

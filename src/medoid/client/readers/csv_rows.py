@@ -21,7 +21,7 @@ from medoid.rows.vector_text import NUMBER, texts_at
 from medoid.rows.vectors import usual_length
 
 _TOTAL = re.compile(r"(?i)\s*(grand )?(totals?|sum|mean|average):?\s*")
-_EMPTY = "its cells are all empty, so the vector is missing"
+_EMPTY = "its cells are all empty, so the vector is missing; if it is only a blank line, delete it"
 _ADVICE = (
     'The first line must name the columns, with each vector in one quoted cell such as "[0.5, 1]", '
     "or in columns numbered like e0, e1, e2"
