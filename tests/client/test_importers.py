@@ -79,8 +79,8 @@ def test_a_part_that_another_importer_has_just_written_is_not_taken_for_ones_own
     monkeypatch.setattr(source.Source, "fingerprint", "the same")
     begin = medoid.Collection.begin_import
 
-    def overtaken(collection, request):
-        info = begin(collection, request)
+    def overtaken(collection, *request):
+        info = begin(collection, *request)
         monkeypatch.setattr(medoid.Collection, "begin_import", begin)
         all_but_finish(client, name, share(SECOND, 1000))
         share(FIRST)
@@ -240,8 +240,8 @@ def test_an_importer_that_is_refused_leaves_the_import_that_it_shares(client, na
     def refuse(*_):
         raise medoid.BadRequest("this machine cannot read it")
 
-    def overtaken(collection, request):
-        info = begin(collection, request)
+    def overtaken(collection, *request):
+        info = begin(collection, *request)
         monkeypatch.setattr(medoid.Collection, "begin_import", begin)
         all_but_finish(client, name, "share.npz")
         monkeypatch.setattr(source.Source, "_check", refuse)

@@ -12,6 +12,7 @@ import pytest
 import medoid
 from medoid.api.collections import BeginImport, MadeIds
 from medoid.client.client import _describe_input
+from medoid.client.importer import Import
 from medoid.client.readers import source
 from medoid.errors import Conflict, NotFound
 from tests.data.helpers import coordinator
@@ -123,6 +124,20 @@ def test_a_url_that_differs_only_in_what_is_hidden_is_no_mended_file(client, nam
     begin("cats")
     with pytest.raises(Conflict, match="--replace"):
         begin("dogs")
+
+
+@pytest.mark.parametrize("url", ["https://host/a.npy?set={}", "https://{}:word@host/a.npy"])
+def test_an_import_from_a_url_that_differs_only_in_what_is_hidden_is_not_closed(client, name, url):
+    collection = client.create_collection(name, 8)
+
+    def begin(word):
+        request = BeginImport(fingerprint=word, source=_describe_input([url.format(word)], {}))
+        return Import(client._transport, collection, request, [])
+
+    begin("cats")
+    (unfinished,) = collection.imports()
+    assert begin("dogs").run([], 0, None).others_unfinished == [unfinished.import_id]
+    assert collection.imports() == [unfinished]
 
 
 def test_an_archive_of_the_same_name_in_another_folder_is_no_mended_file(client, name, tmp_path, monkeypatch):

@@ -1,6 +1,5 @@
 """A call that is refused has written nothing, two runs share no target, and one that is stopped can go on."""
 
-import contextlib
 import json
 import os
 import subprocess
@@ -201,11 +200,38 @@ def test_an_export_that_was_split_keeps_the_type_of_that_column(client, name, va
     assert medoid.Points.read("split").select(1).snapshot_digest == exported.digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection does not record its ID column")
-def test_a_list_is_not_read_by_a_column_that_the_import_left_out(client, name):
-    rows = pa.table({"sample": IDS[:12], "id": IDS[:12][::-1], "emb": X[:12].tolist()})
+def import_by(client, name, column):
+    """And leave out the column `id`, whose values are other rows' IDs."""
+    rows = pa.table({column: IDS[:12], "id": IDS[:12][::-1], "emb": X[:12].tolist()})
     pq.write_table(rows, "rows.parquet")
-    pq.write_table(rows.select(["sample", "id"])[:2], "cut.parquet")
-    client.import_files(name, "rows.parquet", id_column="sample", attributes=[])
-    with contextlib.suppress(medoid.BadRequest):
-        assert sorted(client.collection(name).select(12, exclude="cut.parquet").ids) == list(range(2, 12))
+    pq.write_table(rows.select([column, "id"])[:2], "cut.parquet")
+    pq.write_table(pa.table({"id": [0, 1], "votes": [3, 4]}), "list.parquet")
+    client.import_files(name, "rows.parquet", id_column=column, attributes=[])
+
+
+@pytest.mark.parametrize("column", ["sample", "größe, 2", "__index_level_0__"])
+def test_a_list_is_not_read_by_a_column_that_the_import_left_out(client, name, column):
+    opened_before = client.create_collection(name, 8)
+    import_by(client, name, column)
+    client.import_files(name, "rows.parquet", id_column="id", attributes=[])
+    client.copy_collection(name, f"{name}.2")
+    for collection in opened_before, client.collection(f"{name}.2"):
+        with pytest.raises(medoid.BadRequest, match=f"could be in 'id', '{column}'"):
+            collection.delete("cut.parquet")
+        with pytest.raises(medoid.BadRequest, match="could be in"):
+            collection.select(12, exclude="cut.parquet")
+        assert sorted(collection.select(12, exclude="list.parquet").ids) == list(range(2, 12))
+
+
+def test_any_column_may_hold_the_ids_of_an_import_that_did_not_name_its_own(client, name, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("medoid.client.collection.ID_COLUMNS", "Unheeded")  # as by release 0.3.0
+        import_by(client, name, "sample")
+    client.import_files(name, "rows.parquet", id_column="id", attributes=[])
+    client.export(name, "export")
+    client.import_files(f"{name}.2", "export")
+    pq.write_table(pa.table({"id": [0, 1], "why": ["blurred", "dark"]}), "list.parquet")
+    for collection in map(client.collection, [name, f"{name}.2"]):
+        with pytest.raises(medoid.BadRequest, match="could be in 'id', 'sample'"):
+            collection.delete("cut.parquet")
+        assert collection.delete("list.parquet").rows == 2

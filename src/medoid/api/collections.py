@@ -83,6 +83,8 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     """The cluster's own clock, for `Write.ticket`."""
     request_window: float
     """Seconds for which a ticket is good."""
+    id_columns: list[str] | None = None
+    """The columns from which its imports took their IDs. None if any import did not say."""
 
 
 class Drop(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,4 +1,4 @@
-"""The headers that make it safe to send a request late or again. All are optional."""
+"""The headers, most of which make it safe to send a request late or again. All are optional."""
 
 NOW = "Medoid-Now"
 """In every reply: the cluster's clock and the catalog's revision, as TICKET.REVISION."""
@@ -11,6 +11,13 @@ LONG_AGO = "0.0"
 
 COLLECTION = "Medoid-Collection"
 """The uid of the collection that the request means, whose name may have gone to another."""
+
+ID_COLUMNS = "Medoid-Id-Columns"
+"""With the beginning of an import: a JSON list of the columns that its IDs were taken from.
+
+It is no field of the message, which release 0.3.0 would refuse."""
+MAX_ID_COLUMNS = 1024
+"""Bytes of JSON, past which the columns count as unknown."""
 
 SKIP = "Medoid-Skip"
 """How many of a stream's first rows to leave out. A reply that has done so repeats it."""

@@ -43,6 +43,13 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     request_id: str
     imports: int = 0
     """How many were ever begun."""
+    noted_id_columns: list[str] | None = None
+    """An earlier release drops this when it rewrites the record."""
+
+    @property
+    def id_columns(self) -> list[str] | None:
+        """As in CollectionInfo."""
+        return self.noted_id_columns if self.imports else []
 
     def partitions_of(self, record: _Splittable) -> int:
         return self.partitions << record.splits
@@ -114,6 +121,8 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     died: int | None = None
     """As in its head, if that was noted."""
     weights: Weights | None = None
+    imports: int = 0
+    """At least this many of its collection's had begun before it. A restore does not keep revisions."""
 
     @property
     def least_format(self) -> int:

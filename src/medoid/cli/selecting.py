@@ -128,7 +128,7 @@ def _run_here(
     destinations.spare(points.files)
     list_skipped(points.skipped)
     for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
-        request[name] = list_option(name, request, points.schema, points.id_column)
+        request[name] = list_option(name, request, points.schema, points.read_ids)
     listed_as = listing(request.get("columns", ()), "k" in request)
     request["columns"] = destinations.columns(request.get("columns", ()), points.schema.attributes)
     with RoundProgress() as progress:

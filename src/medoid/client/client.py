@@ -158,7 +158,10 @@ class Client:
             made_ids=source.made_ids(replace),
         )
         feeds = [partial(source.batches, index) for index in range(len(source.files))]
-        running = Import(self._transport, collection, begin, source.files[0].vectors.file)
+        # An export does not say from which column its IDs first came.
+        is_export = any(shard.vectors.stamp for shard in source.files)
+        id_columns = None if is_export else [] if source.id_column is None else [source.id_column]
+        running = Import(self._transport, collection, begin, id_columns, source.files[0].vectors.file)
         done = running.run(feeds, source.expected_rows, progress, partial(outdated_ids, source, collection))
         done.ignored_columns = source.ignored_columns
         return done
@@ -220,7 +223,8 @@ class Client:
             return ((table, ()) for table in in_even_pieces(tables))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]
-        return Import(self._transport, target, begin).run(feeds, info.rows, progress)
+        id_columns = original.refresh().id_columns
+        return Import(self._transport, target, begin, id_columns).run(feeds, info.rows, progress)
 
     def _find(self, name: str) -> Collection | None:
         try:

@@ -1,5 +1,6 @@
 """A collection on a cluster."""
 
+import json
 import math
 import re
 import secrets
@@ -24,7 +25,7 @@ from medoid.api.collections import (
     SnapshotInfo,
     Written,
 )
-from medoid.api.headers import COLLECTION
+from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.purges import PurgeInfo
 from medoid.client.job import Job
@@ -38,6 +39,7 @@ from medoid.client.options import (
     split_options,
     with_subject,
 )
+from medoid.client.readers import read_ids
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
@@ -175,7 +177,7 @@ class Collection:
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
         With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
         """
-        distinct = as_ids(ids, self.schema).unique()
+        distinct = as_ids(ids, self.schema, self._read_ids).unique()
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
@@ -192,6 +194,10 @@ class Collection:
         return msgspec.structs.replace(
             total, purges=[self._await_purge(each, progress) for each in total.purges]
         )
+
+    def _read_ids(self, path: str) -> pa.Array:
+        info = self.refresh()  # an import may have brought other columns since
+        return read_ids(path, info.schema.id_type, None, info.schema.attributes, info.id_columns)
 
     def _await_purge(self, info: PurgeInfo, progress: Callable[[PurgeInfo], None] | None) -> PurgeInfo:
         while info.state in ("erasing", "collecting"):
@@ -245,9 +251,11 @@ class Collection:
         """The unfinished imports."""
         return self._call("GET", "imports", reply=list[ImportInfo])
 
-    def begin_import(self, begin: BeginImport) -> ImportInfo:
+    def begin_import(self, begin: BeginImport, id_columns: list[str] | None = None) -> ImportInfo:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
-        return self._call("POST", "imports", reply=ImportInfo, message=begin)
+        columns = json.dumps(id_columns)
+        headers = {ID_COLUMNS: columns} if len(columns) <= MAX_ID_COLUMNS else {}
+        return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
 
     def delete_during(self, import_id: str, ids: list[int | str], patience: float) -> None:
         """One delete, which is refused once that import has ended or another has taken its IDs."""
@@ -290,7 +298,7 @@ class Collection:
             if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
                 raise BadRequest(f"{name} must be a finite number, not {value}")
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
-        request, lists = split_options(options, self.schema)
+        request, lists = split_options(options, self.schema, self._read_ids)
         message = Submit(
             collection=self.name,
             job=new_id(),

@@ -72,13 +72,18 @@ Progress = Callable[[Imported], None]
 
 class Import:
     def __init__(
-        self, transport: Transport, collection: Collection, begin: BeginImport, first: File | None = None
+        self,
+        transport: Transport,
+        collection: Collection,
+        begin: BeginImport,
+        id_columns: list[str] | None,
+        first: File | None = None,
     ) -> None:
         self._transport = transport
         self._collection = collection
         # Loading machines may keep different shares under one path, and must not close each other's imports.
         source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
-        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source))
+        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), id_columns)
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._window = Window(self._senders)
@@ -151,8 +156,8 @@ class Import:
         """
         same = self._info.source  # of which release 0.2.0 left out the last word
         earlier = other.source in (same, same.rpartition(" ")[0]) and _number(other) < _number(self._info)
-        # URLs that differ only in their hidden queries may be different inputs.
-        return earlier and f"?{HIDDEN}" not in other.source and other.rows <= self._state.replaced
+        # URLs that differ only in their hidden users or queries may be different inputs.
+        return earlier and HIDDEN not in other.source and other.rows <= self._state.replaced
 
     def _send_all(self, feeds: Sequence[Feed]) -> None:
         readers, senders = Pool(_READERS), Pool(self._senders)

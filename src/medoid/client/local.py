@@ -26,6 +26,7 @@ from medoid.client.options import (
     split_options,
     with_subject,
 )
+from medoid.client.readers import read_ids
 from medoid.client.readers.files import File
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
@@ -181,8 +182,13 @@ class Points:
         self._last = question, (result := Result.from_arrow(table))
         return result.announced()
 
+    def read_ids(self, path: str) -> pa.Array:
+        """The IDs in a file, as the options that take a list read it."""
+        taken = [] if self.id_column is None else [self.id_column]
+        return read_ids(path, self.schema.id_type, self.id_column, self.schema.attributes, taken)
+
     def _job(self, kind: Kind, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
-        request, lists = split_options(options, self.schema, self.id_column)
+        request, lists = split_options(options, self.schema, self.read_ids)
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)
         request, rows = accept(request, kind, self.schema, lists), tuple(np.diff(self._offsets).tolist())

@@ -1,7 +1,7 @@
 """What Python callers pass, in process and on a cluster, and its conversion."""
 
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Any, Literal, TypeAlias, TypedDict
@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeAlias, TypedDict
 import numpy as np
 import pyarrow as pa
 
-from medoid.client.readers import ReadOptions, Source, open_source, read_ids
+from medoid.client.readers import ReadOptions, Source, open_source
 from medoid.client.readers.files import shown
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
@@ -25,6 +25,8 @@ IdList: TypeAlias = Result | PathLike | Iterable[Any]
 """An earlier result, a file of IDs, or any list, array or column of them."""
 IdLists: TypeAlias = IdList | Sequence[IdList]
 """One list, or several for their union. Among several, text is an ID, so a file must be an os.PathLike."""
+ReadIds: TypeAlias = Callable[[str], pa.Array]
+"""Reads a file of IDs, knowing which columns the rows took theirs from."""
 
 
 @dataclass(frozen=True)
@@ -119,7 +121,7 @@ def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
 
 
 def split_options(
-    options: Mapping[str, Any], schema: Schema, id_column: str | None = None
+    options: Mapping[str, Any], schema: Schema, read_file: ReadIds
 ) -> tuple[Request, dict[str, pa.Array]]:
     """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
@@ -128,31 +130,29 @@ def split_options(
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
     fields["where"] = all_of(fields.get("where"))
     lists = {
-        name: list_option(name, options, schema, id_column)
+        name: list_option(name, options, schema, read_file)
         for name in ("ids", *ID_LISTS)
         if options.get(name) is not None
     }
     return Request(**fields), lists
 
 
-def list_option(name: str, options: Mapping[str, Any], schema: Schema, id_column: str | None) -> pa.Array:
+def list_option(name: str, options: Mapping[str, Any], schema: Schema, read_file: ReadIds) -> pa.Array:
     if name == "ids":
-        return as_ids(options[name], schema, id_column)
+        return as_ids(options[name], schema, read_file)
     may_be_empty = name != "exclude" or bool(options.get("allow_unmatched_exclude"))
-    return union_of_ids(options[name], schema, id_column, may_be_empty)
+    return union_of_ids(options[name], schema, read_file, may_be_empty)
 
 
-def as_ids(ids: IdList, schema: Schema, id_column: str | None = None) -> pa.Array:
+def as_ids(ids: IdList, schema: Schema, read_file: ReadIds) -> pa.Array:
     if isinstance(ids, str | os.PathLike):
-        return read_ids(os.fspath(ids), schema.id_type, id_column, schema.attributes)
+        return read_file(os.fspath(ids))
     return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, schema.id_type)
 
 
-def union_of_ids(
-    lists: IdLists, schema: Schema, id_column: str | None = None, may_be_empty: bool = True
-) -> pa.Array:
+def union_of_ids(lists: IdLists, schema: Schema, read_file: ReadIds, may_be_empty: bool = True) -> pa.Array:
     def read(part: IdList) -> pa.Array:
-        ids = as_ids(part, schema, id_column)
+        ids = as_ids(part, schema, read_file)
         if not (len(ids) or may_be_empty) and isinstance(
             part, str | os.PathLike
         ):  # as a command that failed leaves it

@@ -3,7 +3,7 @@
 import logging
 import os
 import re
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -25,12 +25,17 @@ _log = logging.getLogger(__name__)
 
 
 def read_ids(
-    path: PathLike, id_type: IdType, id_column: str | None = None, attributes: Container[str] = ()
+    path: PathLike,
+    id_type: IdType,
+    id_column: str | None = None,
+    attributes: Container[str] = (),
+    imported: Sequence[str] | None = (),
 ) -> pa.Array:
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
     `id_column` is the column from which the rows took their IDs, which a list may be named after.
     `attributes` are their other columns, which a list that was cut from the same table has too.
+    `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
     """
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
@@ -41,7 +46,7 @@ def read_ids(
         if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
             _log.warning(f"left out: {listed(others)}")
         files += taken
-    return pa.concat_arrays([_from_file(file, id_type, id_column, attributes) for file in files])
+    return pa.concat_arrays([_from_file(file, id_type, id_column, attributes, imported) for file in files])
 
 
 def list_files(path: PathLike) -> list[File]:
@@ -90,10 +95,18 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
 
 
 def _check_sole_choice(
-    reader: Reader, name: str, is_known: bool, id_type: IdType, attributes: Container[str]
+    reader: Reader,
+    name: str,
+    is_known: bool,
+    id_type: IdType,
+    attributes: Container[str],
+    imported: Sequence[str] | None,
 ) -> None:
-    """A collection does not record its ID column, and a list that was cut from its table has all of them."""
-    others = [each for each in reader.names if each != name and not is_frame_index(each)]
+    """A list that was cut from the rows' table may have all its columns, even those that were not kept."""
+    others = [each for each in reader.names if each != name]
+    others = [each for each in others if not is_frame_index(each) or each in (imported or ())]
+    if not others:
+        return
     advice = "save them alone, in a .txt file or a column named 'id'"
     if name in attributes:
         raise BadRequest(
@@ -106,14 +119,22 @@ def _check_sole_choice(
     for other in others:
         is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
         fits = reader.kinds.get(other) in ("int64", id_type)
-        if is_named and fits and other not in attributes:
+        gave_ids = other in (imported or ())
+        if gave_ids or ((is_named or imported is None) and fits and other not in attributes):
             values, chosen = reader.texts(other), reader.texts(name)
-            if len(values.unique()) >= len(chosen.unique()) > 0 and not values.equals(chosen):
+            is_varied = gave_ids or len(values.unique()) >= len(chosen.unique()) > 0
+            if is_varied and not values.equals(chosen):
                 raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
     _log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
 
 
-def _from_file(file: File, id_type: IdType, id_column: str | None, attributes: Container[str]) -> pa.Array:
+def _from_file(
+    file: File,
+    id_type: IdType,
+    id_column: str | None,
+    attributes: Container[str],
+    imported: Sequence[str] | None,
+) -> pa.Array:
     kind = format_of(file)
     with reading(file.name):
         if kind == "arrays" and file.suffix != ".npy":
@@ -129,8 +150,8 @@ def _from_file(file: File, id_type: IdType, id_column: str | None, attributes: C
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
-        if len(names) > 1 and not (reader.stamp or is_result(names)):
-            _check_sole_choice(reader, name, name == id_column, id_type, attributes)
+        if len(reader.names) > 1 and not (reader.stamp or is_result(names)):
+            _check_sole_choice(reader, name, name == id_column, id_type, attributes, imported)
         reader.id_type(name)  # refuses IDs that were rounded
         ids = reader.texts(name)
         # A list may have been cut out of a result, whose reader would have removed the escapes.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import EVERY_FILE, MadeIds
-from medoid.catalog.data import ID_CLAIMS, Import
+from medoid.catalog.data import ID_CLAIMS, Import, SnapshotRecord
 from medoid.catalog.etcd import Op
 from medoid.catalog.tables import Stored
 from medoid.errors import HIDDEN, Conflict
@@ -114,21 +114,27 @@ def of_unknown_files(under: str, number: int, names: Sequence[str]) -> Stored[di
     return Stored(f"{under}{number - 1:06}~", dict.fromkeys(map(_digest, names), _UNKNOWN), 0, 0)
 
 
-def copied(claims: Claims, uid: str, as_of: int) -> Iterator[Op]:
-    """All of a collection's claims, for the copy `uid` of the snapshot that was made at revision `as_of`."""
+def copied(claims: Claims, uid: str, snapshot: Stored[SnapshotRecord]) -> Iterator[Op]:
+    """All of a collection's claims, for the copy `uid` of one of its snapshots."""
     last: dict[tuple[str, str], str] = {}
     for place, stored in enumerate(claims):
-        _, prefix, _ = stored.key.split("/")
+        _, prefix, number = stored.key.split("/")
         if "-" in prefix:  # an import's ID, under which are the claims that it reuses
             continue
         files = dict(stored.record)
+        is_later = stored.created > snapshot.created and not _is_counted(number, snapshot.record.imports)
         for name, text in stored.record.items():
             content = _parsed(text).content
             earlier = last.get((prefix, name), last.get((prefix, _EVERY), content))
-            if stored.created > as_of and (earlier != content or name == _EVERY):  # the rows may be either's
+            if is_later and (earlier != content or name == _EVERY):  # the rows may be either's
                 files[name] = _UNKNOWN + text.removeprefix(content)
             last[prefix, name] = _parsed(files[name]).content
         yield ID_CLAIMS.put(f"{uid}/{prefix}/{0:06}.{place:09}", files)  # before any of the copy's own
+
+
+def _is_counted(key_end: str, imports: int) -> bool:
+    """Whether a claim is of the first `imports` imports, or came with a copy."""
+    return bool(imports) and int(key_end[:6]) + key_end.endswith("~") <= imports
 
 
 def _parsed(text: str, key: str = "") -> _Held:

@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
+from medoid.api.headers import MAX_ID_COLUMNS
 from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
@@ -82,11 +83,13 @@ class Imports:
         self._sealer = sealer
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
-    async def begin(self, collection: Collection, request: BeginImport) -> ImportInfo:
+    async def begin(
+        self, collection: Collection, request: BeginImport, id_columns: list[str] | None = None
+    ) -> ImportInfo:
         with_rows = await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):
-            return await self._begin(collection, request, with_rows)
+            return await self._begin(collection, request, with_rows, id_columns)
 
     async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
         """The files that were never claimed and whose IDs rows have, as those of an imported export do."""
@@ -97,7 +100,9 @@ class Imports:
         nodes_can = not await not_upgraded(self._context, RELEASE_0_4, nodes=True)
         return await self._search.made_from(collection, head, made.prefix, names, nodes_can)
 
-    async def _begin(self, collection: Collection, request: BeginImport, with_rows: set[str]) -> ImportInfo:
+    async def _begin(
+        self, collection: Collection, request: BeginImport, with_rows: set[str], id_columns: list[str] | None
+    ) -> ImportInfo:
         while True:
             stored = await COLLECTIONS.get(self._etcd, collection.name)
             if stored is None or stored.record.uid != collection.uid:
@@ -156,7 +161,7 @@ class Imports:
                 *([ID_CLAIMS.put(strays.key, strays.record)] if strays else []),
                 *([ID_CLAIMS.put(new.claim, taking.new)] if new.claim else []),
                 *([ID_CLAIMS.put(taking.reuse_key(key), taking.reused)] if taking.reused else []),
-                COLLECTIONS.put(collection.name, msgspec.structs.replace(stored.record, imports=number)),
+                COLLECTIONS.put(collection.name, _with_import(stored.record, id_columns)),
                 IMPORTS.put(key, new),
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
@@ -180,7 +185,7 @@ class Imports:
             raise NotFound(f"there is no snapshot {original.collection}@{original.snapshot}")
         held = await ID_CLAIMS.scan(self._etcd, found.record.uid + "/")
         await self._quota.reserve(copy.record.owner, catalog=sum(each.size for each in held))
-        ops = claims.copied(held, copy.record.uid, snapshot.created)
+        ops = claims.copied(held, copy.record.uid, snapshot)
         await self._etcd.in_batches(ops, [COLLECTIONS.unchanged(copy)])
 
     async def unfinished(self, collection: Collection) -> list[ImportInfo]:
@@ -230,6 +235,13 @@ class Imports:
             unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
             await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
         await self._etcd.txn([IMPORTS.exists(key)], _ending(collection, key))
+
+
+def _with_import(collection: Collection, id_columns: list[str] | None) -> Collection:
+    earlier = collection.id_columns
+    noted = None if earlier is None or id_columns is None else sorted({*earlier, *id_columns})
+    noted = noted if len(msgspec.json.encode(noted)) <= MAX_ID_COLUMNS else None
+    return msgspec.structs.replace(collection, imports=collection.imports + 1, noted_id_columns=noted)
 
 
 def _progress(

@@ -358,6 +358,7 @@ def _record(
         rows=head.rows,
         died=head.died,
         weights=head.weights,
+        imports=collection.imports,
         digest=digest,
         created=time.time(),
         used=now,

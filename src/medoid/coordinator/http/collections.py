@@ -14,6 +14,7 @@ from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
 from medoid.api.export import Stamp
+from medoid.api.headers import ID_COLUMNS
 from medoid.api.jobs import ARROW
 from medoid.api.purges import PurgeInfo
 from medoid.api.results import as_json
@@ -282,7 +283,7 @@ class _Handlers:
         """Begin an import, or resume the unfinished one with the same fingerprint."""
         collection = (await self._find_own(call)).record
         call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
-        return await self._data.imports.begin(collection, call.body)
+        return await self._data.imports.begin(collection, call.body, _id_columns(call))
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
         """List a collection's unfinished imports."""
@@ -321,6 +322,7 @@ class _Handlers:
             rows=head.rows,
             ticket=await self._data.clock.now(),
             request_window=self._data.context.config.request_ttl,
+            id_columns=collection.id_columns,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
@@ -385,3 +387,10 @@ def _owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
     if call.caller.role != "admin" and call.caller.team != collection.owner:
         raise Forbidden(f"only team {collection.owner!r} or an admin may change {collection.name!r}")
     return stored
+
+
+def _id_columns(call: Call) -> list[str] | None:
+    try:
+        return msgspec.json.decode(call.request.headers.get(ID_COLUMNS, "null"), type=list[str] | None)
+    except (msgspec.DecodeError, UnicodeError):
+        raise BadRequest(f"{ID_COLUMNS} must be a JSON list of names") from None
