@@ -14,7 +14,8 @@ async def _session(**options: Any) -> Any:
 
     # A range would count the compressed bytes, and the file's size does not.
     headers = {**options.pop("headers", {}), "Accept-Encoding": "identity"}
-    return aiohttp.ClientSession(**options | {"headers": headers, "raise_for_status": _check})
+    options.update(headers=headers, raise_for_status=_check)
+    return aiohttp.ClientSession(**options)
 
 
 async def _check(reply: Any) -> None:
