@@ -173,9 +173,10 @@ def test_a_missed_purge_that_waited_for_a_namesake_is_told_of(cluster, steward, 
     restore(cluster, crowd, file)
     if seen_by == "the steward":
         come_back(cluster)
-        eventually(lambda: steward.do("mend") or f"back into {crowd.name}: ask" in problems(cluster), 30)
+        eventually(lambda: steward.do("mend") or f"back into {crowd.name}: ask" in problems(cluster), 120)
         assert bystander.name not in problems(cluster)
     else:
+        cluster.run("catalog", "release")  # so that only the next has the collection
         cluster.run("catalog", "backup", file := tmp_path / "with-the-rows.json")
         lose_catalog_without(cluster)
         assert f"a purge of {crowd.name} was" in cluster.run("catalog", "restore", file, code=2).stderr

@@ -135,11 +135,10 @@ class Leftovers:
         """Those of the purges that cannot go on."""
         backups = [(each.hold.label, set(each.hold.files)) for each in self.holds.values()]
         backups.append((own := backup.label, set(own.epochs)))
-        lists = {key: file for roll in rolls for key, file in roll.under(ids_name("")).items()}
+        lists = {key: roll for roll in reversed(rolls) for key in roll.under(ids_name(""))}
         for key in sorted(lists.keys() - self.purges.keys()):
-            file = self._places.moved(lists[key])
             self.lost_purges += await missed_namesakes(
-                key, file, self._data.replicas, backups, own.collections
+                lists[key], key, self._data.replicas, self._places, backups, own.collections
             )
 
     async def _has_list_of_release_2(self, backup: Backup) -> bool:

@@ -4,9 +4,8 @@ from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
 from medoid.catalog import records
-from medoid.catalog.data import File
 from medoid.catalog.holds import HOLDS, UNKNOWN, Identity, Label, decode_hold, latest, part_of
-from medoid.catalog.purges import RECORD_KEY, Purge
+from medoid.catalog.purges import RECORD_KEY, Purge, ids_name
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts
@@ -42,17 +41,18 @@ async def missed_holds(roll: Roll, held: Set[str], replicas: Replicas, places: W
 
 
 async def missed_namesakes(
+    roll: Roll,
     key: str,
-    file: File,
     replicas: Replicas,
+    places: Whereabouts,
     backups: Iterable[tuple[Label, Set[str]]],
     known: Mapping[str, Identity],
 ) -> set[str]:
     """The dropped collections that an unfinished purge may have waited for, having no part for them.
 
-    `file` is its list. Each backup comes with its collections, and `known` names some that labels do not.
+    Each backup comes with its collections, and `known` names some that labels do not.
     """
-    uid = key.partition("/")[0]
+    uid, file = key.partition("/")[0], places.moved(roll.blobs[ids_name(key)])
     others = [(label, uids - {UNKNOWN}) for label, uids in backups if uid not in {*uids, *label.epochs}]
     try:
         record = (decode_table(await replicas.read(file)).schema.metadata or {}).get(RECORD_KEY)
@@ -64,7 +64,8 @@ async def missed_namesakes(
     return {
         each
         for label, uids in others
-        if not (label.begun and purge.asked and label.begun >= purge.asked)
+        # One that is later than the roll is of a restore, which may have brought the collection back.
+        if not (label.begun and purge.asked and purge.asked <= label.begun <= roll.at)
         for each in uids - set(purge.formers)
         if (its := names.get(each)) is None or (its.name, its.owner) == (purge.info.collection, purge.owner)
     }

@@ -8,6 +8,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.collections import Collections
+from medoid.coordinator.data.import_order import ImportOrder
 from medoid.coordinator.data.imports import Imports
 from medoid.coordinator.data.intake import Intake
 from medoid.coordinator.data.layouts import Layouts
@@ -39,7 +40,8 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        self.purges = Purges(context, self.blobs, quota)
+        order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
+        self.purges = Purges(context, self.blobs, quota, order)
 
     async def publish_roll(self) -> None:
         """In a task of its own, since it is no write of a request that may be fenced."""

@@ -22,6 +22,7 @@ from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
+from medoid.coordinator.data.import_order import ImportOrder
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded, require_upgraded
 from medoid.errors import Busy, NotFound, Unavailable
@@ -77,7 +78,8 @@ def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
 
 
 class Purges:
-    def __init__(self, context: Context, blobs: Blobs, quota: Quota) -> None:
+    def __init__(self, context: Context, blobs: Blobs, quota: Quota, order: ImportOrder) -> None:
+        self._order = order
         self._context = context
         self._etcd = context.etcd
         self._blobs = blobs
@@ -94,6 +96,7 @@ class Purges:
         async with self._place(collection, key) as still_claimed:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
+            await self._order.check_purge(collection, wanted)
             record, formers = (replace(record, remade=remade), {}) if remade else await self.widened(record)
             files, ops = {}, [MISSED.delete(collection.uid)]
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):

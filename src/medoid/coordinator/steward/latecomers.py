@@ -145,10 +145,10 @@ class Latecomers:
         for each in holds:
             backups.setdefault(each.backup, (each.label, set()))[1].add(each.uid)
         found = set[str]()
-        for key, file in roll.under(ids_name("")).items():
+        for key in roll.under(ids_name("")):
             if not await self._is_known(key):
                 found |= await missed_namesakes(
-                    key, places.moved(file), self._data.replicas, backups.values(), known
+                    roll, key, self._data.replicas, places, backups.values(), known
                 )
         return found
 

@@ -1,0 +1,61 @@
+"""Keeping a purge from undoing the order of an import's parts.
+
+A late part loses to a higher one only because that one's versions are stored, and a purge erases those.
+"""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.catalog.data import IMPORTS, PARTS, Collection
+from medoid.catalog.purges import EVERY_EPOCH
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.imports import import_id_of
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.search import Search
+from medoid.errors import Conflict
+from medoid.protocol.fetching import fetch
+from medoid.rows.ipc import decode_table
+from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
+from medoid.storage.writes import PART_BITS, origin_of
+
+
+class ImportOrder:
+    def __init__(
+        self, context: Context, replicas: Replicas, layouts: Layouts, sealer: Sealer, search: Search
+    ) -> None:
+        self._context = context
+        self._replicas = replicas
+        self._layouts = layouts
+        self._sealer = sealer
+        self._search = search
+
+    async def check_purge(self, collection: Collection, wanted: pa.Table) -> None:
+        """Refuses if an unfinished import wrote any of the IDs in a part that a missing one comes before."""
+        if not (gaps := await self._first_gaps(collection)):
+            return
+        head = await self._sealer.seal(collection)
+        layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
+        found = (await self._search.trace(layout, wanted, EVERY_EPOCH, set())).files
+        for file in (segment.file for segment, _ in layout.stored() if segment.file.name in found):
+            (section,) = await fetch(self._context.peers, self._replicas.ref(file), (KEYS_SECTION,))
+            keys = decode_table(section)
+            origins = keys[ORIGIN].to_numpy()[to_purge(keys, found[file.name], EVERY_EPOCH)]
+            for name, gap in gaps.items():
+                if np.any((origins > gap) & (origins >> PART_BITS == gap >> PART_BITS)):
+                    raise Conflict(
+                        f"the unfinished import {name} wrote some of these rows, and may yet bring older "
+                        "versions of them: finish or abandon that import, and purge again"
+                    )
+
+    async def _first_gaps(self, collection: Collection) -> dict[str, int]:
+        """For each import that lacks a part below one that has landed, the origin of the first such."""
+        store, gaps = self._context.etcd, {}
+        for each in await IMPORTS.scan(store, collection.uid + "/"):
+            landed = {int(part.key.rpartition("/")[2]) for part in await PARTS.scan(store, each.key + "/")}
+            if (gap := next(part for part in itertools.count() if part not in landed)) < len(landed):
+                gaps[import_id_of(collection, each.record)] = origin_of(each.record.number, gap)
+        return gaps
