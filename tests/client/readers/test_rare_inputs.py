@@ -211,3 +211,17 @@ def test_a_first_row_that_counts_up_to_an_infinity_is_no_header(key):
     text("a.csv", [f"{key}0,1,inf,nan", *(f"{key and f'a{n},'}0.5,1.5,2.5,{n}.5" for n in range(1, 9))])
     with pytest.raises(BadRequest):
         medoid.Points.read("a.csv")
+
+
+@pytest.mark.parametrize("items", ['[{"id": 50}, {"id": 51}]', '[{"id": 50}]', "[50, 51]", '{"all": ["a"]}'])
+def test_the_id_of_an_object_is_not_taken_for_the_list_that_it_holds(items):
+    text("a.json", [wrapper := f'{{"id": 17, "items": {items}}}'])
+    with pytest.raises(BadRequest, match="both an ID and the list 'items"):
+        read_ids("a.json", "int64")
+    for name, row in (
+        ("row.jsonl", wrapper),
+        ("rows.json", f"[{wrapper}]"),
+        ("row.json", '{"id": 17, "emb": [0.5, 1]}'),
+    ):
+        text(name, [row])
+        assert read_ids(name, "int64").to_pylist() == [17]

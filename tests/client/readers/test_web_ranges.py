@@ -40,6 +40,8 @@ class Files(http.server.BaseHTTPRequestHandler):
                 return self.send_error(416)
             body, status = body[first : last + 1], 206
             headers["Content-Range"] = f"bytes {first}-{last}/{size}"
+        if wanted and way == "republished":
+            text(name, ["first", *NAMES])
         self.send_response(status)
         for header in (headers | {"Content-Length": str(len(body))}).items():
             self.send_header(*header)
@@ -83,3 +85,8 @@ def test_a_whole_array_is_not_taken_for_its_rows(url, way):
     assert read(f"{url}/usual/a.npy")[VECTOR] == vectors.tolist()
     with pytest.raises(BadRequest, match="range requests"):
         read(f"{url}/{way}/a.npy")
+
+
+def test_a_list_that_is_replaced_meanwhile_is_refused(url):
+    with pytest.raises(BadRequest, match="has changed"):
+        read_ids(f"{url}/republished/a.txt", "string")

@@ -46,7 +46,13 @@ def read_ids(
         if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
             _log.warning(f"left out: {listed(others)}")
         files += taken
-    return pa.concat_arrays([_from_file(file, id_type, id_column, attributes, imported) for file in files])
+    lists = []
+    for file in files:
+        lists.append(_from_file(file, id_type, id_column, attributes, imported))
+        if file.size:  # a device, or a terminal, has no version
+            with reading(file.name):
+                file.check_unchanged()
+    return pa.concat_arrays(lists)
 
 
 def list_files(path: PathLike) -> list[File]:
@@ -142,6 +148,11 @@ def _from_file(
         if kind in ("text", "arrays") or not (kind or foreign_format(file)):
             return _from_list(read_list(file), id_type)
         reader = open_reader(file, has_vectors=False)
+        if reader.wraps and file.suffix not in (".jsonl", ".ndjson") and not is_result(reader.names):
+            raise BadRequest(
+                f"it is one object with both an ID and the list {reader.wraps[:200]!r}, so either may be "
+                "meant; keep one"
+            )
         names = [name for name in reader.names if not is_frame_index(name)]
         name = id_column if id_column in names else find_id_column(names, None)
         if name is None and not names and not reader.rows:

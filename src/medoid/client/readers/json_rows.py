@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from medoid.client.readers import cells
 from medoid.client.readers.files import File
-from medoid.client.readers.json_shapes import UNEVEN, Row, holds_rows, rows_in
+from medoid.client.readers.json_shapes import UNEVEN, WRAPS, Row, holds_rows, rows_in
 from medoid.client.readers.reader import Reader, widest
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
@@ -103,7 +103,8 @@ class JsonReader(Reader):
 
     def _infer_schema(self, block: list[Row]) -> None:
         self.uneven = self.uneven or next((str(row[UNEVEN]) for row in block if UNEVEN in row), None)
-        taken = {FAULT, UNEVEN, *(self._vectors.columns if self._vectors else ())}
+        self.wraps = block[0].get(WRAPS)
+        taken = {FAULT, UNEVEN, WRAPS, *(self._vectors.columns if self._vectors else ())}
         names = [name for name in _names(block) if name not in taken]
         self._is_result |= is_result(names)
         # An object whose keys are data, such as counts of words, does not become columns.

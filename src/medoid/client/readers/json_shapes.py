@@ -13,6 +13,7 @@ Row = dict[str, Any]
 
 BARE = "$value"  # the column of a list whose entries are no objects
 UNEVEN = "$uneven"  # says which list was left out, which does no harm if only the IDs are wanted
+WRAPS = "$wraps"  # names a list that may hold the IDs, in a file that is one object with its own
 _DEEPEST = 8
 
 
@@ -29,8 +30,11 @@ def rows_in(value: Any, place: str, alone: bool, has_vectors: bool) -> Iterable[
     if (count := _batch_size(columns, has_vectors)) is not None:
         return _from_columns(columns, count, has_vectors)
     row = _flattened(value)
-    if not alone or any(name.lower() in ID_NAMES for name in row):
+    if not alone:
         return [row]
+    if any(name.lower() in ID_NAMES for name in row):
+        lists = [] if has_vectors else [name for name, each in columns.items() if _may_be_ids(each)]
+        return [row | {WRAPS: lists[0]} if lists else row]
     return _from_document(value, row, has_vectors)
 
 
@@ -140,6 +144,10 @@ def _is_spark_vector(value: Row) -> bool:
 
 def _is_nested(value: Any) -> bool:
     return type(value) is dict or (type(value) is list and not (value and type(value[0]) is float))
+
+
+def _may_be_ids(value: Any) -> bool:
+    return isinstance(value, list) and bool(value) and float not in map(type, value)
 
 
 def _is_rows(value: Any) -> bool:

@@ -23,6 +23,7 @@ class Reader(ABC):
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
     exported: Kinds | None = None  # the attributes that it had then
     uneven: str | None = None  # why a list of IDs cannot be metadata: another column has another length
+    wraps: str | None = None  # a list that may hold IDs too, in a file that is one JSON object
 
     def __init__(self, file: File) -> None:
         self.file = file
