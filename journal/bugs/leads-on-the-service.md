@@ -29,3 +29,4 @@ They came from the list of known bugs, with no script. [Those on files](leads-on
 | Cancelled tasks keep computing | [Fixed](cancelled-task-computes-on.md) |
 | A purge with over 30 namesakes waits for ever | [It ends](purge-of-many-namesakes.md) when the backups that it names are released |
 | An old client's drain through a coordinator of 0.3.0 returns early | Both are that release's code. This client refuses that coordinator's answer, and the changelog has the upgrade step |
+| A purged row's segment once stayed on a disk, with no purge under way | Not reproduced. After each of 18 purges beside inserts, backups, kills and pauses, no node's disk had the row. By reading, a copy that lands late, or a disk that is put back, gives this until garbage is collected |

@@ -29,6 +29,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.path == "/ping":
+            self.server.pinged.append(time.monotonic())
             status, headers = self.server.ping
             return self.answer(status, {}, headers=headers)
         self.server.seen.append((self.path, body))
@@ -56,7 +57,7 @@ def serve():
     def start(script):
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         server.script, server.seen, server.url = script, [], f"http://127.0.0.1:{server.server_port}"
-        server.ping = 404, {}
+        server.ping, server.pinged = (404, {}), []
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         servers.append(server)
         return server
@@ -160,6 +161,20 @@ def test_a_field_that_an_earlier_release_lacks_goes_to_a_later_one_if_there_is_a
     assert transport.call("POST", "/v1/imports", str) == "ok" and old.seen
     with pytest.raises(medoid.BadRequest, match="unknown field"):
         Transport([old.url], None).call("POST", "/v1/imports")
+
+
+def test_the_threads_of_a_burst_share_their_pings(serve):
+    release = threading.Event()
+    server, began = serve(lambda call: (release.wait(60), ok(call))), time.monotonic()
+    server.socket.listen(128)
+    transport = Transport([server.url], None)
+    with ThreadPoolExecutor(40) as pool:
+        answers = pool.map(lambda _: transport.call("GET", "/v1/x", str), range(40))
+        eventually(lambda: len(server.pinged) >= 5)
+        release.wait(1)
+        release.set()
+        assert list(answers) == ["ok"] * 40
+    assert len(server.pinged) <= 1 + 10 * (time.monotonic() - began)
 
 
 def test_lasting_push_back_ends_with_its_reason(serve):

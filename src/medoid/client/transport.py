@@ -34,6 +34,7 @@ PATIENCE = 60.0  # seconds for which a request is tried again
 _FIRST_CONTACT = 2.0  # the same, if no coordinator has ever accepted a connection
 _CHECK_EVERY = 0.5  # a coordinator that has not answered by then is asked whether it is alive
 _PING_TIMEOUT = 1.0
+_PING_SHARED = 0.1  # seconds for which its outcome also answers other threads
 _SHUN = 10.0  # seconds for which a coordinator that failed is tried last
 _LARGE = 1 << 20  # bytes
 _SLICE = 256 << 10  # 4 s at the least speed that a coordinator accepts
@@ -94,6 +95,8 @@ class Transport:
         self._last_to_answer = ""
         self._copying: dict[int, object] = {}  # for each process, the one large request that may be copied
         self._now = LONG_AGO
+        self._pinging: dict[tuple[int, str], threading.Lock] = {}
+        self._pinged: dict[str, tuple[float, BaseHTTPResponse | None]] = {}
 
     def _pool(self, for_uploads: bool = False) -> urllib3.PoolManager:
         """Each process has its own: a forked child on its parent's connections would get others' answers."""
@@ -310,10 +313,19 @@ class Transport:
         return any(reply and ALGORITHM_HEADER in reply.headers for reply in map(self._ping, others))
 
     def _ping(self, url: str) -> BaseHTTPResponse | None:
-        try:
-            return self._pool().urlopen("GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT))
-        except HTTPError:
-            return None
+        """Threads share one, or those of a burst would drown a coordinator in pings, and then in copies."""
+        asked = time.monotonic()
+        with self._pinging.setdefault((os.getpid(), url), threading.Lock()):
+            ended, reply = self._pinged.get(url, (-math.inf, None))
+            if ended < asked - _PING_SHARED:
+                try:
+                    reply = self._pool().urlopen(
+                        "GET", f"{url}/ping", timeout=urllib3.Timeout(total=_PING_TIMEOUT)
+                    )
+                except HTTPError:
+                    reply = None
+                self._pinged[url] = time.monotonic(), reply
+            return reply
 
 
 def _socket_options(dead_after: int) -> list[tuple[int, int, int]]:
