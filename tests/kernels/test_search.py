@@ -134,6 +134,19 @@ def test_extreme_values_give_finite_distances(unit, quantised):
 
 
 @pytest.mark.parametrize("name", KERNELS)
+def test_far_numbers_stay_apart_and_have_the_same_bits_in_every_kernel(name):
+    rng = np.random.default_rng(0)
+    vectors = (rng.uniform(-3, 3, (500, 37)) * 10.0 ** rng.integers(14, 39, (500, 37))).astype(np.float32)
+    vectors[0, :2] = np.finfo(np.float32).min, np.finfo(np.float32).max
+    with with_kernel("numpy"):
+        expected = embed(vectors, False)
+    with with_kernel(name):
+        found = embed(vectors, False)
+    assert found.tobytes() == expected.tobytes() and np.abs(found).max() <= 1e17
+    assert len(np.unique(found)) > 0.99 * len(np.unique(vectors))
+
+
+@pytest.mark.parametrize("name", KERNELS)
 def test_every_finite_float16_is_read_exactly(name):
     halves = np.arange(1 << 16, dtype=np.uint16).view(np.float16)
     halves = halves[np.isfinite(halves)].reshape(-1, 64)

@@ -142,11 +142,15 @@ def test_rows_too_far_for_float32_do_not_seem_to_serve_each_other(k):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search clamps far rows onto a few corners")
-def test_many_rows_too_far_for_float32_are_not_taken_for_a_pile():
+@pytest.mark.parametrize(
+    "more", [{}, {"balance": "one"}, {"candidates": "true"}, {"merge_capacity": 500}], ids=str
+)
+@pytest.mark.parametrize("far", [1e18, 1e37])
+def test_many_rows_too_far_for_float32_are_not_taken_for_a_pile(far, more):
     rng = np.random.default_rng(0)
     rows = 2 * rng.normal(size=(10, 4))[rng.integers(10, size=1500)] + 0.1 * rng.normal(size=(1500, 4))
-    rows[300:] = rng.normal(size=(1200, 4)) * 1e20
+    rows[300:] = rng.normal(size=(1200, 4)) * far
     best = max(np.exp(-((rows - row) ** 2).sum(axis=1)).sum() for row in rows[:300])
-    result = medoid.select(rows.astype(np.float32), 1, partitions=2, objective="rbf", gamma=1.0, threads=1)
-    assert result.value >= best / 2
+    rows[-50:] = rows[-1]  # a real pile among them
+    points = medoid.Points(rows.astype(np.float32), attributes={"one": 1}, partitions=2, threads=1)
+    assert points.select(2, objective="rbf", gamma=1.0, **more).value >= 50 + best / 2

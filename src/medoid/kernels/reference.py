@@ -24,10 +24,18 @@ def _squared_lengths(rows: ndarray) -> ndarray:
     return sums[:, 0]
 
 
+def _folded(values: ndarray) -> ndarray:
+    stretch = np.floor(values * np.float32(2.0**-55))
+    place = (stretch.view(np.uint32) * np.uint32(0x9E3779B1) >> 9).astype(np.float32)
+    return (values - stretch * np.float32(2.0**55)) + place * np.float32(2.0**32)
+
+
 def _read(vectors: ndarray, unit: bool) -> ndarray:
     rows = (vectors.view(np.float16) if vectors.dtype == np.uint16 else vectors).astype(np.float32)
     if not unit:
-        return rows.clip(-_LARGEST, _LARGEST)
+        is_far = np.abs(rows) > _LARGEST
+        rows[is_far] = _folded(rows[is_far])
+        return rows
     lengths = np.sqrt(_squared_lengths(rows))
     factors = np.divide(1, lengths, out=np.zeros_like(lengths), where=lengths > 0)
     return (rows * factors[:, None]).astype(np.float32)

@@ -6,6 +6,15 @@ MEDOID_BEGIN
 
 constexpr float kLargest = 1e17f;  // keeps every squared distance finite in float32
 
+// A stand-in within that range. Each stretch of 2^55 is moved, whole, to a place that its hash decides, so near
+// numbers keep their distance and the others stay far apart. Clamping would make piles of them. No step rounds.
+MEDOID_INLINE float folded(float value) {
+  const float stretch = std::floor(value * 0x1p-55f);
+  uint32_t bits;
+  std::memcpy(&bits, &stretch, 4);
+  return (value - stretch * 0x1p55f) + float(bits * 0x9E3779B1u >> 9) * 0x1p32f;
+}
+
 MEDOID_INLINE float widen(float value) { return value; }
 
 // A finite float16, given as its bits.
@@ -80,8 +89,10 @@ struct Reader {
     const int64_t size = dim;
     const float* from = floats(vectors + index * size, size, row);
     if (!unit) {
-      MEDOID_PRAGMA(GCC ivdep) for (int64_t i = 0; i < size; i++)
-        row[i] = from[i] > kLargest ? kLargest : from[i] < -kLargest ? -kLargest : from[i];
+      int any_far = 0;
+      MEDOID_PRAGMA(GCC ivdep) for (int64_t i = 0; i < size; i++) any_far |= std::fabs(row[i] = from[i]) > kLargest;
+      for (int64_t i = 0; any_far && i < size; i++)
+        if (std::fabs(row[i]) > kLargest) row[i] = folded(row[i]);
       return row;
     }
     if (from != row) std::copy_n(from, size, row);
