@@ -38,6 +38,18 @@ def test_random_picks_that_one_task_has_no_room_for_count_too(monkeypatch, optio
     assert 0.45 < result.value / 30_000 - 1 < 0.6
 
 
+@pytest.mark.parametrize("spread", [0.01, 0.1])
+def test_near_copies_are_seen_among_random_picks_that_one_task_has_no_room_for(monkeypatch, spread):
+    rng = np.random.default_rng(0)
+    vectors = rng.normal(size=(15_000, 16))[rng.integers(15_000, size=40_000)]
+    points = medoid.Points(vectors + spread * rng.normal(size=vectors.shape), partitions=4, threads=2)
+    whole = points.score(range(18_000), objective="rbf", gamma="auto").request.gamma
+    monkeypatch.setattr(parameter, "_SAMPLE_BYTES", 1)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 19)
+    in_pieces = points.score(range(18_000), objective="rbf", gamma="auto").request.gamma
+    assert in_pieces == pytest.approx(whole, rel=0.15)
+
+
 def test_small_groups_are_measured_at_their_own_allotments():
     row = np.arange(100_000)
     label = np.where(row < 45_000, 0, 1 + row % 11)

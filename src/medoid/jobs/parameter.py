@@ -303,7 +303,7 @@ def _auto(
     room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
     allotment = np.maximum(apportion.allotments(k + given, seen > 0 if request.balance else seen, room), 1)
     points = points.take(rows)
-    distance = _spacing(objective, points, picks, groups(points), allotment, threads, further_picks())
+    distance = _spacing(objective, points, picks, groups(points), allotment, threads, further_picks)
     if distance is None:
         return None
     return (
@@ -357,11 +357,11 @@ def _spacing(
     group: np.ndarray,
     allotment: np.ndarray,
     threads: int,
-    further: Iterable[tuple[np.ndarray, np.ndarray, np.ndarray]],
+    further: Callable[[], Iterable[tuple[np.ndarray, np.ndarray, np.ndarray]]],
 ) -> float | None:
     """`picks` has a random pick for each point. Near copies of one make way for the extra rows.
 
-    `further` has more points, picks and groups, for the allotments that those cannot fill.
+    `further` reads more points, picks and groups, for the allotments that those cannot fill.
     """
     vectors, times = to_matrix(points[VECTOR]), points[_TIMES].to_numpy()
 
@@ -374,10 +374,20 @@ def _spacing(
         used = draw < np.clip(have // count, 1, _DRAWS)[group[others]]
         return others[used], draw[used]
 
-    def to_random_picks(rows: np.ndarray, count: np.ndarray) -> np.ndarray:
+    def to_random_picks(rows: np.ndarray, count: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The distances, and how many picks each group had for them."""
         chosen, draw = random_picks(count)
         own = strata.ranks(group[rows]) % np.clip(have // count, 1, _DRAWS)[group[rows]]
-        return distances(rows, picks[chosen], (group[rows] * _DRAWS + own, group[chosen] * _DRAWS + draw))
+        found = distances(rows, picks[chosen], (group[rows] * _DRAWS + own, group[chosen] * _DRAWS + draw))
+        lacking = np.append(np.maximum(count - have, 0), 0)
+        for more, more_picks, own_group in further() if len(rows) and lacking.any() else ():
+            own_group, kept = np.minimum(own_group, len(count)), np.arange(len(more))
+            for centres, radius in piles:
+                kept = kept[_distances(objective, more[kept], centres, threads) > radius]
+            kept = kept[strata.ranks(own_group[kept]) < lacking[own_group[kept]]]
+            lacking -= np.bincount(own_group[kept], minlength=len(lacking))
+            found = np.minimum(found, distances(rows, more_picks[kept], (group[rows], own_group[kept])))
+        return found, count - lacking[:-1]
 
     def apart_from_copies() -> float | None:
         """If, but for copies, half of the points can be picked, the job should just tell them apart."""
@@ -392,15 +402,17 @@ def _spacing(
         probes, others = np.split(drawn, [min(_PROBES, len(drawn) // 2, spare)])
         have = np.bincount(group[others], minlength=len(allotment))
         probes = probes[have[group[probes]] > 0]
-        found = to_random_picks(probes, allotment)
+        found, used = to_random_picks(probes, allotment)
         if not len(found) or (len(rows) < len(points) and total(times[rows]) <= 2 * allotment.sum()):
             return apart_from_copies()
         gap = 0.0
         if np.mean(found <= widest) > 0.5:
             rest = np.setdiff1d(rows[have[group[rows]] > 0], random_picks(allotment)[0])
-            rest = rest[:: (step := len(rest) * len(others) // _GAP_PAIRS + 1)]
-            beyond = allotment.sum() / _PICKS_FOR_A_ROW / step
-            gap = _gap(to_random_picks(rest, allotment), times[rest], widest, beyond, len(allotment) > 1)
+            rest = rest[:: (step := len(rest) * max(len(others), used.sum()) // _GAP_PAIRS + 1)]
+            # The further picks belong to the sample too, so each of its rows stands for fewer.
+            larger = 1 + (used - np.minimum(allotment, have)).sum() / len(drawn)
+            beyond = allotment.sum() / _PICKS_FOR_A_ROW / step * larger
+            gap = _gap(to_random_picks(rest, allotment)[0], times[rest], widest, beyond, len(allotment) > 1)
         near = max(gap, *(_quantile(found, share) / ratio for share, ratio in _NEAR_COPIES))
         if 2 * np.count_nonzero(found <= near) <= len(found):
             break
@@ -415,22 +427,11 @@ def _spacing(
         if (
             len(rows) <= 2 * allotment.sum()
         ):  # what would be left may be piles too, with one row in the sample
-            half = to_random_picks(probes, np.maximum(np.minimum(allotment, have) // 2, 1))
+            half = to_random_picks(probes, np.maximum(used // 2, 1))[0]
             if np.count_nonzero(half <= near) < _ALL_PILES * np.count_nonzero(found <= near):
                 return apart_from_copies()
         rows = rows[is_kept]
         drawn = rows[np.argsort(scramble(rows))]  # or the extra rows would all be picks, and none a probe
-
-    before, lacking = found, np.append(np.maximum(allotment - have, 0), 0)
-    for more, more_picks, own_group in further:
-        own_group, kept = np.minimum(own_group, len(allotment)), np.arange(len(more))
-        for centres, radius in piles:
-            kept = kept[_distances(objective, more[kept], centres, threads) > radius]
-        kept = kept[strata.ranks(own_group[kept]) < lacking[own_group[kept]]]
-        lacking -= np.bincount(own_group[kept], minlength=len(lacking))
-        found = np.minimum(found, distances(probes, more_picks[kept], (group[probes], own_group[kept])))
-    if not (found > near).any():
-        found = before
 
     # A probe may be among the rows that are drawn for picks. With a target it then has its nearest candidate.
     drawn_too = probes[: int(len(probes) * _chance(allotment.sum() / total(times[rows])))]
