@@ -13,5 +13,8 @@
 - **Tried** the shortlist alone: 12 of 3,000 lone rows stayed uncovered.
 - **Tried** keeping the rows past 2^30 numbers only if k looked ample. With that limit at 0, a large group left 504 rows uncovered beside 352 idle picks, and a
   target 158 beside 258. So they are kept at any size, and the nodes hold one more copy of the rows, in memory or on disk, while such a job runs.
-- **Open,** with a test that is expected to fail. Uncovered rows that may not be picked must be compared with all candidates. That
-  stops after four passes of 2 k + 4,096 such rows, or ten seconds of a core if that is more.
+- **Second fix.** Uncovered rows that may not be picked must be compared with all candidates. That stopped after four passes of 2 k + 4,096 such rows, or ten
+  seconds of a core, so very many that nothing covers hid those that a candidate does. Now it goes on until no pick is idle or each row has been sought.
+  `test_every_row_that_may_not_be_picked_is_sought_however_large_the_job` shows it. No task decides by the snapshot's size any more.
+- **Its cost.** With idle picks, one task does those rows times the candidates times the dimension: by the kernels' speed, 20 minutes of a core for a million
+  of each at 384. That was not timed. `tests/tree/test_one_task.py` has it as expected to fail.

@@ -20,7 +20,6 @@ from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
 from medoid.tree import costs
 from medoid.tree.tuning import TUNING as TREE
-from tests.support.huge import as_if_huge
 from tests.support.tuning import tuned
 from tests.tree.test_tree_plan import job_of
 
@@ -135,10 +134,9 @@ def test_hubs_among_served_rows(more):
         assert share(vectors, np.arange(30), {"one": 1}, 100, **options, **more) >= 0.9
 
 
-def test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows(monkeypatch):
+def test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows():
     trial = SimpleNamespace(left=1.0, earned=0.01, given=0.6)
     assert common.evidence_of(job_of((200_000,) * 1000, 64, k=50_000), [trial]).radius
-    as_if_huge(monkeypatch.setattr)
     vectors, options = stars_among_served_rows()
     with tuned(TREE, least_candidates=2048):
         assert share(vectors, np.arange(30), None, 100, **options) >= 0.9

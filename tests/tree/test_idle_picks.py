@@ -15,7 +15,6 @@ from medoid.tree import idle
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
-from tests.support.huge import as_if_huge
 from tests.support.tuning import tuned
 from tests.tree.test_tree_plan import job_of
 
@@ -76,9 +75,8 @@ def test_dropping_near_copies_keeps_one_of_each(points, route):
 
 
 @pytest.mark.parametrize("route", ["by region", "target", "groups"])
-def test_a_job_of_any_size_keeps_its_rows_for_the_root(points, monkeypatch, route):
+def test_a_job_of_any_size_keeps_its_rows_for_the_root(points, route):
     assert idle_picks.needs_rows(job_of((200_000,) * 1000, 64, k=50_000, balance="day", **OPTIONS))
-    as_if_huge(monkeypatch.setattr)
     assert points.select(K, seed=1, **OPTIONS, **ROUTES[route]).value == ROWS
 
 
@@ -96,12 +94,7 @@ def test_too_few_picks_all_gain(points):
     assert min(points.select(PILES + LONE // 2, **OPTIONS, **TREE).gains) == 2
 
 
-@pytest.mark.parametrize(
-    "work",
-    [idle._SPARE_WORK, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="not all are sought"))],
-)
-def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does(monkeypatch, work):
-    monkeypatch.setattr(idle, "_SPARE_WORK", work)
+def test_rows_that_no_candidate_covers_do_not_hide_those_that_one_does():
     vectors = np.random.default_rng(0).normal(size=(ROWS, 32)).astype(np.float32)
     vectors[1:400:2] = vectors[:400:2]
     points = medoid.Points(vectors, attributes={"half": ROW % 2}, partitions=6, threads=2)
@@ -123,12 +116,24 @@ def test_the_sample_for_auto_fits_the_usual_box(options):
     assert fits(parameter.memory(job), USUAL_BOX)
 
 
-def test_a_small_room_takes_more_passes(monkeypatch):
+def test_every_row_that_may_not_be_picked_is_sought_however_large_the_job():
+    """Of 3,000 rows of a target, a candidate covers only the last three."""
+    vectors = np.random.default_rng(0).normal(size=(3000, 64)).astype(np.float32)
+    is_candidate = np.arange(3013) >= 3000
+    points = Candidates(pa.array(range(3013)), np.vstack([vectors, -vectors[:10], vectors[-3:]]))
+    rows = idle.Rows(points, 1.0 - is_candidate, is_candidate)
+    job = job_of((2_000_000,) * 1000, 768, k=10, candidates="true", **OPTIONS)
+    picks = idle.replaced(
+        problem_of(job, Inputs(None, (), {})), points[np.arange(3000, 3010)], lambda: [rows], 100
+    )
+    assert len(picks) == 10 and set(picks.ids.to_pylist()) >= {3010, 3011, 3012}
+
+
+def test_a_small_room_takes_more_passes():
     vectors = np.random.default_rng(0).normal(size=(300, 32)).astype(np.float32)
     vectors[:200] = vectors[0]
     rows = idle.Rows(Candidates(pa.array(range(300)), vectors), np.ones(300), np.ones(300, bool))
     problem = problem_of(job_of((300,), 32, k=120, **OPTIONS), Inputs(None, (), {}))
-    monkeypatch.setattr(idle, "_SPARE_WORK", 0)
     picks = idle.replaced(problem, rows.points[np.arange(120)], lambda: [rows], 10)
     assert set(picks.ids.to_pylist()) >= set(range(200, 300))
 

@@ -5,14 +5,12 @@ every row, exactly. It stops as soon as each pick is seen to gain, or once it ho
 rows and the other picks can gain next to nothing. Those then count as idle.
 """
 
-import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.urn import Urn
 from medoid.kernels.exact import Cover, cover, has_neighbour
 from medoid.kernels.objectives import Coverage
 from medoid.tree import root
@@ -20,10 +18,7 @@ from medoid.tree.coreset import Candidates
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
 
-_PASSES = 4  # each covers a roomful of rows, and with them all the larger piles. More if room is under 2 k
-_SOUGHT = 4096  # on top of 2 k: rows that may not be picked, which are compared with every candidate
 _UNSEEN = 1e-4  # of what the picks gain: so much may be expected to go with those that were not seen to
-_SPARE_WORK = 1 << 42  # pairs times dimensions, or ten seconds of a core, for more passes and more such rows
 
 
 @dataclass(frozen=True)
@@ -44,7 +39,7 @@ class Rows:
         weight, allowed = (
             np.concatenate([getattr(p, name) for p in parts]) for name in ("weight", "allowed")
         )
-        return Rows(_joined(*(part.points for part in parts)), weight, allowed)
+        return Rows(joined(*(part.points for part in parts)), weight, allowed)
 
 
 Pieces = Callable[[], Iterable[Rows]]
@@ -53,32 +48,33 @@ Check = Callable[[np.ndarray], np.ndarray]
 """Marks those of some allowed vectors that pass a last, dearer check."""
 
 
-def _always(vectors: np.ndarray) -> np.ndarray:
+def always(vectors: np.ndarray) -> np.ndarray:
     return np.ones(len(vectors), bool)
 
 
 def replaced(
-    problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check = _always
+    problem: Problem, picks: Candidates, pieces: Pieces, room: int, passes: Check = always
 ) -> Candidates:
-    """As many picks, worth no less. It holds `room` uncovered rows at a time."""
+    """As many picks, worth no less. It holds `room` uncovered rows at a time.
+
+    Each pass covers those rows, or shows that no candidate does, or leaves no pick idle.
+    """
     if not isinstance(problem.objective, Coverage) or not len(picks):
         return picks
-    spare, hopeless = _SPARE_WORK // max(problem.numbers, 1), 0
-    for turn in itertools.count(1):
+    hopeless = 0
+    while True:
         is_idle, left, is_all = _uncovered(problem, picks, pieces, hopeless, room)
         if not is_idle.any() or not len(left):
             break
         left.allowed[left.allowed.copy()] = passes(left.points.vectors[left.allowed])
-        own, others = left.points[np.flatnonzero(left.allowed)], Urn(left.weight * ~left.allowed)
-        sought = others.draw(max(2 * problem.k + _SOUGHT, spare), turn)[0]
-        candidates = _joined(own, _covering(problem, left.points[sought], pieces, passes))
+        own, others = (left.points[np.flatnonzero(marks)] for marks in (left.allowed, ~left.allowed))
+        candidates = joined(own, _covering(problem, others, pieces, passes))
         more, stay = _picked(
             problem, candidates, Target(left.points.vectors, left.weight), int(is_idle.sum())
         )
         kept, idle = picks[np.flatnonzero(~is_idle)], picks[np.flatnonzero(is_idle)[len(more) :]]
-        picks, hopeless = _joined(kept, more, idle), hopeless + stay
-        spare -= len(sought) + problem.k + _SOUGHT
-        if not len(idle) or is_all or (turn * room >= _PASSES * max(room, 2 * problem.k) and spare <= 0):
+        picks, hopeless = joined(kept, more, idle), hopeless + stay
+        if not len(idle) or is_all:
             break
     return picks
 
@@ -126,7 +122,7 @@ def _covering(problem: Problem, rows: Candidates, pieces: Pieces, passes: Check)
         found.append(candidates[np.unique(np.delete(covered.nearest, left))])
         if not len(vectors := vectors[left]):
             break
-    return _joined(*found)
+    return joined(*found)
 
 
 def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) -> tuple[Candidates, int]:
@@ -141,7 +137,7 @@ def _picked(problem: Problem, candidates: Candidates, rows: Target, count: int) 
         count, rows = count - len(found[-1]), rows.take(left, np.ones(len(left)))
         if picks is candidates or not len(found[-1]):
             break
-    return _joined(*found), len(rows)
+    return joined(*found), len(rows)
 
 
 def _cover(problem: Problem, points: np.ndarray, picks: np.ndarray) -> tuple[Cover, np.ndarray]:
@@ -151,5 +147,5 @@ def _cover(problem: Problem, points: np.ndarray, picks: np.ndarray) -> tuple[Cov
     return found, np.flatnonzero(found.closeness < problem.objective.threshold)
 
 
-def _joined(*parts: Candidates) -> Candidates:
+def joined(*parts: Candidates) -> Candidates:
     return Candidates(pa.concat_arrays([p.ids for p in parts]), np.concatenate([p.vectors for p in parts]))

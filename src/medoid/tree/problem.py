@@ -27,8 +27,6 @@ class Problem:
     given: np.ndarray | None
     """The stored vectors of the points that are already chosen."""
     threads: int
-    numbers: int = 0
-    """The snapshot's rows times their dimensions."""
     least_gain: float = 0.0
     is_even: bool = False
     """Whether every row that counts has the weight 1, so that some partitions can stand for all."""

@@ -63,8 +63,7 @@ def evidence_of(job: Job, trials: Sequence[object]) -> Evidence:
 
 
 def _problem(job: Job) -> Problem:
-    request, numbers = job.request, sum(job.rows) * job.schema.dim
-    return Problem(objective_of(request), request.k, request.seed, None, 1, numbers)
+    return Problem(objective_of(job.request), job.request.k, job.request.seed, None, 1)
 
 
 def frame_of(job: Job, inputs: Inputs) -> Frame:
