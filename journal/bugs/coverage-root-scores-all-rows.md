@@ -10,3 +10,4 @@
 - **Now** the script's root takes 7 CPU seconds, for the same value.
 - **Cost.** A pick that gains only from rows not yet read may give its place to an uncovered row.
 - **Open,** with a case of the first test that is expected to fail. With weights no part of the rows bounds the rest, and where k is ample every uncovered row is needed. One task may then still read and score all.
+  `tests/tree/test_one_task.py` has that case, and those of `--min-gain`.

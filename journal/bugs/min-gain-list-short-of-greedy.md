@@ -16,5 +16,11 @@
 - **Its cost.** The leaves store every row once more. The root reads them until four picks in five are seen to stay, and up to 18 times more if they do not.
   [A large job's root reads only a part](coverage-root-scores-all-rows.md).
 - **Tried.** Giving the root all the leaves' picks and their sample: by hash still 0.89, as rounded rows tip picks to either side of the least gain.
-- **Open.** Where the best rows gain only a fifth more than the least, and the root can hold only a sample, it cannot tell which they are. With room for a third
-  of 30,000 normal rows it had 0.63 to 0.90; a long tail kept 0.98. Only all pairs would tell. `test_relisting.py` has that as expected to fail.
+- **Third fix.** Where the best rows gain only a fifth more than the least, a sample cannot tell which they are. And where just one row gains enough, rounding and
+  shortlists missed it, and the list was empty. So if a pick has nearly passed, and picks near the least hold over 4% of the value, the root sums each candidate's
+  gain exactly, and adds those that pass, best first. It stops early if the rest promise under 2%. With room for a third or a fifteenth of 30,000 normal rows, three
+  least gains had 0.59 to 0.87 of greedy's value. They now have 1.00 to 1.02, and lengths within 8%. `test_the_one_row_that_gains_enough_is_found` has the empty list.
+- **Its cost.** Those jobs take twice the CPU time. On 200,000 normal rows of 256, with k = 2,000, the value rose from 2,093 to 3,178, and the CPU time from 93 to 129 s.
+- **Tried.** Adding the rows that pass batch by batch: as much value or more, but lists up to 17% longer than greedy's.
+- **Open.** Only all pairs tell, and no round is left to share them out. So the root does this only up to 2^45 pairs times dimensions, where a pair that beats a row's
+  nearest pick counts 64 times under `cosine` and `rbf`. Past that the list is as before. `test_relisting.py` has that as expected to fail.

@@ -10,7 +10,7 @@ import medoid
 from bench.generators.stream import unit
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
-from medoid.jobs import sweep
+from medoid.jobs import avoid, sweep
 from medoid.tree import relisting
 from medoid.tree.tuning import TUNING
 from tests.support.tuning import tuned
@@ -82,13 +82,35 @@ def test_a_large_least_gain_is_judged_on_a_part_of_the_rows(monkeypatch):
     assert max(len(call.args[2]) for call in summing.call_args_list) == 4000
 
 
-@pytest.mark.xfail(
+_TOO_MANY_PAIRS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a sample cannot tell gains that differ so little"
 )
-def test_a_short_list_where_all_gains_are_near_the_least_and_the_rows_are_sampled(monkeypatch):
+
+
+@pytest.mark.parametrize("work", [relisting._EXACT_WORK, pytest.param(0, marks=_TOO_MANY_PAIRS)])
+def test_a_short_list_where_all_gains_are_near_the_least_and_the_rows_are_sampled(monkeypatch, work):
     monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
+    monkeypatch.setattr(relisting, "_EXACT_WORK", work)
     result = points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE)
     assert result.value >= 0.96 * greedys_gains().sum()
+    assert len(result.ids) == pytest.approx(len(greedys_gains()), rel=0.1)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"merge_capacity": 1500}, {"balance": "all"}, {"candidates": "all"}], ids=str
+)
+def test_the_one_row_that_gains_enough_is_found(options):
+    vectors = VECTORS[:5000]
+    sums = (vectors.astype(float) @ vectors.T).clip(0).sum(axis=1)
+    rows = medoid.Points(vectors, attributes={"all": True}, partitions=4, threads=2)
+    assert rows.select(100, min_gain=np.sort(sums)[-2:].mean(), **options).ids == [sums.argmax()]
+
+
+def test_a_row_to_avoid_does_not_complete_a_list(monkeypatch):
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
+    monkeypatch.setattr(avoid, "_SECONDS", 0)
+    away = {"avoid": "id < 2000", "avoid_threshold": 0.999}
+    assert min(points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE, **away).ids) >= 2000
 
 
 def test_candidates_come_from_all_rows_though_a_part_judges_them(monkeypatch):

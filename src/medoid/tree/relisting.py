@@ -1,22 +1,24 @@
 """A list for a least gain. The k picks are good as a set, but those that stay may be a poor shorter list.
 
 So if many would go, picks are chosen anew for the length that stays, and added to until none gains enough.
+The search cannot tell a row that gains just enough from one that just fails. If that matters, exact gains do.
 """
 
 import math
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import replace
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.kernels.exact import cover
+from medoid.kernels.exact import cover, gains_over
+from medoid.kernels.objectives import Coverage
 from medoid.tree import root, target
 from medoid.tree.coreset import Candidates
 from medoid.tree.finalists import filled, ranked
-from medoid.tree.idle import Check, Pieces, Rows
+from medoid.tree.idle import Check, Pieces, Rows, always, joined
 from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 from medoid.tree.target import Target
@@ -28,8 +30,40 @@ _READ_NUMBERS = 1 << 29  # one task reads so many, and more only if the least ga
 _ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
+_CLOSE = 1.5  # times more or less than the least gain
+_EXACT_WORK = 1 << 45  # pairs times dimensions, or five minutes of a core
+_DEAR_PAIR = 64  # times the usual work, for a pair that is nearer than the row's pick
+_AT_ONCE = 4096  # candidates, on top of twice the list
 
 _Gains = Callable[[Problem, Candidates], np.ndarray]
+
+
+@dataclass(frozen=True)
+class _Whole:
+    """Every candidate, in random order, and the rows that judge them. Each call starts anew."""
+
+    candidates: Callable[[], Iterable[Candidates]]
+    rows: Callable[[], Iterable[Target]]
+    sizes: tuple[int, int]
+    """About how many there are of each."""
+    passes: Check = always
+
+    def gains(self, problem: Problem, picks: Candidates) -> np.ndarray:
+        """Of each pick, after those before it."""
+        return sum((_gains(problem, picks, each) for each in self.rows()), np.zeros(len(picks)))
+
+    def gains_alone(self, problem: Problem, candidates: Candidates) -> np.ndarray:
+        objective, gains = problem.objective, np.zeros(len(candidates))
+        given = candidates.vectors[:0] if problem.given is None else problem.given
+        for rows in self.rows():
+            base = cover(objective, rows.vectors, given, None, problem.threads)
+            if isinstance(objective, Coverage):  # so that only pairs that gain are measured exactly
+                just_below = np.nextafter(objective.threshold, -np.inf)
+                base = replace(base, closeness=np.maximum(base.closeness, just_below))
+            gains += gains_over(
+                objective, base, rows.vectors, candidates.vectors, rows.weight, problem.threads
+            )
+        return gains
 
 
 def with_relisted(
@@ -41,7 +75,9 @@ def with_relisted(
         return sets
     if not (count := _length(problem, _gains(problem, first, rows))):
         return sets
-    return sets | {NAME: _relisted(problem, first, count, candidates, rows, partial(_gains, rows=rows))}
+    parts = np.array_split(problem.shuffled(len(candidates)), 8)  # each is copied in its turn
+    whole = _Whole(lambda: (candidates[part] for part in parts), lambda: [rows], (len(candidates), len(rows)))
+    return sets | {NAME: _relisted(problem, first, count, candidates, rows, whole)}
 
 
 def room(k: int, dim: int) -> int:
@@ -66,9 +102,14 @@ def with_relisted_from(
         return sets
     short = replace(problem, k=min(count, len(first)))
     share, stand_ins = room(short.k, first.vectors.shape[1]) / size, first.vectors[: short.k]
-    wholes = (Target(piece.points.vectors, piece.weight) for piece in judges())
+    whole = _Whole(
+        lambda: (piece.points[np.flatnonzero(piece.allowed)] for piece in pieces()),
+        lambda: (Target(piece.points.vectors, piece.weight) for piece in judges()),
+        (size, judged),
+        passes,
+    )
     drawn = share * (size / judged)
-    parts = [each.take(*each.draw(short, math.ceil(drawn * len(each)), 10)) for each in wholes]
+    parts = [each.take(*each.draw(short, math.ceil(drawn * len(each)), 10)) for each in whole.rows()]
     rows = Target(np.concatenate([p.vectors for p in parts]), np.concatenate([p.weight for p in parts]))
     del parts
     evidence = short.pooled(*target.trial(short, rows, stand_ins, np.zeros(len(rows), bool)))
@@ -80,7 +121,7 @@ def with_relisted_from(
         kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
     pool = Candidates.of(pa.concat_tables(kept))
     pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
-    return sets | {NAME: _relisted(problem, first, count, pool, rows, partial(_summed, pieces=judges))}
+    return sets | {NAME: _relisted(problem, first, count, pool, rows, whole)}
 
 
 def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
@@ -108,27 +149,68 @@ def _length(problem: Problem, gains: np.ndarray) -> int:
 
 
 def _relisted(
-    problem: Problem,
-    first: Candidates,
-    count: int,
-    candidates: Candidates,
-    rows: Target,
-    gains_of: _Gains,
+    problem: Problem, first: Candidates, count: int, candidates: Candidates, rows: Target, whole: _Whole
 ) -> Candidates:
-    head = first[np.arange(0)]
+    head, gains, least = first[np.arange(0)], np.empty(0), problem.least_gain
     for _ in range(_MOST_TURNS):
-        given = head.vectors if problem.given is None else np.concatenate([problem.given, head.vectors])
-        step = replace(problem, k=min(count, len(first) - len(head)), given=given if len(given) else None)
+        step = replace(_after(problem, head), k=min(count, len(first) - len(head)))
         opening, space = rows.opening(step, len(candidates))
         more = ranked(step, root.of_demand(step, candidates, opening, space), root.Judges(opening, space))
         is_new = ~pc.is_in(more.ids, head.ids).to_numpy(zero_copy_only=False)
-        kept = more[np.flatnonzero(is_new & (gains_of(step, more) >= problem.least_gain))]
-        head = Candidates.of(pa.concat_tables([head.to_table(), kept.to_table()]))
+        tried = whole.gains(step, more)
+        kept = np.flatnonzero(is_new & (tried >= least))
+        head, gains = joined(head, more[kept]), np.append(gains, tried[kept])
         is_rich = 2 * len(kept) > len(more)
         if len(head) == len(first) or not (is_rich or len(kept) > _SAME_VALUE / 2 * len(head)):
             break
         count = len(head) // (2 if is_rich else 8) + 1
+    value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
+    if _CLOSE * tried.max(initial=0) > least and weak + least > 2 * _SAME_VALUE * value:
+        head = _completed(problem, head, value, len(first), whole)
     return filled(head, first)
+
+
+def _completed(problem: Problem, head: Candidates, value: float, most: int, whole: _Whole) -> Candidates:
+    """With the candidates that still gain enough, best first, if that many pairs can be compared."""
+    least, dim, (count, rows) = problem.least_gain, head.vectors.shape[1], whole.sizes
+    picked = len(head) + (0 if problem.given is None else len(problem.given))
+    pair = max(dim, 64) * (1 + problem.objective.smooth * _DEAR_PAIR / (picked + 1))
+    if len(head) == most or count * rows * pair > _EXACT_WORK:
+        return head
+
+    def best(some: Candidates, gains: np.ndarray) -> tuple[Candidates, np.ndarray]:
+        order = np.argsort(-gains, kind="stable")[
+            : min(np.count_nonzero(gains >= least), room(most, dim) // 2)
+        ]
+        return some[order], gains[order]
+
+    left, gains, seen = head[np.arange(0)], np.empty(0), 0
+    for some in _batches(whole.candidates(), _AT_ONCE + 2 * len(head)):
+        more, seen = whole.gains_alone(_after(problem, head), some), seen + len(some)
+        good = np.flatnonzero(more >= least)
+        good = good[whole.passes(some.vectors[good])]
+        left, gains = best(joined(left, some[good]), np.append(gains, more[good]))
+        if (len(left) + 1) * least * (count - seen) <= _SAME_VALUE * value * seen:
+            break  # the others promise next to nothing
+    for _ in range(_MOST_TURNS):
+        if not len(left) or len(head) == most:
+            break
+        kept = np.flatnonzero(whole.gains(_after(problem, head), left) >= least)
+        head = joined(head, left[kept[: most - len(head)]])
+        left = best(left, whole.gains_alone(_after(problem, head), left))[0]
+    return head
+
+
+def _batches(pieces: Iterable[Candidates], size: int) -> Iterator[Candidates]:
+    for piece in pieces:
+        for start in range(0, len(piece), size):
+            yield piece[np.arange(start, min(start + size, len(piece)))]
+
+
+def _after(problem: Problem, picks: Candidates) -> Problem:
+    """With the picks given too."""
+    given = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
+    return replace(problem, given=given if len(given) else None)
 
 
 def chosen(problem: Problem, picks: Candidates, candidates: Candidates, rows: Target) -> Candidates:

@@ -1,0 +1,87 @@
+"""Work that more machines should share, and that one task does. Each open case has a twin that holds."""
+
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import medoid
+from medoid.jobs import idle_picks, sweep
+from medoid.jobs.select.common import problem_of
+from medoid.jobs.tasks import Inputs
+from medoid.tree import idle, relisting
+from medoid.tree.coreset import Candidates
+from tests.tree.test_tree_plan import job_of
+
+COVERAGE = {"objective": "coverage", "threshold": 0.9}
+
+
+def open_case(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def normal(seed, rows):
+    return np.random.default_rng(seed).standard_normal((rows, 64), np.float32)
+
+
+@pytest.mark.parametrize("lone", [50, open_case(0, "the last piece may have the one uncovered row")])
+def test_the_root_reads_a_part_of_the_rows_however_few_are_uncovered(lone):
+    pile, read = normal(0, 1), []
+
+    def pieces():
+        for number in range(1, 21):
+            read.append(number)
+            vectors = np.vstack([pile.repeat(6000, 0), normal(number, lone)])
+            points = Candidates(pa.array(np.arange(len(vectors)) + 10_000 * number), vectors)
+            yield idle.Rows(points, np.ones(len(points)), np.ones(len(points), bool))
+
+    problem = problem_of(job_of((6000 + lone,) * 20, 64, k=3, **COVERAGE), Inputs(None, (), {}))
+    idle.replaced(problem, Candidates(pa.array(range(3)), pile.repeat(3, 0)), pieces, 10)
+    assert 0 < len(read) <= 4
+
+
+@pytest.mark.parametrize("covering", [1, open_case(0, "only all pairs show that no candidate covers a row")])
+def test_the_root_compares_a_target_with_a_part_of_the_candidates(monkeypatch, covering):
+    target, others = normal(0, 500), normal(1, 5000)
+    others[: 500 * covering] = target[: 500 * covering]
+    points, is_candidate = (
+        Candidates(pa.array(range(5500)), np.vstack([target, others])),
+        np.arange(5500) >= 500,
+    )
+    rows = idle.Rows(points, 1.0 - is_candidate, is_candidate)
+    problem = problem_of(job_of((5500,), 64, k=5, candidates="true", **COVERAGE), Inputs(None, (), {}))
+    monkeypatch.setattr(idle, "cover", comparing := mock.Mock(wraps=idle.cover))
+    pieces = [rows[part] for part in np.split(np.arange(5500), 11)]
+    idle.replaced(problem, points[np.arange(5495, 5500)], lambda: pieces, 500)
+    assert sum(len(call.args[1]) * len(call.args[2]) for call in comparing.call_args_list) < 500 * 5000 / 2
+
+
+@pytest.fixture(scope="module")
+def piles():
+    """Ten of 1,500 rows, and 190 small ones."""
+    row = np.arange(20_000)
+    vectors = normal(0, 200)[np.where(row < 15_000, row % 10, 10 + row % 190)] + 0.1 * normal(1, 20_000)
+    return medoid.Points(vectors, partitions=8, threads=2)
+
+
+@pytest.mark.parametrize("k", [10, open_case(100, "any row may be a pick of the shorter list")])
+def test_the_root_reads_a_part_of_the_rows_for_a_least_gain(piles, monkeypatch, k):
+    usual, read = idle_picks.rows_in, set()
+
+    def rows_in(job, pull):
+        for piece in usual(job, pull):
+            read.update(piece.points.ids.to_pylist())
+            yield piece
+
+    monkeypatch.setattr(idle_picks, "rows_in", rows_in)
+    monkeypatch.setattr(relisting, "_READ_NUMBERS", 0)
+    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 18)
+    piles.select(k, min_gain=1000, merge_capacity=3000, **COVERAGE)
+    assert 0 < len(read) <= 10_000
+
+
+@pytest.mark.parametrize("least", [None, open_case(1, "the mergers' round goes to scoring what stays")])
+def test_mergers_share_the_search_beside_given_points(piles, least):
+    result = piles.select(100, given=[0, 1], min_gain=least, merge_capacity=1000, **COVERAGE)
+    assert any(stage.name == "merge" and stage.tasks > 1 for stage in result.trace)
