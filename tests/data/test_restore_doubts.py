@@ -596,7 +596,20 @@ def test_a_catalog_that_release_3_restored_after_this_release_did_is_served(clus
     crowd.points = cluster.client().collection(crowd.name)
     crowd.write(["later"])
     assert crowd.ids() == {"later", *crowd.names}
-    assert [each.record.earlier for each in scan(cluster, TAKEN_OVER)] == [{first}]
+    assert [first in each.record.earlier for each in scan(cluster, TAKEN_OVER)] == [True]
+
+
+def test_a_restore_bars_the_heir_before_it_though_the_nodes_have_forgotten(cluster, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.restore(file)
+    (first,) = {each.record.heir for each in scan(cluster, TAKEN_OVER)}
+    cluster.down()
+    for path in cluster.dir.rglob("successions.json"):
+        path.unlink()
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", file)
+    assert all(first in each.record.earlier for each in scan(cluster, TAKEN_OVER))
 
 
 def test_one_that_it_restored_before_is_not(cluster, tmp_path):

@@ -102,6 +102,8 @@ class Backup(msgspec.Struct, kw_only=True):
     """For a restore that finds no roll."""
     stand_ins: list[str] = []
     """Likewise."""
+    founding: str = ""
+    """Likewise."""
     used_names: dict[str, str] = {}
     dropped: dict[str, Dropped | str] = {}
     """With these two, a late request for a dropped collection is still refused."""

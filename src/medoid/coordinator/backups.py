@@ -68,6 +68,7 @@ class Backups:
                 keep=keep,
                 nodes=list(self._data.context.members.nodes.values()),
                 stand_ins=sorted(await foreign.abandoned(self._etcd)),
+                founding=self._etcd.founding,
                 used_names={each.key: each.record for each in await USED_NAMES.scan(self._etcd)},
                 dropped={each.key: each.record for each in await DROPPED.scan(self._etcd)},
             )

@@ -80,6 +80,8 @@ class Leftovers:
         self.has_stray_list = False
         """There is no roll, but the IDs of a purge by release 0.2.0, which do not say whose they are."""
         self.stand_ins: set[str] = set()
+        self.foundings: set[str] = set()
+        """Of the catalogs that are known to have had the name."""
         self.gaps: list[Gap] = []
         """Those of earlier restores."""
         self.known_until: Moment = (0, 0)
@@ -92,6 +94,7 @@ class Leftovers:
         )
         self._nodes, self.known_until = backup.nodes, backup.begun
         self.stand_ins = set(backup.stand_ins).union(*(each.stand_ins for each in own))
+        self.foundings = {each.founding for each in own}.union([backup.founding]) - {""}
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
         if not own or own[-1].at < self.known_until:
             self.has_stray_list = not backup.nodes and await self._has_list_of_release_2(backup)

@@ -153,7 +153,9 @@ class _Restore:
             # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
             # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
-            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)], now)
+            await take_over(
+                self._data.context, [backup.time.catalog, *sorted(stand_ins)], now, self._left.foundings
+            )
             await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
             asked = set(again) if is_sure else found.keys() - lost
             done = Done(

@@ -39,14 +39,23 @@ _NEVER_WAIT = PING.path, NAME.path, "/ping", "/openapi.json", "/v1/status", "/me
 """These must answer while etcd or the nodes do not."""
 
 
-async def take_over(context: Context, catalogs: Collection[str], at: int = 0) -> None:
-    """Afterwards the nodes serve no other catalog under these names. A restore gives its new clock."""
+async def take_over(
+    context: Context, catalogs: Collection[str], at: int = 0, former: Collection[str] = ()
+) -> None:
+    """Afterwards the nodes serve no other catalog under these names.
+
+    A restore gives its new clock, and the `former` foundings that it knows of: the nodes may forget.
+    """
     await context.members.refresh()
-    await _succeed(context, catalogs, at, await _tell_all(context, []))
+    await _succeed(context, catalogs, at, await _tell_all(context, []), former)
 
 
 async def _succeed(
-    context: Context, catalogs: Collection[str], at: int, heard: dict[NodeInfo, list[Succession]]
+    context: Context,
+    catalogs: Collection[str],
+    at: int,
+    heard: dict[NodeInfo, list[Succession]],
+    former: Collection[str] = (),
 ) -> None:
     store, heir = context.etcd, _heir(context, await _own(context))
     known = {each for some in heard.values() for each in some if each.catalog in catalogs}
@@ -56,7 +65,8 @@ async def _succeed(
             "empty these members' folders first"
         )
     for catalog in catalogs:
-        earlier = {name for s in known if s.catalog == catalog for name in (s.heir, *s.earlier)} - {heir}
+        earlier = {name for s in known if s.catalog == catalog for name in (s.heir, *s.earlier)}
+        earlier = earlier.union(former) - {heir}
         await store.txn((), [TAKEN_OVER.put(catalog, Succession(catalog, heir, frozenset(earlier), at=at))])
     silent = heard.keys() - await tell_nodes(context)
     if len({node.machine for node in silent}) >= QUORUM:

@@ -49,6 +49,8 @@ class Roll(msgspec.Struct, frozen=True):
     ask_again: list[str] = []
     mends: dict[str, str] | None = None
     """The name of the file of each, by its blob's. Release 0.3.0 did not say."""
+    founding: str = ""
+    """Of the catalog that wrote it."""
 
     def under(self, prefix: str) -> dict[str, File]:
         return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
@@ -103,7 +105,9 @@ async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
         if old and old.key == key:
             return
         nodes = [stored.record for stored in await NODES.scan(store, revision=revision)]
-        roll = Roll(time.record.catalog, (time.record.now, revision), named, marks, nodes, *past)
+        roll = Roll(
+            time.record.catalog, (time.record.now, revision), named, marks, nodes, *past, store.founding
+        )
         await clock.refresh()
         async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
             ops.append(ENROLLED.put("", changed))

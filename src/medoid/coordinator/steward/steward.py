@@ -120,7 +120,7 @@ class Steward:
         start = time.monotonic()
         try:
             listing = await self._survey.take()
-            if not self._survey.hears_half:
+            if not self._survey.hears_enough:
                 return await self._resign()
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
             busy = await self._repair.run(listing)

@@ -28,7 +28,7 @@ from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.peers import Unreachable
-from medoid.protocol.copies import COPIES
+from medoid.protocol.copies import COPIES, QUORUM
 from medoid.protocol.files import INVENTORY, Space
 from medoid.protocol.nodes import NodeInfo
 
@@ -150,8 +150,11 @@ class Survey:
         return listing
 
     @property
-    def hears_half(self) -> bool:
-        return 2 * sum(held.answers for held in self.holdings.values()) >= len(self.holdings)
+    def hears_enough(self) -> bool:
+        """Half of the nodes, or every machine but one, however many nodes that has."""
+        heard = [self.nodes[name].machine for name, held in self.holdings.items() if held.answers]
+        silent = {self.nodes[name].machine for name, held in self.holdings.items() if not held.answers}
+        return 2 * len(heard) >= len(self.holdings) or (len(silent) == 1 and len(set(heard)) >= QUORUM)
 
     @property
     def free_disk(self) -> int | None:
