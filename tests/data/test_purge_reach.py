@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import socket
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import ARROW
 from medoid.catalog.data import BLOBS, USED_NAMES
 from medoid.catalog.holds import HOLDS, decode_hold, encode_hold
+from medoid.coordinator.data import purge_watch
 from medoid.errors import BadRequest
 from tests.data.helpers import coordinator
 from tests.data.test_downloads import ROWS
@@ -31,6 +33,11 @@ def cluster(start_shared_cluster):
 def no_backup_is_left(cluster):
     yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
+
+
+def outlast_the_last_look():
+    """A download rests between two looks. No real purge is that quick, but this steward skips the clock."""
+    time.sleep(2 * purge_watch._BRIEF)
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -62,6 +69,7 @@ def test_a_purge_cuts_off_the_downloads_that_have_its_rows_and_no_others(cluster
             "POST", f"/v1/collections/{name}/deletes", message={"ids": ["late"], "purge": True}
         )
         steward.until("collecting")
+        outlast_the_last_look()
         for reply in doomed:
             with pytest.raises(urllib3.exceptions.ProtocolError):
                 reply.read()
@@ -84,6 +92,7 @@ def test_a_purge_cuts_off_the_download_of_a_result(cluster, steward):
             "POST", "/v1/collections/results/deletes", message={"ids": [2999], "purge": True}
         )
         steward.until()
+        outlast_the_last_look()
         with pytest.raises(urllib3.exceptions.ProtocolError):
             reply.read()
 
