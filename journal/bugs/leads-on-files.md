@@ -32,3 +32,6 @@ The rows from NumPy's times on came from a model that tested the earlier fixes t
 | `tar://**` missed members under `./` | The folder `.` is entered. Beside other members they had been left out silently; with a test |
 | An `.npy` on a server that answers 400 for what it lacks was refused | Any lasting 4xx means absent, if a made-up name gets one too; with a test |
 | A list whose one column is `imageId` was refused if an ID came twice | Camel case counts as named like IDs; with a test |
+| One date as an attribute of all rows was refused | It is repeated, as a number or text is; with a test |
+| A Parquet list that is only a frame's index, such as 5, 6, 7, was read as empty | The file has no rows, for pandas too, and only its metadata tells of them. It is refused; with a test |
+| A sound array of 800 x 2,048 whose rows' means vary much is refused as transposed | Unchanged: a transposed one has the same values. The refusal names `--vector-column '*'`, which reads it |

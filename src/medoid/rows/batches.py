@@ -3,6 +3,7 @@
 A batch keeps the user's types and is not checked yet; `checks` does that.
 """
 
+import datetime
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -116,7 +117,10 @@ def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = N
         if name in columns:
             raise BadRequest(f"{name!r} cannot name an attribute")
         try:
-            columns[name] = pa.repeat(values, len(vectors)) if np.isscalar(values) else _column(values)
+            if isinstance(values, datetime.date | np.datetime64):
+                columns[name] = _column([values]).take(np.zeros(len(vectors), int))
+            else:
+                columns[name] = pa.repeat(values, len(vectors)) if np.isscalar(values) else _column(values)
         except CONVERSION_ERRORS as error:
             raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
     for name, column in columns.items():

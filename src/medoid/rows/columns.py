@@ -77,6 +77,15 @@ def flattened(table: pa.Table) -> pa.Table:
     return pa.Table.from_arrays(columns, schema=pa.schema(fields))
 
 
+def has_lost_its_rows(schema: pa.Schema) -> bool:
+    """A frame with no column but an index such as 1, 2, 3 is saved with no rows."""
+    try:
+        (index,) = json.loads((schema.metadata or {})[b"pandas"])["index_columns"]
+        return not schema.names and bool(range(index["start"], index["stop"], index["step"]))
+    except (KeyError, TypeError, ValueError, RecursionError):
+        return False
+
+
 def named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:
     """pandas stores an index such as 1, 2, 3 only in the metadata. It is a column like any other."""
     try:

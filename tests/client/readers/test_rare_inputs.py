@@ -1,11 +1,13 @@
 """Values and files that are seldom met are read as they were given, or refused with the cause."""
 
+import datetime
 import io
 import os
 import tarfile
 import zipfile
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -225,3 +227,20 @@ def test_the_id_of_an_object_is_not_taken_for_the_list_that_it_holds(items):
     ):
         text(name, [row])
         assert read_ids(name, "int64").to_pylist() == [17]
+
+
+@pytest.mark.parametrize("kind", [datetime.date.fromisoformat, np.datetime64, pd.Timestamp])
+def test_one_date_stands_for_all_rows(kind):
+    picks = medoid.Points(X, attributes={"day": kind("2020-01-02")}).select(12, columns=["day"])
+    assert [str(day)[:10] for day in picks.columns["day"]] == ["2020-01-02"] * 12
+
+
+def test_a_list_that_was_saved_as_a_bare_index_is_not_taken_for_an_empty_one():
+    frame = pd.DataFrame(index=pd.RangeIndex(5, 8, name="id"))
+    frame.to_parquet("a.parquet")
+    with pytest.raises(BadRequest, match="reset_index"):
+        read_ids("a.parquet", "int64")
+    frame.reset_index().to_parquet("a.parquet")
+    assert read_ids("a.parquet", "int64").to_pylist() == [5, 6, 7]
+    frame[:0].to_parquet("a.parquet")
+    assert not len(read_ids("a.parquet", "int64"))

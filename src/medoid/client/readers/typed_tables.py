@@ -14,7 +14,7 @@ from medoid.client.readers.parquet_parts import refuse_joined
 from medoid.client.readers.reader import Reader
 from medoid.errors import BadRequest
 from medoid.rows.attributes import attribute_type
-from medoid.rows.columns import check_distinct, flattened, named_ranges
+from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
 from medoid.rows.schema import AttributeType, IdType
@@ -29,6 +29,10 @@ class _TypedReader(Reader):
         super().__init__(file)
         self._vectors: VectorColumns | None = None
         self._schema = self._infer_schema()
+        if not (has_vectors or self.rows) and has_lost_its_rows(self._schema):
+            raise BadRequest(
+                "it is a frame's index alone, whose rows were not saved; use reset_index() first"
+            )
         empty = pa.Table.from_batches([], self._schema)
         self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
         self.exported = attributes_in(self._schema)
