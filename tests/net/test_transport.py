@@ -10,7 +10,7 @@ import sys
 import numpy as np
 import pytest
 
-from medoid.errors import NotFound, Unauthorized, Unavailable
+from medoid.errors import NotFound, Unavailable
 from medoid.net.hangups import worth_logging
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import PATIENCE, Peers, Unreachable
@@ -67,9 +67,10 @@ async def test_a_call_that_the_release_lacks_can_be_tried_elsewhere(server, peer
         await peers.call(server.url, Rpc("tasks.run", float, float), 0.0)
 
 
-async def test_a_call_without_the_secret_is_refused(server, peers):
+async def test_a_call_without_the_secret_is_refused_and_can_be_tried_elsewhere(server, peers):
+    """As Unauthorized it would reach a team, whose token is not to blame."""
     async with Peers(Security("guess")) as stranger:
-        with pytest.raises(Unauthorized):
+        with pytest.raises(Unreachable, match="needs the cluster's secret"):
             await stranger.call(server.url, ECHO, 0.0)
 
 

@@ -138,7 +138,7 @@ class Peers:
 
     @contextlib.asynccontextmanager
     async def watching(self, url: str, timeout: float | None) -> AsyncIterator[asyncio.Timeout]:
-        """Ends the block with Unreachable if the peer fails or stays silent."""
+        """Ends the block with Unreachable if the peer fails, stays silent, or has other credentials."""
         try:
             async with asyncio.timeout(timeout) as deadline:
                 self.expect(url, deadline)
@@ -146,7 +146,7 @@ class Peers:
                     yield deadline
                 finally:
                     self.stop_expecting(url, deadline)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError, Unauthorized) as error:
             if self._peers[url].up:
                 self._probe_kin(url)
             self._peers[url].up = False
