@@ -25,6 +25,7 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.succession import SUCCESSIONS, Succession
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
+from tests.data.test_purge import People
 from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import file_under, restoring, scan, stop_without
 from tests.data.test_restore_guards import cut_short
@@ -109,6 +110,35 @@ def test_a_collection_that_was_left_out_for_its_purged_rows_is_left_out_again(cl
     restoring(cluster, file, skip_lost=True)
     with pytest.raises(Conflict, match=f"may have rows of {crowd.name} that"):
         restoring(cluster, file)
+
+
+def test_a_released_backup_of_a_purged_collections_namesake_is_refused(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.run("catalog", "release")
+    cluster.kill("node-0")  # it keeps the rows
+    crowd.points.drop()
+    People(cluster.client(), crowd.name).write(crowd.names[:1])
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    steward.do("purge")
+    with pytest.raises(Conflict, match=f"may have rows of {crowd.name} that"):
+        restoring(cluster, file)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a restore knows purges only by their lists")
+def test_a_purge_that_waits_only_for_a_node_is_still_noted_after_a_restore(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.kill("node-2")
+    crowd.purge(crowd.names[:1])
+    steward.until("waiting")
+    steward.do("purge")
+    lose_catalog_without(cluster, "node-2")
+    restore(cluster, crowd, file)
+    assert any("purge" in note for note in cluster.client().status().notes)
 
 
 def restore_with_no_roll(cluster, crowd, steward, file, is_followed):
@@ -549,12 +579,14 @@ def test_a_roll_is_news_only_if_no_restore_on_the_way_here_has_followed_it():
         assert unknown_since(after_following(gaps, *roll), *roll) is None
 
 
-@pytest.mark.parametrize("is_restored_elsewhere", [False, True])
+@pytest.mark.parametrize("is_restored_elsewhere", [False, True, "unaware"])
 def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, steward, is_restored_elsewhere):
     async def restore_elsewhere():
         async with coordinator(cluster) as data:
             (own,) = await TAKEN_OVER.scan(data.context.etcd)
             later = Succession("abcdef", "later", frozenset({own.record.heir}))
+            if is_restored_elsewhere == "unaware":
+                later = Succession("abcdef", "later", at=backups.LEAP)
             for node in data.context.members.nodes.values():
                 await data.context.peers.call(node.url, SUCCESSIONS, [later])
 
@@ -567,7 +599,7 @@ def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, stewar
     if is_restored_elsewhere:
         asyncio.run(restore_elsewhere())
     collect_garbage(steward)
-    assert foreign.exists() == is_restored_elsewhere
+    assert foreign.exists() == bool(is_restored_elsewhere)
 
 
 def restore_unrecorded(cluster, file):

@@ -12,6 +12,7 @@ EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
 """The file of a purge's IDs has its first record under this key, for a restore."""
 _ANYONES = "*"  # after a shared key: its last value by release 0.3.0
+_BY_NAME = "@"
 
 
 class Remade(msgspec.Struct, frozen=True):
@@ -73,6 +74,11 @@ def mark_of(uid: str) -> str:
     return uid[:3]
 
 
+def name_mark(name: str, owner: str) -> str:
+    """The key of the mark for all of a team's collections of that name, which a released backup may have."""
+    return f"{_BY_NAME}{owner}/{name}"
+
+
 def erased_by(marks: Mapping[str, int], uid: str) -> int:
     """The collection's mark, or -1. A shared one counts unless it is known to be another's."""
     shared = marks.get(short := mark_of(uid), -1)
@@ -83,7 +89,7 @@ def erased_by(marks: Mapping[str, int], uid: str) -> int:
 
 def marked_uids(marks: Mapping[str, int]) -> set[str]:
     """The collections that have marks of their own, which release 0.3.0 did not write."""
-    return {key for key in marks if key.removesuffix(_ANYONES) != mark_of(key)}
+    return {key for key in marks if key.removesuffix(_ANYONES) != mark_of(key) and key[0] != _BY_NAME}
 
 
 def marked(marks: Mapping[str, int], uid: str, at: int) -> dict[str, int]:

@@ -19,7 +19,7 @@ from medoid.catalog.gaps import Gap, Moment, after_following, unknown_since
 from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind
-from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, marked_uids
+from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, marked_uids, name_mark
 from medoid.coordinator.data.missed_holds import missed_holds, missed_namesakes
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges
@@ -192,7 +192,8 @@ class Leftovers:
 
     def is_unmended(self, backup: Backup, saved: Saved) -> bool:
         """Whether a purge may have passed the collection over, since it had been released."""
-        mark = erased_by(self.erased_by, uid := saved.collection.uid)
+        uid, by_name = saved.collection.uid, name_mark(saved.collection.name, saved.collection.owner)
+        mark = max(erased_by(self.erased_by, uid), self.erased_by.get(by_name, -1))
         if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs):
             return False
         found = self.holds.get(backup.id)  # a restore holds a backup again, less what it left out

@@ -83,9 +83,14 @@ async def names_lost(context: Context, node: NodeInfo) -> set[str]:
     """Those that this catalog once took over, and that by this node's word have since passed to another."""
     if node.algorithm < RELEASE_0_4:
         return set()
-    heir = _heir(context, await _own(context))
+    heir = _heir(context, own := await _own(context))
     known = await context.peers.call(node.url, SUCCESSIONS, [], timeout=_PATIENCE)
-    return {each.catalog for each in known if heir in each.earlier}
+    # A restore may not have heard that the name was abandoned, and nothing says which came first.
+    met = {each.catalog: {heir, *each.earlier} for each in own if not each.at}
+    unmet = {
+        each.catalog for each in known if each.at and each.heir not in met.get(each.catalog, {each.heir})
+    }
+    return unmet | {each.catalog for each in known if heir in each.earlier}
 
 
 class Standing:

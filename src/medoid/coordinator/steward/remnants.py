@@ -15,7 +15,16 @@ from medoid.api.purges import LOST_CATALOG, MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import UNKNOWN
-from medoid.catalog.purges import ERASED_BY, FINISHED_PURGES, PURGES, Purge, ids_name, mark_of, marked
+from medoid.catalog.purges import (
+    ERASED_BY,
+    FINISHED_PURGES,
+    PURGES,
+    Purge,
+    ids_name,
+    mark_of,
+    marked,
+    name_mark,
+)
 from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -72,8 +81,11 @@ class Remnants:
         if ids and left <= {ids_file} and not (backups or (away and unsearched)):
             marks = await ERASED_BY.scan(self._etcd, short := mark_of(purge.uid))
             new = marked({each.key: each.record for each in marks}, purge.uid, purge.at)
+            named = await ERASED_BY.get(self._etcd, by_name := name_mark(purge.info.collection, purge.owner))
+            new[by_name] = max(purge.at, named.record if named else 0)
             purge = replace(purge, ids_file=ids_file)
             when = [ERASED_BY.none_under(short, max((each.revision for each in marks), default=0))]
+            when.append(ERASED_BY.unchanged(named) if named else ERASED_BY.absent(by_name))
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
