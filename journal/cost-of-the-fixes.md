@@ -19,3 +19,8 @@ its list is [picked anew](bugs/min-gain-list-short-of-greedy.md).
 
 Inserts and snapshots probably pay for the second etcd member's confirmation; that was not timed alone. A drain of a nearly empty node now takes
 about 11 s. Each file in [bugs/](bugs/) has the cost of its own fix.
+
+## The panel
+
+Its 42 synthetic jobs, of both halves, ran on 0.3.0 and on commit 282bde4. Each job's gain over random was 0.9987 to 1.024 of 0.3.0's. The two under `coverage`
+ran again after the last fixes to subsets (76982c3), with the same gains. `subspaces-given` ran only on that commit. The eight on real embeddings and the lists' heads were not compared.
