@@ -7,4 +7,5 @@
 - **Not chosen.** Keeping a trace of those versions would keep the purged IDs. Stopping the import would make its rerun write the purged rows again. Waiting would hang beside a stopped importer.
 - **Test.** `tests/data/test_purge_imports.py`.
 - **Cost.** Each file's parts have numbers of their own, so the rows of any file but an import's first cannot be purged until it is finished or abandoned. Beside such an import, a purge first seals and searches.
-- **Limit.** A part that lands between this check and the purge's commit is not seen. To compare the parts in that commit would starve every purge beside a running import.
+- **Also** `part-lands-during-purge`, by a model testing this fix: a part landed between the check and the purge's commit. That commit now fails if any part has landed since, and the client asks again.
+  So that an import cannot starve a purge, each part reads one more record, and waits up to 10 s while a purge of its collection is starting.

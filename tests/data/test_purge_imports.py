@@ -1,9 +1,12 @@
 """A purge does not let an import's earlier part win over its later one."""
 
+import asyncio
+
+import pyarrow as pa
 import pytest
 
 from medoid.errors import Conflict
-from tests.data.helpers import Tracked
+from tests.data.helpers import Tracked, coordinator
 
 
 @pytest.mark.parametrize("ending", ["the part lands", "abandoned"])
@@ -27,3 +30,13 @@ def test_rows_that_a_missing_part_could_bring_back_are_not_purged_yet(cluster, e
         points.send([7, 8], points.vectors(2), import_id=name, part=1)
     purge(7)
     points.check(points.snapshot(partial=True))
+
+
+async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster):
+    points = Tracked(cluster)
+    name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
+    async with coordinator(cluster) as data:
+        collection, store = (await data.collections.get(points.name)).record, data.context.etcd
+        async with data.purges.starting(collection, "slow", pa.array([7])) as (when, _):
+            await asyncio.to_thread(points.insert, [7], import_id=name, part=1)  # it waits, but not for ever
+            assert not (await store.txn(when[:-1], ())).succeeded  # the last is the floor, which has moved on

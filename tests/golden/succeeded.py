@@ -7,6 +7,7 @@ import json
 import tempfile
 from pathlib import Path
 
+from medoid.api.headers import ID_COLUMNS
 from tests.data.test_meant import plain
 from tests.golden import folder
 from tests.operations.test_backups import lose_catalog
@@ -20,8 +21,8 @@ CREATE = "POST", "collections", {"name": "again", "dim": 2, "request_id": "first
 BEGIN_IMPORT = "POST", "collections/arriving/imports", {"fingerprint": "two"}
 
 
-def _send(cluster, *request):
-    reply = plain(cluster, *request)
+def _send(cluster, *request, **headers):
+    reply = plain(cluster, *request, **headers)
     assert reply.status == 200, reply.data
     return reply.json()
 
@@ -43,8 +44,9 @@ def main():
         client.drop_collection("again")
         client.create_collection("again", 2)
         client.create_collection("arriving", 2, partitions=1)
-        begun = _send(cluster, *BEGIN_IMPORT)["import_id"]
+        begun = _send(cluster, *BEGIN_IMPORT, **{ID_COLUMNS: '["sample"]'})["import_id"]
         _send(cluster, "POST", f"collections/arriving/rows?import_id={begun}&part=1", {"rows": [ROWS[0]]})
+        client.collection("arriving").snapshot("begun", partial=True)
         answers = {"digest": client.collection("noted").snapshot().digest, "coordinators": cluster.urls}
         cluster.run("catalog", "backup", FOLDER / "backup.json")
         folder.save(cluster, FOLDER)

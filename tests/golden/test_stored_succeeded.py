@@ -6,6 +6,7 @@ import tarfile
 import pytest
 
 from medoid.catalog import backups
+from medoid.catalog.data import COLLECTIONS, SNAPSHOTS
 from medoid.coordinator.succession import TAKEN_OVER
 from tests.data.test_meant import plain
 from tests.data.test_purge_restores import scan
@@ -32,6 +33,8 @@ def assert_whole(cluster):
     assert rows(cluster, "noted", "whole") == succeeded.ROWS
     assert cluster.client().collection("noted").snapshot().digest == ANSWERS["digest"]
     assert plain(cluster, *succeeded.BEGIN_IMPORT).json()["parts"] == [1]
+    assert {each.key: each.record.id_columns for each in scan(cluster, COLLECTIONS)}["arriving"] == ["sample"]
+    assert {each.record.name: each.record.imports for each in scan(cluster, SNAPSHOTS)}["begun"] == 1
     assert plain(cluster, "DELETE", "collections/again").status == 412
 
 

@@ -29,6 +29,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
+from medoid.coordinator.data.purges import let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
@@ -198,6 +199,8 @@ class Intake:
         collection = stored.record
         keys = [once.key, once.by_name] if once.by_name else [once.key]
         when, also = once.along
+        if once.table is PARTS:
+            await let_purges_start(self._etcd, collection.uid)
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             batch = Batch(

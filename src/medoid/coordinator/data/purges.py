@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator, Mapping
 
 import pyarrow as pa
@@ -12,8 +13,8 @@ from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import BLOBS, HEADS, Collection, File
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.data import BLOBS, HEADS, PARTS, Collection, File
+from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.gaps import ASK_AGAIN, MISSED
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
@@ -34,6 +35,7 @@ from medoid.rows.schema import ID
 MAX_UNFINISHED = 100
 _STARTING = Table("starting-purges/", str)  # uid/purge/lease, until its commit is made or given up
 _CLAIMED_FOR = 120  # seconds
+_PARTS_WAIT = 10.0  # seconds at most, since its coordinator may have died
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
 _STATES = "erasing", "collecting", "waiting", "done"
 _WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
@@ -77,6 +79,13 @@ def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
     return encode_table(ids.replace_schema_metadata({RECORD_KEY: records.encode(purge)}))
 
 
+async def let_purges_start(store: Etcd, uid: str) -> None:
+    """Call it before a part is committed, which makes them start again. Or an import would starve them."""
+    deadline = time.monotonic() + _PARTS_WAIT
+    while time.monotonic() < deadline and await _STARTING.scan(store, uid + "/"):
+        await asyncio.sleep(0.1)
+
+
 class Purges:
     def __init__(self, context: Context, blobs: Blobs, quota: Quota, order: ImportOrder) -> None:
         self._order = order
@@ -96,6 +105,7 @@ class Purges:
         async with self._place(collection, key) as still_claimed:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
+            no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
             await self._order.check_purge(collection, wanted)
             record, formers = (replace(record, remade=remade), {}) if remade else await self.widened(record)
             files, ops = {}, [MISSED.delete(collection.uid)]
@@ -105,7 +115,7 @@ class Purges:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
-                yield [still_claimed, *in_time], [*ops, *named]
+                yield [still_claimed, no_later_part, *in_time], [*ops, *named]
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""
