@@ -1,6 +1,7 @@
 """A purge does not let an import's earlier part win over its later one."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
 import pytest
@@ -38,5 +39,26 @@ async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(clu
     async with coordinator(cluster) as data:
         collection, store = (await data.collections.get(points.name)).record, data.context.etcd
         async with data.purges.starting(collection, "slow", pa.array([7])) as (when, _):
+            data.sealer.seal = AsyncMock()
             await asyncio.to_thread(points.insert, [7], import_id=name, part=1)  # it waits, but not for ever
             assert not (await store.txn(when[:-1], ())).succeeded  # the last is the floor, which has moved on
+
+
+async def test_a_purge_beside_an_import_is_sealed_before_a_later_part_comes(cluster):
+    points = Tracked(cluster)
+    points.call("POST", "/imports", {"fingerprint": "two parts"})
+    async with coordinator(cluster) as data:
+        data.sealer.seal, collection = AsyncMock(), (await data.collections.get(points.name)).record
+        async with data.purges.starting(collection, "sealed", pa.array([7])):
+            data.sealer.seal.assert_not_awaited()
+    data.sealer.seal.assert_awaited_once()
+
+
+def test_a_refusal_shows_in_the_dry_run_and_says_what_is_purged_already(cluster, monkeypatch):
+    points = Tracked(cluster)
+    name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
+    points.insert([7], import_id=name, part=1)
+    monkeypatch.setattr("medoid.client.collection.MAX_DELETE", 2)
+    for dry_run, ending in (True, "and purge again$"), (False, "first 2 IDs are being purged already"):
+        with pytest.raises(Conflict, match=ending):
+            cluster.client().collection(points.name).delete([1, 2, 7], purge=True, dry_run=dry_run)

@@ -181,7 +181,12 @@ class Collection:
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
-            part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
+            try:
+                part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
+            except Conflict as error:
+                if not (start and purge) or dry_run:
+                    raise
+                raise Conflict(f"{error}. The first {start:,} IDs are being purged already") from None
             held = {name: total.snapshots.get(name, 0) + count for name, count in part.snapshots.items()}
             total = Deleted(
                 rows=total.rows + part.rows,

@@ -40,7 +40,7 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
+        self.import_order = order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
         self.purges = Purges(context, self.blobs, quota, order)
 
     async def publish_roll(self) -> None:

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import secrets
-import time
 from collections.abc import AsyncIterator, Mapping
+from time import monotonic
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -81,8 +81,8 @@ def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
 
 async def let_purges_start(store: Etcd, uid: str) -> None:
     """Call it before a part is committed, which makes them start again. Or an import would starve them."""
-    deadline = time.monotonic() + _PARTS_WAIT
-    while time.monotonic() < deadline and await _STARTING.scan(store, uid + "/"):
+    deadline = monotonic() + _PARTS_WAIT
+    while monotonic() < deadline and await _STARTING.scan(store, uid + "/"):
         await asyncio.sleep(0.1)
 
 
@@ -116,6 +116,7 @@ class Purges:
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
                 yield [still_claimed, no_later_part, *in_time], [*ops, *named]
+            await self._order.seal_purge(collection)  # while parts still wait
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""

@@ -82,6 +82,7 @@ class Purger:
         await require_upgraded(self._data.context, "a purge", RELEASE_0_3, nodes=True)
         await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
+        await self._data.import_order.check_purge(collection, wanted)
         (purge, _), holds = await self._data.purges.widened(purge), await self._held.read()
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
         await self._count_formers(reach, purge, wanted, holds)
