@@ -167,3 +167,28 @@ async def test_a_node_that_is_undrained_as_it_is_removed_stays(cluster):
             await NodeRoutes(data.context, drained_and_then_not)._remove(call)
         await data.context.members.refresh()
         assert node in data.context.members.nodes
+
+
+async def test_what_a_dead_coordinator_let_in_holds_its_room_until_the_next_count(start_cluster, monkeypatch):
+    monkeypatch.setattr("medoid.coordinator.data.quota._LONGEST_DOUBT", 0)
+    cluster, room = start_cluster(nodes=3, coordinators=1), 4 << 20
+    most = room // 6  # two of these pass the quota
+    cluster.kill("coordinator")  # so nobody counts
+    async with coordinator(cluster, catalog_room=room) as dead:
+        dead.context.lease.id = int((await dead.context.etcd.call("lease/grant", {"TTL": 300}))["ID"])
+        await dead.quota.reserve("greedy", catalog=most)
+        await dead.context.etcd.call("lease/revoke", {"ID": str(dead.context.lease.id)})
+    async with coordinator(cluster, catalog_room=room) as other:
+        with pytest.raises(Busy, match="may be at its quota"):
+            await other.quota.reserve("greedy", catalog=most)
+        await asyncio.to_thread(cluster.up)
+        monkeypatch.setattr("medoid.coordinator.data.quota._LONGEST_DOUBT", 120)
+        refreshing = asyncio.create_task(keep_refreshing(other.quota))
+        await other.quota.reserve("greedy", catalog=most)  # the count finds that it stored nothing
+        refreshing.cancel()
+
+
+async def keep_refreshing(quota):
+    while True:
+        await quota.refresh()
+        await asyncio.sleep(0.1)

@@ -24,4 +24,5 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
 
 LEDGER = Table("ledger", Ledger)
 ADMITTED = Table("admitted/", Held)  # process, under its lease: what it has let in since that count
+LAST_ADMITTED = Table("last-admitted/", Held)  # the same, but it outlives the process until the next count
 TALLIES = Table("tallies/", dict[str, int])  # ticket/process: each team's bytes of receipts up to that ticket

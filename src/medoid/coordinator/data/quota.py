@@ -21,7 +21,7 @@ from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.etcd import MAX_OPS
 from medoid.catalog.turns import Turns
-from medoid.catalog.usage import ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
+from medoid.catalog.usage import ADMITTED, LAST_ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
 from medoid.errors import Busy, TooLarge
 from medoid.protocol.copies import COPIES
@@ -179,23 +179,33 @@ class Quota:
         fresh, own, lease = self._fresh.copy(), defaultdict[Kind, dict[str, int]](dict), self._lease.id
         for (kind, team), size in sum(self._uncounted.values(), fresh + self._under_way + wanted).items():
             own[kind][team] = size
-        tell = ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process)
-        reads, told = [LEDGER.read(""), ADMITTED.read_under(""), coordinators.read_all()], self._untold.copy()
+        tell = (
+            ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process),
+            LAST_ADMITTED.put(self._process, own) if own and lease else LAST_ADMITTED.delete(self._process),
+        )
+        reads = (
+            LEDGER.read(""),
+            ADMITTED.read_under(""),
+            coordinators.read_all(),
+            LAST_ADMITTED.read_under(""),
+        )
+        told = self._untold.copy()
         try:
-            outcome = await self._etcd.txn((), [*reads, tell, *puts])
+            outcome = await self._etcd.txn((), [*reads, *tell, *puts])
         except BaseException:
             self._changed_tallies.update(changed)
             raise
         ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
         self._fresh -= fresh
         self._untold -= told
-        self._part = _UNTOLD / max(1, len(outcome.reads[2]))
+        self._part = _UNTOLD / max(1, len(outcome.reads[1]))
         self._uncounted[outcome.revision] = fresh + self._uncounted.get(outcome.revision, _Sizes())
         self._uncounted = {
             at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
         }
-        others = map(ADMITTED.decode, outcome.reads[1])
-        self._add_up(ledger, [each.record for each in others if each.key != self._process])
+        heard = *map(LAST_ADMITTED.decode, outcome.reads[2]), *map(ADMITTED.decode, outcome.reads[3])
+        others = {each.key: each.record for each in heard if each.key != self._process}
+        self._add_up(ledger, list(others.values()))
 
     def _bound(self, kind: Kind, team: str, counted: bool = False) -> float:
         """What the team holds when that is just `times_free` times what is left, with or without claims."""

@@ -22,7 +22,7 @@ from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import Segment, frame_name, mean_width
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
-from medoid.catalog.usage import LEDGER, TALLIES, Kind, Ledger
+from medoid.catalog.usage import LAST_ADMITTED, LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import collection_bytes
 from medoid.coordinator.steward.stock import Stock
@@ -128,6 +128,8 @@ class Accountant:
             [LEDGER.not_written_after("", stock.revision)],  # by a steward that counted later
             [LEDGER.put("", Ledger(revision=stock.revision, held=held, free_disk=free_disk))],
         )
+        for claim in stock.orphans:  # the ledger has whatever came of them
+            await self._etcd.txn([LAST_ADMITTED.unchanged(claim)], [LAST_ADMITTED.delete(claim.key)])
 
     async def _add_collections(self, count: _Count, collections: list[Collection]) -> None:
         heads, earlier = count.stock.heads, defaultdict(list)

@@ -6,6 +6,7 @@ from medoid.catalog.data import BATCHES, DROPPED, HEADS, Batch, Dropped, File, H
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import OUTLINES, Outline
 from medoid.catalog.tables import Mirror, Stored
+from medoid.catalog.usage import ADMITTED, LAST_ADMITTED, Held
 from medoid.net.loops import breathing
 
 
@@ -21,6 +22,8 @@ class Stock:
     jobs: list[Stored[Outline]]
     cited_by: dict[str, tuple[str, ...]]
     """For a snapshot's key, the teams whose results and running jobs name it."""
+    orphans: list[Stored[Held]]
+    """The claims of coordinators that were gone by `revision`."""
 
 
 class Stocktaker:
@@ -32,7 +35,8 @@ class Stocktaker:
         self._jobs = Mirror(store, OUTLINES)
 
     async def take(self) -> Stock:
-        revision = (await self._etcd.txn((), ())).revision
+        claims = await self._etcd.txn((), [ADMITTED.read_under(""), LAST_ADMITTED.read_under("")])
+        living = {ADMITTED.decode(entry).key for entry in claims.reads[0]}
         batches = await BATCHES.scan(self._etcd)  # before the heads, so no row is in neither
         # In this order, an epoch that is neither the head nor named can never be named again.
         blobs = await self._blobs.refresh()
@@ -45,7 +49,7 @@ class Stocktaker:
                 if team not in (teams := cited_by.get(key, ())):
                     cited_by[key] = (*teams, team)
         return Stock(
-            revision=revision,
+            revision=claims.revision,
             blobs=blobs,
             batches=batches,
             heads=heads,
@@ -53,4 +57,5 @@ class Stocktaker:
             snapshots=snapshots,
             jobs=jobs,
             cited_by=cited_by,
+            orphans=[each for each in map(LAST_ADMITTED.decode, claims.reads[1]) if each.key not in living],
         )
