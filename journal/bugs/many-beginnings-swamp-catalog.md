@@ -6,4 +6,4 @@
   For jobs, every refusal was a call to etcd that timed out: a coordinator made over a hundred at once, and retried each after a second.
 - **Fix.** A coordinator lets one beginning of a collection run at a time, and four of a team's submissions on one snapshot. The test then passed three times beside four busy loops.
 - **Test.** `test_unfinished_imports_and_jobs` in `tests/operations/test_at_once.py` shows it only under load. The test after it counts the submissions.
-- **Cost.** A submission that is held up, as by a seal, makes the team's fifth on that snapshot wait. [Bursts of other requests](bursts-swamp-catalog.md) were fixed later.
+- **Cost.** A submission that is held up, as by a seal, makes the team's fifth on that snapshot wait. [Bursts of other requests](bursts-swamp-catalog.md) can still get 503.

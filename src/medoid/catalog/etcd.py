@@ -46,7 +46,6 @@ _MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
 _BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
-_AT_ONCE = 32  # calls. With hundreds, all are late together, and each retry needs a new connection
 _ASK_THIRD_AFTER = 0.1  # seconds
 _OWN = "witness/"
 _NOTE = _OWN + "note"
@@ -300,7 +299,6 @@ class Etcd:
         self.last_read: dict[int, float] = {}
         """When each past revision was last read at."""
         self._failing_since = math.inf
-        self._places = asyncio.Semaphore(_AT_ONCE)
         self._behind: set[str] = set()
         self._wary = wary
         self._founding: bytes | None = None
@@ -539,21 +537,8 @@ class Etcd:
     async def call(
         self, path: str, body: dict[str, Any], patience: float = _PATIENCE, confirm: bool = True
     ) -> dict[str, Any]:
-        """Send a request to one member after another, until one answers or `patience` seconds pass.
-
-        The wait for its turn counts only while the calls ahead of it fail. One that needs no second member
-        does not wait, since it may be what finds the members that the others lack.
-        """
-        arrived = time.monotonic()
-        async with self._places if confirm else contextlib.nullcontext():
-            if (lost := min(time.monotonic() - arrived, self.failing_for)) > _PATIENCE:
-                raise Unreachable(f"the catalog (etcd) cannot be reached: calls have failed for {lost:.0f} s")
-            return await self._call(path, body, patience, confirm, time.monotonic() - lost)
-
-    async def _call(
-        self, path: str, body: dict[str, Any], patience: float, confirm: bool, start: float
-    ) -> dict[str, Any]:
-        failures = 0
+        """Send a request to one member after another, until one answers or `patience` seconds pass."""
+        start, failures = time.monotonic(), 0
         confirm = confirm and self._wary and path in ("kv/txn", "kv/range")
         while True:
             known = list(dict.fromkeys([*self.urls, *self.configured]))
