@@ -183,12 +183,8 @@ class Quota:
             ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process),
             LAST_ADMITTED.put(self._process, own) if own and lease else LAST_ADMITTED.delete(self._process),
         )
-        reads = (
-            LEDGER.read(""),
-            ADMITTED.read_under(""),
-            coordinators.read_all(),
-            LAST_ADMITTED.read_under(""),
-        )
+        claims = LAST_ADMITTED.read_under(""), ADMITTED.read_under("")
+        reads = LEDGER.read(""), coordinators.read_all(), *claims
         told = self._untold.copy()
         try:
             outcome = await self._etcd.txn((), [*reads, *tell, *puts])
