@@ -191,15 +191,16 @@ class Quota:
         except BaseException:
             self._changed_tallies.update(changed)
             raise
-        ledger = stored.record if (stored := LEDGER.one(outcome.reads[0])) else Ledger()
+        counted, admitted, known, last_admitted = outcome.reads
+        ledger = stored.record if (stored := LEDGER.one(counted)) else Ledger()
         self._fresh -= fresh
         self._untold -= told
-        self._part = _UNTOLD / max(1, len(outcome.reads[1]))
+        self._part = _UNTOLD / max(1, len(known))
         self._uncounted[outcome.revision] = fresh + self._uncounted.get(outcome.revision, _Sizes())
         self._uncounted = {
             at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
         }
-        heard = *map(LAST_ADMITTED.decode, outcome.reads[2]), *map(ADMITTED.decode, outcome.reads[3])
+        heard = *map(LAST_ADMITTED.decode, last_admitted), *map(ADMITTED.decode, admitted)
         others = {each.key: each.record for each in heard if each.key != self._process}
         self._add_up(ledger, list(others.values()))
 
