@@ -191,7 +191,7 @@ class Quota:
         except BaseException:
             self._changed_tallies.update(changed)
             raise
-        counted, admitted, known, last_admitted = outcome.reads
+        counted, known, last_admitted, admitted = outcome.reads
         ledger = stored.record if (stored := LEDGER.one(counted)) else Ledger()
         self._fresh -= fresh
         self._untold -= told
