@@ -4,7 +4,7 @@
 - **Property tests.** Even when derandomized, Hypothesis draws on the constants of whichever of our modules are loaded, and so on what the worker ran before.
   `tests/conftest.py` turns that off. The examples of one test differed with three more imports before that, and do not now.
 - **`test_the_daily_backup_of_a_lost_catalog_harms_nothing`** read `status` once, and a part of that timed out. It now judges the first whole status.
-- **`test_a_client_from_before_a_restore_goes_on`.** A slow delete was refused as in doubt. That is right once a copy has gone to a second coordinator, so it now has one.
+- **`test_a_client_from_before_a_restore_goes_on`.** A slow delete was refused as in doubt. That is right once a copy has gone to a second coordinator, so each client now has one of the three.
 - **The two downloads of `test_purge_reach.py`** (found by reading, never seen to fail). A download rests for up to a second between looks, and the test's steward
   can purge sooner than that, as no real one can. They now outlast that rest.
 - **Not changed.** `test_renamings.py` failed once on a machine with several times more work than cores: a part of `status` timed out for 300 s.

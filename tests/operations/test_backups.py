@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
+from medoid import Client
 from medoid.catalog.backups import RESTORE, Progress, decode, write_collection
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS
@@ -331,13 +332,14 @@ def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(
 
 
 def test_a_client_from_before_a_restore_goes_on(start_cluster, tmp_path):
-    # With more coordinators a slow write is sent to a second one too, and is then rightly in doubt.
-    cluster = start_cluster(nodes=3, coordinators=1)
-    inserter, deleter = (
-        fill(cluster.client(), "kept", rows=100, partitions=1),
-        cluster.client().collection("kept"),
+    cluster = start_cluster(nodes=3)
+    fill(cluster.client(), "kept", rows=100, partitions=1)
+    # A coordinator each: a slow write that is sent to a second one too is rightly in doubt.
+    ca_file = str(cluster.home.credentials / "ca.pem")
+    unsure, inserter, deleter = (
+        Client(url, cluster.token, ca_file=ca_file).collection("kept") for url in cluster.urls
     )
-    unsure = cluster.client().collection("kept")
+    inserter.insert([-1], np.ones((1, DIM)))
     cluster.run("catalog", "backup", tmp_path / "backup.json")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "backup.json")
