@@ -9,6 +9,7 @@
 - **Cost.** Each file's parts have numbers of their own, so the rows of any file but an import's first cannot be purged until it is finished or abandoned. Beside such an import, a purge first seals and searches.
 - **Also** `part-lands-during-purge`, by a model testing this fix: a part landed between the check and the purge's commit. That commit now fails if any part has landed since, and the client asks again.
   So that an import cannot starve a purge, each part reads one more record, and waits up to 10 s while a purge of its collection is starting.
-- **Also** `purge-erases-later-parts-trace`, by a model testing the fixes: a part that landed after the purge was sealed into its delete's epoch, whose tombstones it erases. Beside an unfinished
-  import the delete is now sealed before the reply, and while parts wait. That does not cover a seal that fails or takes over 10 s, or an import that begins in the seconds before the usual seal.
+- **Also** `purge-erases-later-parts-trace`, by a model testing the fixes: a part that landed after the purge was sealed into its delete's epoch, whose tombstones it erases.
+  Sealing the delete before the reply, while parts wait, was tried first. It missed a seal that failed or took over 10 s, and an import that began just after the purge.
+  Now the seal itself ends that epoch before the first part, so no timing matters. That costs at most one more epoch for each purge. A seal by a coordinator of 0.3.0 does not do so.
 - **Also** `refused-purge-erases-first-million`, same finder: the dry run now makes the check, and the refusal of a later million says how many IDs are being purged already.

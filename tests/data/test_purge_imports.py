@@ -1,13 +1,13 @@
 """A purge does not let an import's earlier part win over its later one."""
 
 import asyncio
-from unittest.mock import AsyncMock
 
 import pyarrow as pa
 import pytest
 
 from medoid.errors import Conflict
 from tests.data.helpers import Tracked, coordinator
+from tests.support.cluster import eventually
 
 
 @pytest.mark.parametrize("ending", ["the part lands", "abandoned"])
@@ -39,19 +39,21 @@ async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(clu
     async with coordinator(cluster) as data:
         collection, store = (await data.collections.get(points.name)).record, data.context.etcd
         async with data.purges.starting(collection, "slow", pa.array([7])) as (when, _):
-            data.sealer.seal = AsyncMock()
             await asyncio.to_thread(points.insert, [7], import_id=name, part=1)  # it waits, but not for ever
             assert not (await store.txn(when[:-1], ())).succeeded  # the last is the floor, which has moved on
 
 
-async def test_a_purge_beside_an_import_is_sealed_before_a_later_part_comes(cluster):
+def test_a_part_that_lands_just_after_a_purge_still_outranks_a_lower_one(cluster):
     points = Tracked(cluster)
-    points.call("POST", "/imports", {"fingerprint": "two parts"})
-    async with coordinator(cluster) as data:
-        data.sealer.seal, collection = AsyncMock(), (await data.collections.get(points.name)).record
-        async with data.purges.starting(collection, "sealed", pa.array([7])):
-            data.sealer.seal.assert_not_awaited()
-    data.sealer.seal.assert_awaited_once()
+    points.insert([7, 8])
+    purge = points.call("POST", "/deletes", {"ids": [7, 8], "purge": True})["purges"][0]["purge"]
+    name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
+    points.insert([7, 8, 9], import_id=name, part=1)
+    points.insert([8])
+    points.delete([7])
+    eventually(lambda: points.call("GET", f"/purges/{purge}")["state"] != "erasing", timeout=180)
+    points.send([7, 8, 9], points.vectors(3), import_id=name, part=0)
+    points.check(points.snapshot(partial=True))
 
 
 def test_a_refusal_shows_in_the_dry_run_and_says_what_is_purged_already(cluster, monkeypatch):

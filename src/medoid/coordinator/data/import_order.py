@@ -3,7 +3,6 @@
 A late part loses to a higher one only because that one's versions are stored, and a purge erases those.
 """
 
-import contextlib
 import itertools
 
 import numpy as np
@@ -17,7 +16,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
-from medoid.errors import Conflict, Error
+from medoid.errors import Conflict
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
 from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
@@ -51,12 +50,6 @@ class ImportOrder:
                         f"the unfinished import {name} wrote some of these rows, and may yet bring older "
                         "versions of them: finish or abandon that import, and purge again"
                     )
-
-    async def seal_purge(self, collection: Collection) -> None:
-        """A purge erases the tombstones of its delete's epoch, so a later part's must be in another."""
-        with contextlib.suppress(Error):  # the purge has been committed
-            if await IMPORTS.scan(self._context.etcd, collection.uid + "/"):
-                await self._sealer.seal(collection)
 
     async def _first_gaps(self, collection: Collection) -> dict[str, int]:
         """For each import that lacks a part below one that has landed, the origin of the first such."""

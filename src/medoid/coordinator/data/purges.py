@@ -116,7 +116,6 @@ class Purges:
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
                 yield [still_claimed, no_later_part, *in_time], [*ops, *named]
-            await self._order.seal_purge(collection)  # while parts still wait
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""

@@ -136,6 +136,9 @@ class Sealer:
             purges = {purge.created: purge for purge in unfinished}
             # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
             waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
+            if waiting[0].created in purges:
+                # It erases that epoch's tombstones, and a part's must stay to outrank lower parts.
+                waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
             if (
                 latest
                 and latest.record.uid == uid
