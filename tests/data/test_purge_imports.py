@@ -1,10 +1,15 @@
 """A purge does not let an import's earlier part win over its later one."""
 
 import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
 import pytest
 
+from medoid.catalog.tables import Table
+from medoid.coordinator.data import purges
 from medoid.errors import Conflict
 from tests.data.helpers import Tracked, coordinator
 from tests.support.cluster import eventually
@@ -33,14 +38,30 @@ def test_rows_that_a_missing_part_could_bring_back_are_not_purged_yet(cluster, e
     points.check(points.snapshot(partial=True))
 
 
-async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster):
+async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster, monkeypatch):
+    monkeypatch.setattr(purges, "_STARTING", Table("unseen/", str))  # as by a part that has looked already
     points = Tracked(cluster)
     name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
     async with coordinator(cluster) as data:
         collection, store = (await data.collections.get(points.name)).record, data.context.etcd
         async with data.purges.starting(collection, "slow", pa.array([7])) as (when, _):
-            await asyncio.to_thread(points.insert, [7], import_id=name, part=1)  # it waits, but not for ever
+            await asyncio.to_thread(points.insert, [7], import_id=name, part=1)
             assert not (await store.txn(when[:-1], ())).succeeded  # the last is the floor, which has moved on
+
+
+async def test_a_part_waits_for_an_earlier_purge_however_long_and_not_for_later_ones(cluster, monkeypatch):
+    monkeypatch.setattr(purges, "_PARTS_WAIT", 0)
+    name = Tracked(cluster).name
+    async with coordinator(cluster) as data, contextlib.AsyncExitStack() as later:
+        collection, store = (await data.collections.get(name)).record, data.context.etcd
+        looks = SimpleNamespace(scan=AsyncMock(wraps=store.scan))
+        async with data.purges.starting(collection, "earlier", pa.array([7])):
+            part = asyncio.create_task(purges.let_purges_start(looks, collection.uid))
+            while looks.scan.await_count < 3 and not part.done():
+                await asyncio.sleep(0.05)
+            await later.enter_async_context(data.purges.starting(collection, "later", pa.array([8])))
+            assert not part.done()
+        await asyncio.wait_for(part, 120)
 
 
 def test_a_part_that_lands_just_after_a_purge_still_outranks_a_lower_one(cluster):

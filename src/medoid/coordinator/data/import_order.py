@@ -3,12 +3,13 @@
 A late part loses to a higher one only because that one's versions are stored, and a purge erases those.
 """
 
+import asyncio
 import itertools
 
 import numpy as np
 import pyarrow as pa
 
-from medoid.catalog.data import IMPORTS, PARTS, Collection
+from medoid.catalog.data import IMPORTS, PARTS, Collection, File
 from medoid.catalog.purges import EVERY_EPOCH
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import import_id_of
@@ -17,10 +18,13 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.errors import Conflict
+from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
 from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
 from medoid.storage.writes import PART_BITS, origin_of
+
+_FETCHED_AT_ONCE = 4
 
 
 class ImportOrder:
@@ -40,8 +44,11 @@ class ImportOrder:
         head = await self._sealer.seal(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
         found = (await self._search.trace(layout, wanted, EVERY_EPOCH, set())).files
-        for file in (segment.file for segment, _ in layout.stored() if segment.file.name in found):
-            (section,) = await fetch(self._context.peers, self._replicas.ref(file), (KEYS_SECTION,))
+        turns = asyncio.Semaphore(_FETCHED_AT_ONCE)
+
+        async def check(file: File) -> None:
+            async with turns:
+                (section,) = await fetch(self._context.peers, self._replicas.ref(file), (KEYS_SECTION,))
             keys = decode_table(section)
             origins = keys[ORIGIN].to_numpy()[to_purge(keys, found[file.name], EVERY_EPOCH)]
             for name, gap in gaps.items():
@@ -50,6 +57,8 @@ class ImportOrder:
                         f"the unfinished import {name} wrote some of these rows, and may yet bring older "
                         "versions of them: finish or abandon that import, and purge again"
                     )
+
+        await all_of(check(segment.file) for segment, _ in layout.stored() if segment.file.name in found)
 
     async def _first_gaps(self, collection: Collection) -> dict[str, int]:
         """For each import that lacks a part below one that has landed, the origin of the first such."""

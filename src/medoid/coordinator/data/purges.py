@@ -27,6 +27,7 @@ from medoid.coordinator.data.import_order import ImportOrder
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded, require_upgraded
 from medoid.errors import Busy, NotFound, Unavailable
+from medoid.net.loops import every
 from medoid.rows.ids import integers_in_text, usable_ids
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
@@ -34,8 +35,8 @@ from medoid.rows.schema import ID
 
 MAX_UNFINISHED = 100
 _STARTING = Table("starting-purges/", str)  # uid/purge/lease, until its commit is made or given up
-_CLAIMED_FOR = 120  # seconds
-_PARTS_WAIT = 10.0  # seconds at most, since its coordinator may have died
+_CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
+_PARTS_WAIT = 10.0  # seconds for purges that came after the part, or they could starve it
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
 _STATES = "erasing", "collecting", "waiting", "done"
 _WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
@@ -82,8 +83,10 @@ def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
 async def let_purges_start(store: Etcd, uid: str) -> None:
     """Call it before a part is committed, which makes them start again. Or an import would starve them."""
     deadline = monotonic() + _PARTS_WAIT
-    while monotonic() < deadline and await _STARTING.scan(store, uid + "/"):
+    claims = earlier = {claim.key for claim in await _STARTING.scan(store, uid + "/")}
+    while claims & earlier or (claims and monotonic() < deadline):
         await asyncio.sleep(0.1)
+        claims = {claim.key for claim in await _STARTING.scan(store, uid + "/")}
 
 
 class Purges:
@@ -141,6 +144,11 @@ class Purges:
         """Claim and count in one step, so that of two purges that want the last place, one sees the other."""
         lease = int((await self._etcd.call("lease/grant", {"TTL": _CLAIMED_FOR}))["ID"])
         claim, under = f"{key}/{lease}", collection.uid + "/"
+
+        async def renew_claim() -> None:
+            await self._etcd.call("lease/keepalive", {"ID": str(lease)})
+
+        renewing = asyncio.create_task(every(_RENEW_EVERY, renew_claim))
         try:
             found = await self._etcd.txn((), [_STARTING.put(claim, key, lease), _STARTING.read_under(under)])
             keys = {_STARTING.decode(entry).record for entry in found.reads[0]}
@@ -148,6 +156,7 @@ class Purges:
                 raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
             yield _STARTING.exists(claim)
         finally:
+            renewing.cancel()
             with contextlib.suppress(Unavailable):
                 await self._etcd.call("lease/revoke", {"ID": str(lease)}, patience=0)
 
