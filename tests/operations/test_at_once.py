@@ -178,6 +178,8 @@ async def test_what_a_dead_coordinator_let_in_holds_its_room_until_the_next_coun
         dead.context.lease.id = int((await dead.context.etcd.call("lease/grant", {"TTL": 300}))["ID"])
         await dead.quota.reserve("greedy", catalog=most)
         await dead.context.etcd.call("lease/revoke", {"ID": str(dead.context.lease.id)})
+        dead.context.lease.id = 0  # it learns of that, and tells the others once more
+        await dead.quota.refresh()
     async with coordinator(cluster, catalog_room=room) as other:
         with pytest.raises(Busy, match="may be at its quota"):
             await other.quota.reserve("greedy", catalog=most)

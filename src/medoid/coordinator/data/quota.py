@@ -181,7 +181,7 @@ class Quota:
             own[kind][team] = size
         tell = (
             ADMITTED.put(self._process, own, lease) if own and lease else ADMITTED.delete(self._process),
-            LAST_ADMITTED.put(self._process, own) if own and lease else LAST_ADMITTED.delete(self._process),
+            LAST_ADMITTED.put(self._process, own) if own else LAST_ADMITTED.delete(self._process),
         )
         claims = LAST_ADMITTED.read_under(""), ADMITTED.read_under("")
         reads = LEDGER.read(""), coordinators.read_all(), *claims
