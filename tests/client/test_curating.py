@@ -13,7 +13,6 @@ import medoid
 from bench.corpus import Corpus
 from bench.planted import plant
 from medoid.jobs import census, plan, sweep
-from medoid.jobs.request import has_target
 from medoid.tree import apportion, costs, flat, relisting
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -282,8 +281,6 @@ def test_a_least_gain_is_exact_when_the_root_has_room_for_few_points(monkeypatch
     options = options | EXTRAS | TIGHT
     whole = select(30, **options)
     result = select(30, min_gain=(least := np.median(whole.gains)), **options)
-    if has_target(result.request):
-        assert result.ids == np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
     assert_just_the_weak_picks_go(monkeypatch, whole, least, partial(select, 30, **options))
     assert_each_group_lost_only_weak_picks(result, whole, least)
     assert result.rounds == 3 and min(result.gains) >= least

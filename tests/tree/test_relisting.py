@@ -11,7 +11,7 @@ from bench.generators.stream import unit
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
 from medoid.jobs import avoid, sweep
-from medoid.tree import relisting
+from medoid.tree import flat, relisting
 from medoid.tree.tuning import TUNING
 from tests.support.tuning import tuned
 
@@ -124,3 +124,27 @@ def test_candidates_come_from_all_rows_though_a_part_judges_them(monkeypatch):
     points = medoid.Points(vectors.astype(np.float16), partitions=8, threads=2)
     result = points.select(200, min_gain=2000, merge_capacity=20_000, **options)
     assert result.value >= 0.96 * points.score(range(10), **options).value
+
+
+@pytest.mark.parametrize("groups", [{}, {"balance": "all"}], ids=["plain", "large-group"])
+@pytest.mark.parametrize(
+    "objective", [{"objective": "coverage", "threshold": 0.3}, {}], ids=["coverage", "cosine"]
+)
+def test_a_targets_list_does_not_rest_on_the_candidates_sent_for_k_picks(monkeypatch, objective, groups):
+    monkeypatch.setattr(flat, "_POOL_PER_PICK", 1)
+    vectors = unit(np.random.default_rng(0).normal(size=(30_000, 64)).astype(np.float32))
+    rows = medoid.Points(vectors, attributes={"all": True}, partitions=16, threads=2)
+    similar = vectors[300:] @ vectors[:300].T
+    gains = (similar >= 0.3 if objective else similar.clip(0)).sum(axis=1)
+    options = {"represent": "id < 300", "candidates": "id >= 300", "merge_capacity": 600}
+    with tuned(TUNING, whole_rows=600):
+        result = rows.select(300, min_gain=0.999 * float(gains.max()), **options, **objective, **groups)
+    assert result.rounds == 3 and result.value >= 0.999 * gains.max()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_list_of_one_pick_is_not_half_of_the_best_pair(seed):
+    vectors = np.random.default_rng(seed).normal(size=(4000, 4)).astype(np.float32)
+    best = max(np.exp(-0.5 * np.square(vectors - each).sum(axis=1)).sum() for each in vectors)
+    result = medoid.select(vectors, 100, objective="rbf", gamma=0.5, min_gain=0.8 * float(best), threads=2)
+    assert result.value >= 0.96 * best

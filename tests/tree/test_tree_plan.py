@@ -5,7 +5,7 @@ import re
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from medoid.errors import BadRequest, Error
@@ -81,10 +81,16 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
         held[:, Part.PICKS] = picks
     pulled, loads = np.zeros(held.shape, np.int8), []
     for task in stage.tasks:
+        # Mergers that share one leaf's bucket each take every so-manyth pick of it.
+        is_merger = stage.name == "merge"
+        first, step = (
+            msgspec.msgpack.decode(task.params, type=MergeOrder).intake.part if is_merger else (0, 1)
+        )
         blocks = [(slice(*pull.tasks), slice(*pull.buckets)) for pull in task.pulls]
         for block in blocks:
-            pulled[block] += 1
-        loads.append(sum(int(held[block].sum()) for block in blocks))
+            pulled[block] += first == 0
+        loads.append(len(range(first, sum(int(held[block].sum()) for block in blocks), step)))
+    assert sum(loads) == held.sum()
     assert (pulled[held > 0] == 1).all()
     if stage.name == "merge":
         stages["merge"] = stage
@@ -110,6 +116,7 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
 
 
 @settings(derandomize=True, deadline=None, max_examples=150)
+@example(partitions=1, share=9, k=1, capacity=8, routing="region", skew=0, kept=1)
 @given(
     partitions=st.integers(1, 300),
     share=st.integers(0, 5000),

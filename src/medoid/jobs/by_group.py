@@ -323,8 +323,11 @@ def _of_large(
     def part(suffix: str = "") -> pa.Table:
         return pa.concat_tables(each[f"{place}{suffix}"] for each in buckets)
 
+    tables = partial(_pieces_of, job, inputs, place)
+    every_row = partial(_rows_in, job, tables)
+
     def as_target(sampled: pa.Table) -> Candidates:
-        return target_in_groups.picks(job, inputs, problem, group, sampled, _pieces_of(job, inputs, place))
+        return target_in_groups.picks(job, inputs, problem, group, sampled, tables(), every_row)
 
     if has_target(job.request):
         return as_target(part())
@@ -341,8 +344,7 @@ def _of_large(
 
     is_unsearched = any(part(".unsearched")["leaf"].to_pylist())
     picks = _of_coresets(job, inputs, problem, part(), others() if is_unsearched else None)
-    rows = partial(_rows_in, job, partial(_pieces_of, job, inputs, place))
-    return relisting.chosen_from(problem, picks, rows, group.rows, avoid.check(job, inputs))
+    return relisting.chosen_from(problem, picks, every_row, group.rows, avoid.check(job, inputs))
 
 
 def _rows_in(job: Job, tables: Callable[[], Iterable[pa.Table]]) -> Iterator[idle.Rows]:

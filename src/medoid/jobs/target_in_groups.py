@@ -19,6 +19,7 @@ from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.schema import VECTOR, to_matrix
 from medoid.tree import relisting, target
 from medoid.tree.coreset import Candidates
+from medoid.tree.idle import Pieces
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
 
@@ -31,9 +32,15 @@ def sample(job: Job, problem: Problem, group: Group, rows: pa.Table) -> pa.Table
 
 
 def picks(
-    job: Job, inputs: Inputs, problem: Problem, group: Group, sampled: pa.Table, pieces: Iterable[pa.Table]
+    job: Job,
+    inputs: Inputs,
+    problem: Problem,
+    group: Group,
+    sampled: pa.Table,
+    pieces: Iterable[pa.Table],
+    again: Pieces,
 ) -> Candidates:
-    """The `pieces` have all of the group's rows."""
+    """The `pieces` have all of the group's rows, and so has `again`, for a least gain."""
     demand, sizes = _target_of(sampled), group.sizes(job)
     offered = filter(len, (Candidates.of(piece.filter(piece["allowed"])) for piece in pieces))
     stand_ins = (first := next(offered)).vectors[: problem.k].copy()
@@ -53,7 +60,10 @@ def picks(
     sets, evidence = target.choose(problem, pool := Candidates.of(pa.concat_tables(kept)), demand)
     if len(shared) < len(demand) or (has_target(job.request) and group.weighty > sizes.room):
         check_seen(evidence, len(shared))
-    return relisting.chosen(problem, next(iter(sets.values())), pool, demand)
+    best = next(iter(sets.values()))
+    if len(pool) < group.candidates:
+        return relisting.chosen_for(problem, best, demand, again, group.candidates, avoid.check(job, inputs))
+    return relisting.chosen(problem, best, pool, demand)
 
 
 def _target_of(rows: pa.Table) -> Target:

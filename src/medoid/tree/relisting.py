@@ -30,6 +30,7 @@ _READ_NUMBERS = 1 << 29  # one task reads so many, and more only if the least ga
 _ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
+_FEW = 8  # picks
 _CLOSE = 1.5  # times more or less than the least gain
 _EXACT_WORK = 1 << 45  # pairs times dimensions, or five minutes of a core
 _DEAR_PAIR = 64  # times the usual work, for a pair that is nearer than the row's pick
@@ -100,14 +101,38 @@ def with_relisted_from(
     judges, judged = _enough(problem, pieces, size, first.vectors.shape[1])  # but any row may be a pick
     if not (count := _length(problem, _summed(problem, first, judges, _NEARLY_ALL * len(first)))):
         return sets
-    short = replace(problem, k=min(count, len(first)))
-    share, stand_ins = room(short.k, first.vectors.shape[1]) / size, first.vectors[: short.k]
     whole = _Whole(
         lambda: (piece.points[np.flatnonzero(piece.allowed)] for piece in pieces()),
         lambda: (Target(piece.points.vectors, piece.weight) for piece in judges()),
         (size, judged),
         passes,
     )
+    return sets | {NAME: _from_pieces(problem, first, count, pieces, whole)}
+
+
+def with_relisted_for(
+    problem: Problem, sets: dict[str, Candidates], rows: Target, pieces: Pieces, size: int, passes: Check
+) -> dict[str, Candidates]:
+    """The same, for a target that is at hand. Only its candidates, so many, are read in pieces."""
+    first = next(iter(sets.values()))
+    if not problem.least_gain or not len(rows) or not len(first):
+        return sets
+    if not (count := _length(problem, _gains(problem, first, rows))):
+        return sets
+
+    def allowed() -> Iterator[Rows]:
+        return (piece[np.flatnonzero(piece.allowed)] for piece in pieces())
+
+    whole = _Whole(lambda: (piece.points for piece in allowed()), lambda: [rows], (size, len(rows)), passes)
+    return sets | {NAME: _from_pieces(problem, first, count, allowed, whole)}
+
+
+def _from_pieces(
+    problem: Problem, first: Candidates, count: int, pieces: Pieces, whole: _Whole
+) -> Candidates:
+    """Does for each piece what a leaf would for `count` picks, and picks anew from what they keep."""
+    short, (size, judged) = replace(problem, k=min(count, len(first))), whole.sizes
+    share, stand_ins = room(short.k, first.vectors.shape[1]) / size, first.vectors[: short.k]
     drawn = share * (size / judged)
     parts = [each.take(*each.draw(short, math.ceil(drawn * len(each)), 10)) for each in whole.rows()]
     rows = Target(np.concatenate([p.vectors for p in parts]), np.concatenate([p.weight for p in parts]))
@@ -116,12 +141,12 @@ def with_relisted_from(
     kept = [first[np.arange(short.k * (share < 1))].to_table()]
     for piece in filter(len, pieces()):
         vectors = piece.points.vectors
-        screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), passes)
+        screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), whole.passes)
         wanted = math.ceil(share * len(piece)), -(-size // len(piece)), evidence, screen
         kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
     pool = Candidates.of(pa.concat_tables(kept))
     pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
-    return sets | {NAME: _relisted(problem, first, count, pool, rows, whole)}
+    return _relisted(problem, first, count, pool, rows, whole)
 
 
 def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
@@ -151,6 +176,23 @@ def _length(problem: Problem, gains: np.ndarray) -> int:
 def _relisted(
     problem: Problem, first: Candidates, count: int, candidates: Candidates, rows: Target, whole: _Whole
 ) -> Candidates:
+    grown, least = partial(_grown, problem, first, candidates, rows, whole), problem.least_gain
+    head, gains, tried = grown(count)
+    if count <= _FEW and (length := max(len(head), 1)) < count:
+        # One spare pick is much of so short a list: half of the best pair is not the best single row.
+        other = grown(length)
+        if (1 - _SAME_VALUE / 2) * math.fsum(other[1].tolist()) > math.fsum(gains.tolist()):
+            head, gains, tried = other
+    value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
+    if _CLOSE * tried.max(initial=0) > least and weak + least > 2 * _SAME_VALUE * value:
+        head = _completed(problem, head, value, len(first), whole)
+    return filled(head, first)
+
+
+def _grown(
+    problem: Problem, first: Candidates, candidates: Candidates, rows: Target, whole: _Whole, count: int
+) -> tuple[Candidates, np.ndarray, np.ndarray]:
+    """A list that starts from the best `count` picks; its gains; and those of the last picks tried."""
     head, gains, least = first[np.arange(0)], np.empty(0), problem.least_gain
     for _ in range(_MOST_TURNS):
         step = replace(_after(problem, head), k=min(count, len(first) - len(head)))
@@ -164,10 +206,7 @@ def _relisted(
         if len(head) == len(first) or not (is_rich or len(kept) > _SAME_VALUE / 2 * len(head)):
             break
         count = len(head) // (2 if is_rich else 8) + 1
-    value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
-    if _CLOSE * tried.max(initial=0) > least and weak + least > 2 * _SAME_VALUE * value:
-        head = _completed(problem, head, value, len(first), whole)
-    return filled(head, first)
+    return head, gains, tried
 
 
 def _completed(problem: Problem, head: Candidates, value: float, most: int, whole: _Whole) -> Candidates:
@@ -222,6 +261,13 @@ def chosen(problem: Problem, picks: Candidates, candidates: Candidates, rows: Ta
 def chosen_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int, passes: Check) -> Candidates:
     sets = with_relisted_from(problem, {"": picks}, pieces, size, passes)
     return _better(problem, sets, partial(_summed, pieces=pieces))
+
+
+def chosen_for(
+    problem: Problem, picks: Candidates, rows: Target, pieces: Pieces, size: int, passes: Check
+) -> Candidates:
+    sets = with_relisted_for(problem, {"": picks}, rows, pieces, size, passes)
+    return _better(problem, sets, partial(_gains, rows=rows))
 
 
 def _better(problem: Problem, sets: dict[str, Candidates], gains_of: _Gains) -> Candidates:

@@ -92,7 +92,10 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
         loads = evened(loads, picks, demand)
-    loads = loads if takes_turns else sliced(loads, leaves.costs.most_picks)
+    if not takes_turns:
+        within = sliced(loads, min(leaves.costs.most_picks, sizes.capacity))
+        # The root takes an offer from each merger.
+        loads = within if len(within) <= sizes.capacity else sliced(loads, leaves.costs.most_picks)
     offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)

@@ -10,6 +10,7 @@ If every partition added its candidates, the root follows at once.
 """
 
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -29,16 +30,17 @@ from medoid.jobs.select.common import (
     joined,
     on_partitions,
     problem_of,
+    relisting_memory,
     scans,
     task_of,
 )
-from medoid.jobs.select.leaves import Leaves, Part, check_intake, stand_in_count
+from medoid.jobs.select.leaves import Leaves, Part, check_intake, must_keep_rows, stand_in_count
 from medoid.jobs.sweep import pieces, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 from medoid.tree import target, wire
 from medoid.tree.coreset import Candidates, Sample
-from medoid.tree.relisting import with_relisted
+from medoid.tree.relisting import with_relisted, with_relisted_for
 from medoid.tree.target import Target
 from medoid.tree.tuning import TUNING
 
@@ -50,7 +52,7 @@ STAGES = (_SHARED.stage, _LEAF_AGAIN)
 
 class _Seen(Scan, frozen=True):
     """The report of a task of "target", whose buckets are its sample, its first candidates, the rest, and
-    its rows if it keeps them for `idle_picks`.
+    its rows if it keeps them for `idle_picks`, or its candidates for a least gain.
     """
 
     points: int
@@ -81,7 +83,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
     largest: int
     """The most points that count in one share."""
     has_rows: bool
-    """Whether its third pull is for `idle_picks`."""
+    """Whether its third pull is for `idle_picks` and a least gain."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, demand = problem_of(job, inputs), _target_in(job, joined(inputs.pulled[:1]))
@@ -90,7 +92,11 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
         sets, evidence = target.choose(problem, candidates, demand)
         if self.seen_rows:
             check_seen(evidence, self.seen_rows)
-        sets = with_relisted(problem, sets, candidates, demand)
+        if self.has_rows and len(candidates) < self.round.candidates:
+            rows, passes = partial(idle_picks.rows_in, job, inputs.pulled[2]), avoid.check(job, inputs)
+            sets = with_relisted_for(problem, sets, demand, rows, self.round.candidates, passes)
+        else:
+            sets = with_relisted(problem, sets, candidates, demand)
         if self.has_rows:
             mended = idle_picks.replacing(job, inputs, inputs.pulled[2], candidates)
             sets = {name: mended(picks) for name, picks in sets.items()}
@@ -164,7 +170,7 @@ class _Plan:
     def root(self, rounds: int, pull: Pull, picks: int, seen_rows: int | None, reason: str) -> Stage:
         thins = bool(self.job.request.min_gain) and rounds == 3
         round = msgspec.structs.replace(self.round, number=rounds, thinned=thins)
-        rows = [self.kept_rows] if self.kept_rows else []
+        rows = [self.kept_rows] if self.kept_rows and (thins or idle_picks.needs_rows(self.job)) else []
         order = RootOrder(round, (picks, self.sampled), seen_rows, max(self.points), bool(rows))
         points = [Pull(pull.stage, pull.tasks, (1, 2), in_pieces=True)] * thins
         return self._alone("root", rounds, [pull, *rows, *points], order, picks, reason)
@@ -179,6 +185,9 @@ class _Plan:
             cost = idle_picks.cost(self.job, cost, sum(self.job.rows), max(self.job.rows))
         if pulls[-1].in_pieces and pulls[-1] != self.kept_rows:
             cost = least_gain.cost(self.job, cost, self.job.request.k, sum(self.points), max(self.points))
+            if picks < sum(self.candidates):
+                sizes = self.job.request.k, max(sum(self.candidates), self.sampled), max(self.job.rows)
+                cost = max(cost[0], relisting_memory(self.job, cost[0], *sizes)), cost[1]
         task = task_of(self.job, 0, [self.sample, *pulls], order, cost, is_framed=False)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
 
@@ -226,7 +235,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         candidates=[each.candidates for each in seen],
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
-        kept_rows=Pull("target", (0, count), (3, 4), True) if idle_picks.needs_rows(job) else None,
+        kept_rows=Pull("target", (0, count), (3, 4), True) if must_keep_rows(job) else None,
     )
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
@@ -269,6 +278,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     signed, may_pick = np.zeros(len(share)), np.zeros(len(share), bool)
     if idle_picks.needs_rows(job):
         signed[is_open] = whole.weight
+    if must_keep_rows(job):
         may_pick[rows] = screen.is_open
     kept = np.flatnonzero((signed > 0) | may_pick)  # what was sent is used only if every share sent all
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)

@@ -179,7 +179,9 @@ class Leaves:
     def kept_rows(self) -> Pull | None:
         """For `idle_picks`, or for a least gain."""
         return (
-            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True) if _keeps_rows(self.job) else None
+            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True)
+            if must_keep_rows(self.job)
+            else None
         )
 
     @property
@@ -214,7 +216,10 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     weight = np.ones(len(rows)) if weights is None else weights
     leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
-    report, keeps_rows = LeafReport(task.partition, len(inputs.share), len(share), has_rows), _keeps_rows(job)
+    report, keeps_rows = (
+        LeafReport(task.partition, len(inputs.share), len(share), has_rows),
+        must_keep_rows(job),
+    )
     screen = avoid.screen(job, inputs, keep)
     signed = np.copysign(weight, screen.passes(np.arange(len(share))) - 0.5) if has_rows else weight
     if not order.buckets:
@@ -293,7 +298,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
 
-def _keeps_rows(job: Job) -> bool:
+def must_keep_rows(job: Job) -> bool:
     return idle_picks.needs_rows(job) or bool(job.request.min_gain)
 
 
