@@ -1,20 +1,20 @@
 # What the fixes of 0.4.0 cost
 
-Release 0.3.0 and commit 0f7d8f8 in turns, three runs each, on an otherwise idle 32-core AMD EPYC machine. One local cluster of 8 nodes held
-6.4M x 64 rows of `bench.corpus` in 32 partitions. Nothing was tuned, and the fixes after that commit were not timed.
+Release 0.3.0 and commit 8e058bf in turns, three runs each, on an otherwise idle 32-core AMD EPYC machine. One local cluster of 8 nodes held
+6.4M x 64 rows of `bench.corpus` in 32 partitions. Nothing was tuned.
 
 | | 0.3.0 | 0.4.0 |
 |---|---|---|
-| Loading by `insert`, s | 10.9, 8.6, 8.3 | 9.9, 10.0, 9.7 |
-| k = 50,000, s; the value is the same | 16.3, 14.1, 13.7 | 14.5, 14.2, 13.1 |
-| k = 1,000, s | 3.4, 3.4, 3.1 | 3.4, 3.6, 3.3 |
-| k = 1,000 beside 1,000 given points, s; the value rose by 0.1% | 3.6, 3.4, 3.0 | 4.5, 4.5, 4.3 |
-| k = 50,000 with its median gain as `--min-gain`, s; the value rose by 0.1% | 25.3, 24.8, 22.5 | 118.8, 119.3, 117.4 |
-| Insert of 20 rows, median of 200, ms | 13.9, 13.6, 11.7 | 18.1, 16.8, 15.2 |
-| Fresh snapshot, median of 9, ms | 82, 82, 66 | 145, 119, 125 |
-| Drain of one node, s | 8.9, 8.9, 11.9 | 11.8, 11.6, 10.4 |
+| Loading by `insert`, s | 9.7, 9.5, 9.0 | 9.5, 9.8, 10.0 |
+| k = 50,000, s; the value is the same | 17.3, 15.3, 14.4 | 15.4, 15.0, 15.4 |
+| k = 1,000, s | 4.0, 3.8, 3.5 | 4.0, 3.7, 3.7 |
+| k = 1,000 beside 1,000 given points, s; the value rose by 0.1% | 3.5, 3.2, 3.1 | 4.2, 4.2, 4.1 |
+| k = 50,000 with its median gain as `--min-gain`, s; the value rose by 0.1% | 26.1, 27.2, 24.1 | 127.5, 120.7, 121.3 |
+| Insert of 20 rows, median of 200, ms | 15.1, 15.6, 14.0 | 18.4, 18.4, 18.7 |
+| Fresh snapshot, median of 9, ms | 123, 123, 124 | 186, 182, 181 |
+| Drain of one node, s | 12.2, 10.2, 12.2 | 12.1, 11.8, 11.9 |
 
-The `--min-gain` job took three rounds, and `score` confirmed its value and that each of its 26,612 picks gains enough. It is five times slower since
+At 0f7d8f8, the `--min-gain` job took three rounds, and `score` confirmed its value and that each of its 26,612 picks gains enough. It is five times slower since
 its list is [picked anew](bugs/min-gain-list-short-of-greedy.md).
 
 Inserts and snapshots probably pay for the second etcd member's confirmation; that was not timed alone. A drain of a nearly empty node now takes

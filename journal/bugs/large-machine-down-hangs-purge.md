@@ -6,3 +6,5 @@
 - **Fix.** It also goes on if all the silent nodes are on one machine and two machines answer, as it always did with equal machines.
 - **Test.** `tests/data/test_survey_reach.py`.
 - **Cost.** The others then make that machine's copies again, as far as they have room.
+- **Two promises disagreed.** Service goes on with one machine down, and a steward that hears under half of the nodes deletes nothing. Both cannot hold on uneven machines.
+  The first is kept, and `docs/storage.md` states the exception to the second.

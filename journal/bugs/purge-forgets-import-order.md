@@ -11,7 +11,7 @@
   So that an import cannot starve a purge, each part reads one more record, and waits while a purge of its collection is starting.
 - **Also** `running-import-starves-purge`, by a model testing that fix: parts waited only 10 s, so a purge whose check took longer never committed. A part now waits for the purges that it first saw
   until they commit or give up, and a purge's claim is renewed while it is checked. The check fetches four segments' keys at once. An import stands still for the length of the check, or 20 s if that coordinator dies.
-  Purges that overlap, with checks of over 10 s each, can still make each other start again beside a running import.
+  Purges that overlap, with checks of over 10 s each, [can still fail](overlapping-purges-fail-beside-import.md) beside a running import.
 - **Also** `purge-erases-later-parts-trace`, by a model testing the fixes: a part that landed after the purge was sealed into its delete's epoch, whose tombstones it erases.
   Sealing the delete before the reply, while parts wait, was tried first. It missed a seal that failed or took over 10 s, and an import that began just after the purge.
   Now the seal itself ends that epoch before the first part, so no timing matters. That costs at most one more epoch for each purge. A seal by a coordinator of 0.3.0 does not do so.

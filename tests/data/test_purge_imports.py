@@ -64,6 +64,34 @@ async def test_a_part_waits_for_an_earlier_purge_however_long_and_not_for_later_
         await asyncio.wait_for(part, 120)
 
 
+async def test_a_part_is_not_committed_while_a_purge_is_checked(cluster):
+    points = Tracked(cluster)
+    name = points.call("POST", "/imports", {"fingerprint": "one part"})["import_id"]
+    async with coordinator(cluster) as data:
+        collection = (await data.collections.get(points.name)).record
+        async with data.purges.starting(collection, "slow", pa.array([7])):
+            part = asyncio.create_task(asyncio.to_thread(points.insert, [1], import_id=name, part=0))
+            landed, _ = await asyncio.wait([part], timeout=2)
+        await part
+    assert not landed
+
+
+@pytest.mark.xfail(reason="a part waits only 10 s for the purges that came after it")
+async def test_a_waiting_part_does_not_make_a_later_purge_start_again(cluster):
+    points = Tracked(cluster)
+    name = points.call("POST", "/imports", {"fingerprint": "one part"})["import_id"]
+    async with coordinator(cluster) as data, contextlib.AsyncExitStack() as later:
+        collection, starting = (await data.collections.get(points.name)).record, data.purges.starting
+        async with starting(collection, "earlier", pa.array([7])):
+            part = asyncio.create_task(asyncio.to_thread(points.insert, [1], import_id=name, part=0))
+            await asyncio.wait([part], timeout=2)
+            when, _ = await later.enter_async_context(starting(collection, "later", pa.array([8])))
+        await asyncio.wait([part], timeout=20)
+        may_commit = (await data.context.etcd.txn(when[:-1], ())).succeeded  # the last is the floor
+    await part
+    assert may_commit
+
+
 def test_a_part_that_lands_just_after_a_purge_still_outranks_a_lower_one(cluster):
     points = Tracked(cluster)
     points.insert([7, 8])
