@@ -79,7 +79,7 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
     else:
         assert has_coreset.all()
         held[:, Part.PICKS] = picks
-    pulled, loads = np.zeros(held.shape, np.int8), []
+    pulled, loads, shares = np.zeros(held.shape, np.int8), [], {}
     for task in stage.tasks:
         # Mergers that share one leaf's bucket each take every so-manyth pick of it.
         is_merger = stage.name == "merge"
@@ -90,6 +90,9 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
         for block in blocks:
             pulled[block] += first == 0
         loads.append(len(range(first, sum(int(held[block].sum()) for block in blocks), step)))
+        if step > 1:
+            shares.setdefault((repr(blocks), step), []).append(first)
+    assert all(sorted(firsts) == list(range(step)) for (_, step), firsts in shares.items())
     assert sum(loads) == held.sum()
     assert (pulled[held > 0] == 1).all()
     if stage.name == "merge":
