@@ -21,6 +21,7 @@ _SLOW_FILES = (
     "test_long_faults",
     "test_flipped_records",
     "test_etcd_members",
+    "test_restore_doubts",
     "test_purge",
     "test_purge_orders",
     "test_purge_restores",
