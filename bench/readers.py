@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from medoid.client.readers import ReadOptions, open_source
+from medoid.readers import ReadOptions, open_source
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
 
 DIM = 64

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import re
 import signal
 from unittest import mock
 
 import pytest
 
+import medoid
 from tests.support.cluster import Cluster
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
@@ -84,3 +86,19 @@ def start_shared_cluster(tmp_path_factory):
 def cluster(start_shared_cluster):
     """Four nodes, shared by a file's tests. A test that breaks something ends with `cluster.up()`."""
     return start_shared_cluster(nodes=4)
+
+
+@pytest.fixture
+def client(cluster, monkeypatch):
+    """A client of the file's cluster. Commands that run in this process find that cluster too."""
+    monkeypatch.setenv("MEDOID_DIR", str(cluster.dir))
+    for variable in ("MEDOID_URL", "MEDOID_TOKEN"):
+        monkeypatch.delenv(variable, raising=False)
+    with medoid.Client() as client:
+        yield client
+
+
+@pytest.fixture
+def name(request, client):
+    """A collection name of the test's own."""
+    return re.sub(r"\W", "_", request.node.name)[:100]

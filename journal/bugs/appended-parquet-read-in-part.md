@@ -6,6 +6,6 @@
 - **Fix.** Arrow is asked to read the last column chunk from a blank file, which notes where that read would end. The bytes that this leaves unexplained
   are indexes or earlier files, so the last file starts within that many bytes of the start, and only those are searched. A first part that was cut short is found too.
   A Parquet file in a cell could lie in those bytes too, and its sound host was refused. So a start counts only if, counted from there, the last chunk's first row can be read.
-- **Test.** `tests/client/readers/test_kept.py`. By hand: all 64 pairs of 8 files from pyarrow, polars and DuckDB were refused, and 32,000 damaged footers ended no process.
+- **Test.** `tests/readers/test_kept.py`. By hand: all 64 pairs of 8 files from pyarrow, polars and DuckDB were refused, and 32,000 damaged footers ended no process.
 - **Cost.** A file with indexes has as many bytes read again.
 - **Tried.** Asking Arrow for the columns' offsets, which ends the process on some damaged footers.

@@ -6,4 +6,4 @@
 - **Open.** No reader can tell them apart. The refusal names the row, and says to delete a line that is no row.
 - **Considered.** Comparing the shards' lengths, but `array_split` makes the first ones a row longer. Asking whether every shard ends so, but so do batches that each lost
   their last vector. Either guess would give wrong IDs where there is now a refusal.
-- **Test.** `tests/client/readers/test_rare_inputs.py`: one for the refusal, and one that is expected to fail.
+- **Test.** `tests/readers/test_rare_inputs.py`: one for the refusal, and one that is expected to fail.

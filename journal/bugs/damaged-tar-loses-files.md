@@ -5,5 +5,5 @@
 - **Cause.** Python's `tarfile` takes a header that it cannot read for the end, and fsspec lists a link as a file.
 - **Fix.** Before a folder or a pattern is listed, the last member must be followed by a block of zeros, and by nothing else. A link that may lead to a
   folder outside what the pattern walks is refused. An archive whose whole tail is zeros is a sound, shorter one, and nothing can tell.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** A compressed archive is unpacked once more. One that was never closed, or was joined with `cat`, is refused.

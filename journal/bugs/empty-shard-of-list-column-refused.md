@@ -4,6 +4,6 @@
 - **Showed** as a conflict of types.
 - **Cause.** The empty shard's guessed type counted.
 - **Fix.** Such a column is left out, as any column of lists is.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed.

@@ -4,6 +4,6 @@
 - **Showed** as 0 of 100 corrections standing.
 - **Cause.** A repeated file kept its first place.
 - **Fix.** It keeps its last, and files are compared with their folders' links resolved.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** None that was noticed.
 - **Tried.** Also reading once what a single folder holds twice by a link. That is documented as refused, and stays so.

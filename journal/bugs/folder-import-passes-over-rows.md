@@ -5,5 +5,5 @@
 - **Cause.** Only names like the shards' were suspected, and every folder that starts with `_` was hidden.
 - **Fix.** Unread formats of tables are refused unless named like a model or a file that is read. Rows under `_name/` are refused unless it is a
   writer's own folder. What is left out is listed with the rarest endings first.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** None that was noticed.

@@ -4,6 +4,6 @@
 - **Showed** as a traceback.
 - **Cause.** A frame was taken for a column.
 - **Fix.** It is refused by its shape.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed.

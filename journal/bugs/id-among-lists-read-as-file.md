@@ -4,5 +4,5 @@
 - **Showed** as an excluded document that was picked.
 - **Cause.** Only the first entry decided whether there were several lists, and every string was a path.
 - **Fix.** Any entry that is a list decides, and the others are IDs.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

@@ -5,6 +5,6 @@
 - **Cause.** A list of one object was flattened before the line was seen to be a batch, and only lists of the right length were kept.
 - **Fix.** A batch is recognised first. Its other values go to every row, and a list of another length is refused. A row with an ID of its own is no
   batch.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.
 - **Tried.** Refusing uneven lists in a list of IDs too: a result's own JSON has them.

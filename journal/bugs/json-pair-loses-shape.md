@@ -4,6 +4,6 @@
 - **Showed** as nulls in that attribute.
 - **Cause.** Only the first number was compared with the batch's size.
 - **Fix.** Both must be the vectors' shape.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed.

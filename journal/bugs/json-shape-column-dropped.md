@@ -4,6 +4,6 @@
 - **Showed** as columns that were dropped without a word.
 - **Cause.** They were passed over by name.
 - **Fix.** With an entry for each row they are attributes, unless they list the batch's keys or its size.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed.

@@ -4,5 +4,5 @@
 - **Showed** as row 17 deleted, and 50 to 56 kept, for `{"id": 17, "items": [{"id": 50}, ...]}`.
 - **Cause.** An object with an ID is one row, and a list of IDs needs no vector whose absence would give that away.
 - **Fix.** A file that is one object, with an ID and any list that has no floats, is no list of IDs. A line of JSONL, an entry of a list, and metadata are rows as before.
-- **Test.** `tests/client/readers/test_rare_inputs.py`.
+- **Test.** `tests/readers/test_rare_inputs.py`.
 - **Cost.** One row with a list of tags, saved alone as `.json`, is refused as a list of IDs.

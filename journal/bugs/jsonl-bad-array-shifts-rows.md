@@ -5,5 +5,5 @@
 - **Cause.** `[]` and `,,,` were dropped before rows were numbered, and `[null, ...]` became a row for each value.
 - **Fix.** Each is one bad row. In CSV that holds where places matter: numbered rows, also across files, and rows paired with metadata. `[]` is still
   no row among lines that are batches.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** CSV without IDs that has spacer rows is refused.

@@ -1,6 +1,6 @@
 # Leads on files and imports
 
-They came from the list of known bugs, with no script. Tests are in `tests/client/readers/test_kept.py`, `test_listing.py` and `test_rare_inputs.py`, and in `tests/client/test_importers.py`.
+They came from the list of known bugs, with no script. Tests are in `tests/readers/test_kept.py`, `test_listing.py` and `test_rare_inputs.py`, and in `tests/client/test_importers.py`.
 The rows from NumPy's times on came from a model that tested the earlier fixes to files.
 
 | lead | outcome |

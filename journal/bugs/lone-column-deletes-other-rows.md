@@ -5,5 +5,5 @@
 - **Cause.** A lone column of any name was taken, also beside pandas' index.
 - **Fix.** It must be distinct or named like IDs; beside an index, distinct and either named so or the only text. Its name is said on stderr. Distinct
   numbers with no index beside them are still taken.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

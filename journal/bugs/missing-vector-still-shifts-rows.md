@@ -4,6 +4,6 @@
 - **Showed** as picks that named other rows.
 - **Cause.** An empty line was passed over in a lone column with no header, and `[]` among lines of `[[...]]`.
 - **Fix.** Both are bad rows, and keep their numbers.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** A stray blank line amid such a CSV file is now a bad row.
 - **Tried.** Nothing that failed.

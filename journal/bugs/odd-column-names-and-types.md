@@ -6,5 +6,5 @@
   - `job.wait(columns=["a,b"])` gave the columns `a` and `b`. The names were joined with commas.
   - A bfloat16 column in safetensors was typed by its bits, as integers, and refused at the first fraction.
 - **Fix.** Beside other names the two words are names; names with a comma are sent as the JSON list `column_list`; the column is float.
-- **Tests.** `test_as_saved.py` and `test_formats.py` in `tests/client/readers/`, and `tests/client/test_downloads.py`.
+- **Tests.** `test_as_saved.py` and `test_formats.py` in `tests/readers/`, and `tests/client/test_downloads.py`.
 - **Cost.** A coordinator of 0.3.0 refuses a name with a comma there.

@@ -4,5 +4,5 @@
 - **Showed** as "the IDs could be in 'id', 'ID'".
 - **Cause.** The ID column is found whatever its case.
 - **Fix.** In a result's columns, `id` is the ID.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

@@ -6,5 +6,5 @@
 - **Cause.** Only lists of IDs were unescaped.
 - **Fix.** The CSV reader knows a result by its columns, and unescapes its cells and names. What medoid quoted stays text, so the ID `"7"` does. An
   empty text still reads back as null.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

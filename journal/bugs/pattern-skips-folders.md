@@ -6,5 +6,5 @@
 - **Cause.** fsspec's `glob` follows no link, and takes a failed listing for an empty one.
 - **Fix.** `readers/listing.py` walks by `ls`, follows links, and raises every failure. A link that leads nowhere is refused, and a file that two
   links reach is read once. Probes for a table's log go the same way.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** `**` on an object store lists folder by folder.

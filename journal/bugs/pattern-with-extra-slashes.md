@@ -4,5 +4,5 @@
 - **Showed** as 100 of 300 rows for `d///**/*.parquet`, and as "no file" for `d//**/*.parquet`.
 - **Cause.** The pattern kept its empty parts, which listed paths lack.
 - **Fix.** Repeated slashes count as one: on a disk anywhere, and elsewhere from just before the first wildcard.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** On a store, `d//*` now also matches `d/a`.

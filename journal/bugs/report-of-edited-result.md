@@ -9,5 +9,5 @@
   past the 300th, if its job could end short of k. The first has a test that is expected to fail.
 - **Tried** on 0.3.0. A result that pyarrow reads and writes again has the very same bytes, so a second saving leaves no trace. Gains rose at 12 to 43 places in three of
   five untouched results, by up to a half, and sorting by gain would pass such a test anyway. Examples and the map name picks by place alone, and the file has no vectors to check them by.
-- **Test.** `tests/client/readers/test_kept.py` and `test_rare_inputs.py`.
+- **Test.** `tests/readers/test_kept.py` and `test_rare_inputs.py`.
 - **Cost.** None that was noticed.

@@ -4,5 +4,5 @@
 - **Showed** as picks such as `1.6105216041436938e+18`.
 - **Cause.** Only a spreadsheet's `E+` was known.
 - **Fix.** Every spelling of a large float is refused as an ID, in CSV, JSON and lists.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

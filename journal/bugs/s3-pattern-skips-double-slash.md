@@ -4,5 +4,5 @@
 - **Showed** as 100 of 300 rows, with exit 0. An earlier fix of patterns caused it for `**`.
 - **Cause.** Patterns were matched by a walk of folders, which cannot enter an empty name.
 - **Fix.** They are matched against the store's own listing of keys, with repeated slashes taken as one.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** A pattern of several levels lists every key under its fixed start.

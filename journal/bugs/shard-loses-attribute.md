@@ -5,5 +5,5 @@
 - **Cause.** A column was read only from files that gave it a type of their own.
 - **Fix.** A reader also says how it can give a column that it cannot type. Every file with values must give them, or is refused by file and column.
   Long integers in one file beside fractions in another are text, as in one file.
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.

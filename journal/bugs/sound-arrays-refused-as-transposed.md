@@ -5,7 +5,7 @@
 - **Cause.** Correlated columns give the same sign in the rows' means.
 - **Fix.** An array with more rows than columns gets only a note if its columns are few or a usual width, or if it has unit columns and no negative
   value.
-- **Test.** `tests/client/readers/test_look_alikes.py`.
+- **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** A transposed array with under 64 points or a multiple of 32 was then read with that note. It is now refused again if its rows are a model's width,
   such as 768, and its columns look like points: some values negative, lengths within a factor of 2, and not centred (`test_rare_inputs.py`).
 - **Open.** Transposed points with no negative value, or each with a mean of 0, still get the note. They are the very arrays that pooled or standardised

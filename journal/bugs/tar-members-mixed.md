@@ -5,5 +5,5 @@
 - **Cause.** fsspec's tar members share one file position, and eight threads read them.
 - **Fix.** Each call on a file has its filesystem to itself, unless the protocol is known to be safe (HTTP, S3, GCS, Azure, Hugging Face). That covers
   FTP and SFTP too, which were not run.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** Archives and such protocols are read one call at a time.

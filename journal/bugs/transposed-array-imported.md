@@ -6,5 +6,5 @@
 - **Fix.** They run for any bare array of up to 4,096 rows, and refuse if that count is a usual width. Orthonormal columns, as of eigenvectors, pass.
   Centred vectors that are not of length 1 show no sign. Tall arrays that look like ordinary features only get a note
   ([sound-arrays-refused-as-transposed](sound-arrays-refused-as-transposed.md)).
-- **Test.** `tests/client/readers/test_kept.py`.
+- **Test.** `tests/readers/test_kept.py`.
 - **Cost.** A few hundred raw images may need `--vector-column '*'`.

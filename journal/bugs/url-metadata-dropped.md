@@ -5,5 +5,5 @@
 - **Cause.** `exists` is false for any failure.
 - **Fix.** Only "not found" means absent. A store that denies a made-up name too says "not found" that way. LAION's `metadata` folder is now found
   over HTTP.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** None that was noticed.

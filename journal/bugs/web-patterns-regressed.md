@@ -6,5 +6,5 @@
 - **Fix.** Each of these.
 - **Also.** A failing page of a folder above refused a pattern of Parquet files, since it may list a table's log. The logs are now asked for by name, if the server
   tells them from a made-up name. A redirect of both to another host that is out of reach counts as a denial, like 403.
-- **Test.** `tests/client/readers/test_listing.py`.
+- **Test.** `tests/readers/test_listing.py`.
 - **Cost.** If the page fails and the names do too, the pattern is still refused: only "not found" means absent.

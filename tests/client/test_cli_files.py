@@ -15,8 +15,8 @@ from hypothesis import strategies as st
 import medoid
 from bench.corpus import Corpus
 from medoid.cli.main import OPERATOR_COMMANDS, USER_COMMANDS
-from medoid.client.readers import read_ids
 from medoid.client.writers import write_tables
+from medoid.readers import read_ids
 from tests.client.helpers import PROGRAM, cli, cli_json, refusal, write_ids, write_parquet
 
 DATA = Corpus(2000, dim=16)

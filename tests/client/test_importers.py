@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.client import importer
-from medoid.client.readers import source
+from medoid.readers import source
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows, infer_schema
 from tests.client.helpers import cli, cli_json, refusal, write_parquet

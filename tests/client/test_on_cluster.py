@@ -205,7 +205,7 @@ def test_an_import_must_fit_its_collection(images, name, tmp_path):
 
 
 def test_a_refused_import_is_completed_by_mending_it_or_abandoned(name, tmp_path, monkeypatch):
-    monkeypatch.setattr("medoid.client.readers.source.BATCH_BYTES", 1 << 16)
+    monkeypatch.setattr("medoid.readers.source.BATCH_BYTES", 1 << 16)
     spoiled, path = VECTORS.copy(), tmp_path / "rows.parquet"
     spoiled[-1] = np.nan
     assert "unfinished" in refusal("import", name, write_parquet(path, spoiled))
@@ -220,7 +220,7 @@ def test_a_refused_import_is_completed_by_mending_it_or_abandoned(name, tmp_path
 
 
 def test_removing_a_bad_file_does_not_hide_the_part_of_it_that_was_written(name, tmp_path, monkeypatch):
-    monkeypatch.setattr("medoid.client.readers.source.BATCH_BYTES", 1 << 16)
+    monkeypatch.setattr("medoid.readers.source.BATCH_BYTES", 1 << 16)
     write_parquet(tmp_path / "0.parquet", VECTORS[:10], IDS[:10] + 3000)
     bad = write_parquet(tmp_path / "1.parquet", VECTORS * (IDS < 2999)[:, None])
     refusal("import", name, tmp_path)

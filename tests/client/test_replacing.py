@@ -13,8 +13,8 @@ import medoid
 from medoid.api.collections import BeginImport, MadeIds
 from medoid.client.client import _describe_input
 from medoid.client.importer import Import
-from medoid.client.readers import source
 from medoid.errors import Conflict, NotFound
+from medoid.readers import source
 from tests.data.helpers import coordinator
 
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")

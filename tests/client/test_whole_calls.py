@@ -13,9 +13,9 @@ import pytest
 
 import medoid
 from medoid.client import streams
-from medoid.client.readers import source
 from medoid.client.transport import Transport
 from medoid.errors import Conflict
+from medoid.readers import source
 from tests.client.helpers import cli, refusal
 
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")

@@ -11,10 +11,10 @@ import pyarrow as pa
 from medoid.api.results import list_size
 from medoid.cli.display import counted, harmless, note
 from medoid.client import writers
-from medoid.client.readers.files import File
 from medoid.client.result import Result
 from medoid.errors import BadRequest
 from medoid.jobs.request import NEAR_COPY, PARAMETERS
+from medoid.readers.files import File
 
 
 @dataclass(frozen=True)

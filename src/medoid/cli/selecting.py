@@ -74,8 +74,8 @@ def score(**values: Any) -> None:
 def _run(values: dict[str, Any]) -> None:
     target, paths = values.pop("target"), values.pop("paths")
     from medoid.client.options import IdFile
-    from medoid.client.readers.id_files import list_files
     from medoid.jobs.request import ID_LISTS
+    from medoid.readers.id_files import list_files
 
     lists = [values["ids"]] if values.get("ids") else []
     lists += [path for name in ID_LISTS for path in values[name]]

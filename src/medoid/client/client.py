@@ -19,11 +19,11 @@ from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Prog
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
 from medoid.client.outdated import outdated_ids
-from medoid.client.readers.files import PathLike, shown
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import HIDDEN, BadRequest, Conflict, NotFound, Unavailable
+from medoid.readers.files import PathLike, shown
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, SPLIT_AT, default_partitions
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 

@@ -39,12 +39,12 @@ from medoid.client.options import (
     split_options,
     with_subject,
 )
-from medoid.client.readers import read_ids
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.pool import Pool
+from medoid.readers import read_ids
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows

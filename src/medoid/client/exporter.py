@@ -19,11 +19,11 @@ import pyarrow.parquet as pq
 
 from medoid.api.collections import SnapshotInfo
 from medoid.api.export import ExportWriter, Stamp, TooFine, stamp_in
-from medoid.client.readers.files import PathLike, reading
-from medoid.client.readers.reader import in_batches
 from medoid.client.writers import plain_errors
 from medoid.errors import BadRequest, Cancelled, Conflict
 from medoid.pool import Pool
+from medoid.readers.files import PathLike, reading
+from medoid.readers.reader import in_batches
 from medoid.rows.digest import MODULUS, checksums, rows_digest, total
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import HASH, ID, VECTOR

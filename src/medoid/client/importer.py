@@ -23,11 +23,11 @@ import xxhash
 
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.client.collection import Collection
-from medoid.client.readers.files import File
 from medoid.client.transport import Transport
 from medoid.client.window import Window
 from medoid.errors import HIDDEN, BadRequest, Conflict, Error, Unavailable
 from medoid.pool import Pool
+from medoid.readers.files import File
 from medoid.rows.checks import BadRow
 
 Part = tuple[pa.Table, Sequence[BadRow]]

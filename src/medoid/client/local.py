@@ -26,8 +26,6 @@ from medoid.client.options import (
     split_options,
     with_subject,
 )
-from medoid.client.readers import read_ids
-from medoid.client.readers.files import File
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.errors import BadRequest, Unavailable
@@ -36,6 +34,8 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Kind, accept, filters
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
+from medoid.readers import read_ids
+from medoid.readers.files import File
 from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes

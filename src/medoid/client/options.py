@@ -9,12 +9,12 @@ from typing import Any, Literal, TypeAlias, TypedDict
 import numpy as np
 import pyarrow as pa
 
-from medoid.client.readers import ReadOptions, Source, open_source
-from medoid.client.readers.files import shown
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
+from medoid.readers import ReadOptions, Source, open_source
+from medoid.readers.files import shown
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import cast_ids

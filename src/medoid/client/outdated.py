@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from medoid.api.collections import EVERY_FILE, MAX_DELETE
 from medoid.client.collection import Collection
-from medoid.client.readers.source import Source, ids_from_path
+from medoid.readers.source import Source, ids_from_path
 from medoid.rows.checks import BadRow
 from medoid.rows.schema import ID
 

@@ -14,9 +14,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.results import json_lines, to_json
-from medoid.client.readers.datacomp import to_subset
-from medoid.client.readers.spreadsheet import escape_text
 from medoid.errors import BadRequest
+from medoid.readers.datacomp import to_subset
+from medoid.readers.spreadsheet import escape_text
 from medoid.rows.attributes import is_text
 from medoid.rows.schema import to_matrix
 

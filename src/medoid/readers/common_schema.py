@@ -1,0 +1,99 @@
+"""The one schema that holds the rows of all the shards."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, get_args
+
+from medoid.errors import BadRequest, Conflict
+from medoid.readers.files import reading
+from medoid.readers.reader import Reader, widest
+from medoid.readers.shard import Shard
+from medoid.rows.attributes import convertible
+from medoid.rows.columns import find_id_column, listed
+from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.vectors import check_dim
+
+
+def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
+    found: dict[str | None, Shard] = {}
+    for shard in shards:
+        with reading(shard.readers[-1].file.name):
+            stamp = shard.vectors.stamp
+            name = find_id_column(list(shard.columns), named or (stamp.id_column if stamp else None))
+        found.setdefault(name, shard)
+    if len(found) > 1:
+        cases = [f"{s.name} has {'none' if name is None else repr(name)}" for name, s in found.items()]
+        raise BadRequest(f"the files differ in their ID column: {', '.join(cases)}")
+    return next(iter(found), None)
+
+
+def common_id_type(shards: Sequence[Shard], column: str) -> IdType:
+    types = set()
+    for reader in (shard.columns[column] for shard in shards):
+        with reading(reader.file.name):
+            types.add(reader.id_type(column))
+    return "string" if "string" in types else "int64"
+
+
+def check_vector_columns(shards: Sequence[Shard]) -> None:
+    found = {shard.vectors.vector: shard for shard in reversed(shards) if shard.vectors.vector is not None}
+    if len(found) > 1:
+        cases = ", ".join(f"{shard.name} has {name!r}" for name, shard in found.items())
+        raise BadRequest(f"the files differ in their column of vectors: {cases}; import each kind by itself")
+
+
+def common_dim(shards: Sequence[Shard], required: int | None) -> int:
+    dim, owner = required, "the collection"
+    for shard in shards:
+        if dim is None:
+            dim, owner = shard.vectors.dim, shard.name
+        elif shard.vectors.dim not in (dim, None):
+            raise BadRequest(f"{shard.name} has vectors of {shard.vectors.dim:,} values; {owner} has {dim:,}")
+    if dim is None:
+        raise BadRequest(f"there are no vectors in {listed([shard.name for shard in shards], 3)}")
+    with reading(owner):
+        return check_dim(dim)
+
+
+def common_attributes(
+    shards: Sequence[Shard], names: Sequence[str], required: dict[str, AttributeType]
+) -> dict[str, AttributeType]:
+    """The type of each of the named columns that can be an attribute."""
+    attributes = {}
+    for name in names:
+        readers = [shard.columns[name] for shard in shards if name in shard.columns]
+        # Where a column of lists is empty, its writer has only guessed a type.
+        holds_lists = name not in required and any(name in each.unusable for each in readers)
+        if holds_lists and all(each.is_empty(name) for each in readers if name in each.kinds):
+            continue
+        if any(name in each.kinds or (name in required and name in each.untyped) for each in readers):
+            attributes[name] = _common_kind(name, readers, required.get(name))
+    return attributes
+
+
+def _common_kind(name: str, readers: list[Reader], required: AttributeType | None) -> AttributeType:
+    """Every file that has values in this column must be able to give them."""
+    held = {
+        reader: reader.kinds.get(name) or reader.untyped.get(name) or reader.unusable.get(name)
+        for reader in readers
+    }
+    typed = [reader.kinds[name] for reader in readers if name in reader.kinds]
+    agree = len({*held.values(), required} - {None}) == 1
+    senders: dict[Any, list[Reader]] = defaultdict(list)
+    for reader, sent in held.items():
+        if sent and (agree or not reader.is_empty(name)):
+            senders[sent].append(reader)
+    kind = required or widest([sent for sent in senders if sent in get_args(AttributeType)] or typed[:1])
+    if kind == "float64" and not required and any(name in reader.long_integers for reader in readers):
+        kind = "string"
+    for sent, some in senders.items():
+        for reader in some:
+            is_readable = name in reader.kinds or name in reader.untyped
+            if not (is_readable and (convertible(sent, kind) or (reader.is_text and kind == "string"))):
+                others = (f"{rs[0].file.name} as {k}" for k, rs in senders.items() if k != sent)
+                other = f"the collection as {kind}" if required else next(others, f"other files as {kind}")
+                raise Conflict(
+                    f"{reader.file.name} has column {name!r} as {sent}, and {other}; "
+                    "use --attributes to leave it out"
+                )
+    return kind

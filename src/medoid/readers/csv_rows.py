@@ -1,0 +1,222 @@
+"""CSV and TSV files. Every cell is read as text, and a first pass over the whole file decides the types."""
+
+import re
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.errors import BadRequest
+from medoid.readers import cells, csv_header
+from medoid.readers.csv_blocks import Ragged, open_quote, parsed
+from medoid.readers.files import File
+from medoid.readers.reader import Reader, widest
+from medoid.readers.spreadsheet import unescape_text
+from medoid.rows.columns import is_result
+from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
+from medoid.rows.schema import VECTOR, AttributeType
+from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns
+from medoid.rows.vector_text import NUMBER, texts_at
+from medoid.rows.vectors import usual_length
+
+_TOTAL = re.compile(r"(?i)\s*(grand )?(totals?|sum|mean|average):?\s*")
+_EMPTY = "its cells are all empty, so the vector is missing; if it is only a blank line, delete it"
+_ADVICE = (
+    'The first line must name the columns, with each vector in one quoted cell such as "[0.5, 1]", '
+    "or in columns numbered like e0, e1, e2"
+)
+
+
+class CsvReader(Reader):
+    is_text = True
+
+    def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+        super().__init__(file)
+        self._first = first = csv_header.read_first_line(file)
+        self._skip, self._has_vectors = first.lines, has_vectors
+        self._vectors: VectorColumns | None = None
+        self._kept: int | None = None  # how many rows there are, if the empty ones count
+        sample, ragged = self._sample()
+        self._decimal_comma = csv_header.has_decimal_comma(first, sample)
+        made = (
+            csv_header.made_names(first, sample, self._decimal_comma) if first.cells and has_vectors else None
+        )
+        self._columns = made or csv_header.header_names(first)
+        self._is_result = is_result(self._columns)
+        if self._is_result:
+            self._columns = unescape_text(pa.array(self._columns)).to_pylist()
+        if made:
+            self._skip = first.skipped - first.gaps
+            sample, ragged = self._sample()
+            self.notes["$header"] = "it has no header, so its first line is read as a row"
+        if has_vectors and sample and len(sample[0]):
+            self._find_vectors(dict(zip(self._columns, sample, strict=True)), vector_column)
+        elif has_vectors and ragged:
+            raise BadRequest(f"row 0: {self._fault(ragged[0])}. {_ADVICE}")
+        taken: set[str] = set(self._vectors.columns) if self._vectors else set()
+        self.names = [name for name in self._columns if name not in taken]
+        self._not_plain: set[str] = set()
+        self._not_whole_floats: set[str] = set()
+        self._not_saved: set[str] = set()
+        self._texts = {name for place, name in enumerate(self._columns) if place in first.texts}
+        self._infer_schema(has_vectors)
+
+    def keep_empty_rows(self, at_the_end: bool) -> None:
+        self.rows = self._kept = self._all_rows if at_the_end else self._up_to_the_last
+
+    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        if self._has_vectors and not self._vectors and self.rows:  # no row has a value
+            empty = {
+                name: cells.convert(name, pa.nulls(self.rows, pa.string()), columns[name]) for name in columns
+            }
+            vectors = pa.nulls(self.rows, pa.large_list(pa.float64()))
+            yield pa.table(empty | {VECTOR: vectors, FAULT: pa.repeat(_EMPTY, self.rows)})
+            return
+        done = 0
+        for block in self._blocks():
+            if self._kept is None:
+                block = _without(block, _are_empty(block))
+            else:
+                block = _with_faults(block[: self._kept - done])
+            if not len(block):
+                continue
+            done += len(block)
+            table = {name: self._convert(name, block[name], kind) for name, kind in columns.items()}
+            if self._vectors:
+                table |= self._vectors.read(block)
+                table[FAULT] = pc.coalesce(block[FAULT], table[FAULT])
+            yield pa.table(table)
+
+    def _convert(self, name: str, column: pa.Array, kind: AttributeType) -> pa.Array:
+        column = unescape_text(column) if self._is_result else column
+        if name in self._saved:
+            column = cells.convert(name, column, "float64").cast(pa.int64()).cast(pa.string())
+        return cells.convert(name, column, kind, self._decimal_comma)
+
+    def _sample(self) -> tuple[list[pa.Array], list[Ragged]]:
+        """The first rows that have values, by column, and the ragged ones beside them."""
+        seen: list[Ragged] = []
+        for block, ragged in parsed(self.file, self._first, self._skip):
+            seen = seen or ragged
+            if len(block := _without(block, _are_all(block, [""] * block.num_columns))):
+                break
+        return [pc.ascii_trim_whitespace(column) for column in block[:SAMPLE_ROWS]], seen
+
+    def _find_vectors(self, sample: dict[str, pa.Array], named: str | None) -> None:
+        try:
+            self._vectors = VectorColumns(sample, named, self._decimal_comma)
+        except NoVectors as error:
+            raise NoVectors(f"{error}. {_ADVICE}") from None
+        self.vector = self._vectors.name
+
+    def _infer_schema(self, has_vectors: bool) -> None:
+        last = {}
+        self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
+        for whole in self._blocks():
+            are_empty = _are_empty(whole)
+            block, self._all_rows = _without(whole, are_empty), self._all_rows + len(whole)
+            if not len(block):
+                continue
+            self._up_to_the_last = self._all_rows - int(are_empty[::-1].argmin())
+            if not has_vectors and block[FAULT].null_count < len(block):
+                row = pc.index(block[FAULT].is_valid(), True).as_py()
+                raise BadRequest(f"row {self.rows + row}: {block[FAULT][row].as_py()}")
+            self.rows += len(block)
+            if self._vectors and self.dim is None:
+                self.dim = usual_length(self._vectors.lists(block))
+            self.kinds |= dict.fromkeys(self._texts.intersection(self.names), "string")
+            for name in (name for name in self.names if name not in self._texts):
+                self._refuse_swallowed_rows(block[name])
+                self._infer_kind(name, block[name])
+            last = {name: block[name][-1].as_py() or "" for name in self.names}
+        for name, cell in last.items() if self.dim and self.rows > 1 and not self._is_result else ():
+            if _TOTAL.fullmatch(cell):
+                self.not_ids[name] = f"the last row, {cell!r}, is likely no point; delete it, or move it up"
+        self.all_null = set(self.names) - self.kinds.keys()
+        self.untyped = dict.fromkeys(self.all_null, "string")  # NA is text, if other files have text there
+        self.not_integers = self._not_plain & self._not_whole_floats & self._not_saved
+        self._saved = self._not_plain - self._not_saved  # integers, as numpy.savetxt writes them
+        self.not_ids = {name: why for name, why in self.not_ids.items() if name not in self._saved}
+        self.has_gaps = self._up_to_the_last > self.rows
+
+    def _refuse_swallowed_rows(self, column: pa.Array) -> None:
+        """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
+        spanning = column.filter(pc.match_substring(column, "\n"))
+        if self.dim and len(spanning):
+            delimiters = pc.count_substring(spanning, self._first.delimiter)
+            enough = pc.multiply(pc.count_substring(spanning, "\n"), len(self._columns) - 1)
+            vector = rf"(?:{NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{NUMBER}"
+            spanning = spanning.filter(pc.greater_equal(delimiters, enough))
+            if len(rows := spanning.filter(pc.match_substring_regex(spanning, vector))):
+                raise open_quote(rows[0].as_py())
+
+    def _fault(self, row: Ragged) -> str:
+        return f"it has {row.cells:,} cells, and the header has {len(self._columns):,}: {row.text[:40]!r}"
+
+    def _infer_kind(self, name: str, column: pa.Array) -> None:
+        if self.kinds.get(name) != "string" and (kind := cells.kind_of(column, self._decimal_comma)):
+            self.kinds[name] = widest([kind, self.kinds.get(name, kind)])
+            if kind == "string":
+                self.notes |= cells.why_text(name, column, self._decimal_comma)
+        if self.kinds.get(name) in ("int64", "float64") and len(cells.long_integers(column)):
+            self.long_integers.add(name)
+        present = column.filter(pc.not_equal(column, ""))
+        if name not in self._not_plain and integers_in_text(present).null_count:
+            self._not_plain.add(name)
+        if name not in self._not_whole_floats and pc.match_substring_regex(present, WHOLE_FLOAT).false_count:
+            self._not_whole_floats.add(name)
+        if (
+            name not in self._not_saved
+            and len(present)
+            and cells.exact_integers(cells.saved_floats(present)) is None
+        ):
+            self._not_saved.add(name)
+        if name in self._not_plain and name not in self.not_ids:
+            self.note_rounded(name, cells.rounded(column))
+
+    def _blocks(self) -> Iterator[pa.RecordBatch]:
+        """Rows of text, and FAULT. A row with the wrong number of cells keeps its place, with none."""
+        header = [cell.strip() for cell in self._first.cells]
+        for block, ragged in parsed(self.file, self._first, self._skip):
+            count = len(block) + len(ragged)
+            faults: dict[int, str] = {}
+            for row in ragged:
+                if row.text.strip(self._first.delimiter + " \t\x1a"):
+                    self._refuse_swallowed_rows(pa.array([row.text]))
+                    faults[row.place] = self._fault(row)
+            is_ragged = np.isin(np.arange(count), [row.place for row in ragged])
+            if ragged:
+                block = block.take(pa.array(np.cumsum(~is_ragged) - 1, mask=is_ragged))
+            if self._first.padded:
+                block = pa.record_batch([pc.ascii_trim(column, " ") for column in block], schema=block.schema)
+            block = block.rename_columns(self._columns).append_column(FAULT, texts_at(faults, count))
+            block = _without(block, is_ragged & ~np.isin(np.arange(count), list(faults)))
+            if self._vectors and self._skip == self._first.lines:  # files that were joined repeat the header
+                block = _without(block, _are_all(block, header))
+            if len(block):
+                yield block
+
+
+def _are_all(block: pa.RecordBatch, texts: list[str]) -> np.ndarray:
+    """Which rows have just these cells."""
+    are_same = np.ones(len(block), bool)
+    for column, text in zip(block, texts, strict=False):
+        if not are_same.any():
+            break
+        same = pc.equal(pc.utf8_trim(column, " \ufeff"), text)
+        are_same &= same.fill_null(False).to_numpy(zero_copy_only=False)
+    return are_same
+
+
+def _are_empty(block: pa.RecordBatch) -> np.ndarray:
+    return _are_all(block, [""] * (block.num_columns - 1))
+
+
+def _without(block: pa.RecordBatch, unwanted: np.ndarray) -> pa.RecordBatch:
+    return block.filter(~unwanted) if unwanted.any() else block
+
+
+def _with_faults(block: pa.RecordBatch) -> pa.RecordBatch:
+    faults = pc.if_else(_are_empty(block), _EMPTY, block[FAULT])
+    return block.set_column(block.num_columns - 1, FAULT, faults)

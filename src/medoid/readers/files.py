@@ -1,0 +1,376 @@
+"""Files, on this machine or wherever fsspec reaches."""
+
+import csv
+import io
+import os
+import posixpath
+import re
+import stat
+import threading
+import weakref
+import zipfile
+import zlib
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import dataclass, field, replace
+from fnmatch import fnmatchcase
+from functools import cached_property
+from typing import Any, NamedTuple
+from urllib.parse import unquote
+
+import pyarrow as pa
+import xxhash
+
+from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
+from medoid.readers import listing, tar_files, web_ranges
+
+PathLike = str | os.PathLike[str]
+
+# Hidden names, and the folders in which writers keep their drafts and logs.
+_HIDDEN_PART = re.compile(
+    r"(?<![^/])(\.[^/]*|(__[^/=]*|_(temp|tmp|unfinished|staging|logs?|delta_log|\w*metadata)[^/=]*)(?=/))"
+)
+# Other protocols, such as tar and ftp, may read all their files through one position or connection.
+_CONCURRENT = {"http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
+_TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
+_ARCHIVES = weakref.WeakKeyDictionary[Any, "File"]()  # as each was when it was opened, by its OpenFile
+_COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
+# Each protocol has its own name for a file's time or checksum.
+_VERSION_KEYS = (
+    *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
+    *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
+)
+# What the libraries raise on a file that is damaged or is not what its name says.
+_READ_ERRORS = (
+    pa.ArrowException,
+    OSError,
+    EOFError,
+    ValueError,
+    NotImplementedError,
+    csv.Error,
+    zipfile.BadZipFile,
+    zlib.error,
+)
+
+
+@dataclass(frozen=True)
+class File:
+    """Equal however it was named. A path alone leaves out the protocol, and the host or archive."""
+
+    filesystem: Any = field(repr=False)
+    path: str = field(repr=False, compare=False)  # only for opening it: a URL may hold credentials
+    name: str = field(compare=False)  # as the user would write it, less any credentials
+    size: int
+    changed: str  # differs once the file is rewritten
+    resolved: str = field(repr=False)  # the path, with any links to folders followed
+    tag: str | None = field(default=None, repr=False, compare=False)  # a store's own name for its content
+
+    @property
+    def is_local(self) -> bool:
+        return listing.is_local(self.filesystem)
+
+    @property
+    def on_disk(self) -> str | None:
+        """The file on this machine that holds its bytes: itself, or its archive."""
+        source = self.name.rpartition("::")[2].removeprefix("file://")
+        return self.path if self.is_local else source if "::" in self.name and "://" not in source else None
+
+    @property
+    def place(self) -> str:
+        """The path without a URL's query."""
+        query = r"[?#].*" if listing.is_web(self.filesystem) else r"\?[^/]*=.*"
+        return self.path if self.is_local else re.sub(query, "", self.path)
+
+    @property
+    def compression(self) -> str | None:
+        return _COMPRESSIONS.get(posixpath.splitext(self.place)[1].lower())
+
+    @property
+    def stem(self) -> str:
+        return self._split_name()[0]
+
+    @property
+    def unnumbered(self) -> str:
+        """The stem without its shard number."""
+        return re.sub(r"[_.-]*[0-9]+$", "", self.stem) or self.stem
+
+    @property
+    def suffix(self) -> str:
+        return self._split_name()[1].lower()
+
+    @property
+    def folder(self) -> str:
+        return posixpath.dirname(self.place)
+
+    @property
+    def partition(self) -> dict[str, str]:
+        """From folders such as lang=en, anywhere in the path, as DuckDB reads them."""
+        parts = re.sub(r"^\w+://[^/]*", "", self.folder).split("/")
+        folders = (listing.unquoted(self.filesystem, part).partition("=") for part in parts)
+        return {unquote(key): unquote(value) for key, equals, value in folders if key and equals}
+
+    @cached_property
+    def head(self) -> bytes:
+        return self.first(512)
+
+    @property
+    def content(self) -> str:
+        """A digest of every byte."""
+        digest = xxhash.xxh3_64()
+        with reading(self.name), self.open() as source:
+            while block := source.read_buffer(1 << 20):
+                digest.update(block)
+        return digest.hexdigest()
+
+    @property
+    def sample(self) -> str:
+        """Tells most other files of this name apart. A URL does that by itself, unless a part is hidden."""
+        is_named = not (self.is_local or HIDDEN in self.name)
+        return self.name if is_named else xxhash.xxh3_64_hexdigest(self.first(1 << 16))
+
+    def first(self, size: int) -> bytes:
+        with reading(self.name), self.open() as source:
+            return source.read(size)
+
+    def open(self) -> Any:
+        """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
+        if self.is_local:
+            return pa.OSFile(self.path)
+        if not _is_concurrent(self.filesystem):
+            return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
+        return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
+
+    def check_unchanged(self) -> None:
+        """Few formats would show that they were rewritten between two reads."""
+        with _turn_at(self.filesystem):
+            self.filesystem.invalidate_cache(self.path)
+            now = self.filesystem.info(self.path)
+        size, changed = _version(now)
+        # A store may give a file's time in one way when it lists it, and in another when it is asked.
+        if size != self.size or (_tag(now) != self.tag if self.tag else changed != self.changed):
+            raise BadRequest("it has changed while it was read")
+        # An archive's members are listed once, so they never seem to change.
+        if opened := _opened_archive(self.filesystem):
+            _ARCHIVES[opened].check_unchanged()
+
+    def stream(self) -> Any:
+        """The bytes after decompression. Through a buffer they are Arrow's own, which any thread may free."""
+        return pa.input_stream(self.open(), compression=self.compression, buffer_size=1 << 12)
+
+    def text(self) -> io.TextIOWrapper:
+        return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
+
+    def _split_name(self) -> tuple[str, str]:
+        name = posixpath.basename(self.place)
+        return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
+
+
+def _opened_archive(filesystem: Any) -> Any:
+    return getattr(listing.uncached(filesystem), "of", None)
+
+
+def _note_archives(filesystem: Any, name: str) -> None:
+    while opened := _opened_archive(filesystem):
+        filesystem = opened.fs
+        if opened not in _ARCHIVES:
+            _ARCHIVES[opened] = _file(filesystem, opened.path, name)
+
+
+def _is_concurrent(filesystem: Any) -> bool:
+    protocols = [filesystem.protocol] if isinstance(filesystem.protocol, str) else filesystem.protocol
+    return listing.is_local(filesystem) or not _CONCURRENT.isdisjoint(protocols)
+
+
+def _turn_at(filesystem: Any) -> AbstractContextManager[object]:
+    return nullcontext() if _is_concurrent(filesystem) else _TURNS.setdefault(filesystem, threading.RLock())
+
+
+class _InTurn:
+    """An open file, each of whose calls has the filesystem to itself."""
+
+    def __init__(self, filesystem: Any, path: str) -> None:
+        self._turn = _turn_at(filesystem)
+        with self._turn:
+            self._file = filesystem.open(path, "rb")
+
+    def __getattr__(self, name: str) -> Any:
+        member = getattr(self._file, name)
+
+        def in_turn(*arguments: Any) -> Any:
+            with self._turn:
+                return member(*arguments)
+
+        return in_turn if callable(member) else member
+
+
+class Found(NamedTuple):
+    """What one path stands for."""
+
+    name: str
+    files: list[File]  # in natural order
+    is_folder: bool
+    hidden: list[str]  # the files and folders in it that writers hide, such as `_temporary`
+    set_apart: list[File]  # those under any other folder such as `_old`, which Spark would pass over
+
+
+def shown(path: PathLike) -> str:
+    """The path as it may be printed and stored. In a lone URL even a space does not end the query."""
+    text = os.fspath(path)
+    hidden = without_credentials(re.sub(r"\s", "%20", text))
+    return hidden if HIDDEN in hidden else text
+
+
+@contextmanager
+def reading(name: str) -> Iterator[None]:
+    """Whatever goes wrong inside is reported as bad input in the named file."""
+    try:
+        yield
+    except BadRequest as error:
+        raise type(error)(str(error) if str(error).startswith(name) else f"{name}: {error}") from None
+    except UnicodeError:
+        raise BadRequest(f"{name}: it holds text that is not UTF-8; save it as UTF-8") from None
+    except Exception as error:
+        if "://" not in name and not isinstance(error, _READ_ERRORS):  # each protocol has errors of its own
+            raise
+        raise BadRequest(f"{name} cannot be read: {_cause(error, name)}") from None
+
+
+def _cause(error: BaseException, name: str) -> str:
+    if HIDDEN not in name or not re.search(r"['\"/@?=]", str(error)):
+        return without_credentials(str(error))[:300]
+    # A library may quote any piece of a URL in any spelling, so words that quote are not passed on.
+    error = error.__cause__ or error
+    status = getattr(error, "status", None)
+    return f"the server answered {status}" if isinstance(status, int) else type(error).__name__
+
+
+def is_pipe(path: PathLike) -> bool:
+    try:
+        return stat.S_ISFIFO(os.stat(path).st_mode)
+    except (OSError, ValueError):
+        return False
+
+
+def find_files(path: PathLike) -> list[Found]:
+    """A file or a folder, or each that a pattern matches."""
+    from fsspec.core import url_to_fs  # slow to import, and most commands read no file
+
+    given, name = os.fspath(path), shown(path)
+    if not given:  # as an unset variable gives; fsspec would take the current folder
+        raise BadRequest("a path is empty")
+    if is_pipe(given):
+        raise BadRequest(f"{name} is a pipe, and rows are read more than once; save them in a file first")
+    with reading(name):
+        try:
+            filesystem, root = url_to_fs(given, **web_ranges.options_for(given))
+        except ImportError as error:
+            raise BadRequest(str(error)) from None
+        filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
+        _note_archives(filesystem, name)
+        literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
+        is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
+        is_pattern &= not (listing.is_web(filesystem) and "?" in root)
+        if tar_files.is_tar(filesystem) and not filesystem.isfile(root):
+            tar_files.check_end(filesystem)
+        # A file's own name may hold a "[". A server may answer anything to a "*".
+        may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
+        if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
+            return [_found(filesystem, root, name)]
+        if is_pattern and (found := find_matches(filesystem, root, literal)):
+            return found
+    raise NotFound(f"there is no file or folder {name}")
+
+
+def _untyped_parts(given: str) -> int:
+    """How many parts of the whole path are the current or the home folder, whose names are no patterns."""
+    start = re.sub("^(file|local):(//)?", "", given).partition("/")[0]
+    folder = os.path.expanduser(start) if start.startswith("~") else start and os.getcwd()
+    return len(folder.rstrip("/").split("/")) if folder else 0
+
+
+def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]:
+    pattern = listing.with_single_slashes(filesystem, pattern, literal)
+    paths = listing.matches(filesystem, pattern, literal)
+    paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
+    found, hidden, listed = [], set(), set(paths)
+    links = dict[str, str]()
+    for path in paths:
+        place = listing.without_query(filesystem, path)
+        if start := _hidden_start(filesystem, place, pattern, literal):
+            hidden.add(name_of(filesystem, start))
+        elif place != path and place in listed:  # another view of a file that has a plain link
+            hidden.add(name_of(filesystem, path))
+        elif links.setdefault(place, path) != path and _is_named_like(place, pattern):
+            raise BadRequest(
+                f"{shown(place)} is linked with several queries, which may give the same rows or others; "
+                "name each URL to read"
+            )
+        else:
+            found.append(found_at(filesystem, path))
+    return [first._replace(hidden=sorted({*first.hidden, *hidden})) for first in found[:1]] + found[1:]
+
+
+def _is_named_like(url: str, pattern: str) -> bool:
+    """As `a.npy?raw=1` is, and `get?file=a.npy` is not."""
+    return fnmatchcase(unquote(posixpath.basename(url)), unquote(posixpath.basename(pattern)))
+
+
+def _hidden_start(filesystem: Any, path: str, pattern: str, literal: int) -> str | None:
+    """The path up to a hidden part that only a wildcard has matched. A folder would leave that out too."""
+    wanted, parts = pattern.split("/"), path.split("/")
+    fixed = listing.first_wild(filesystem, wanted, literal) or 0
+    spelled = [part for part in wanted[fixed:] if part.startswith((".", "_"))]
+    for at, part in enumerate(parts[fixed:], fixed):
+        if part != "." and _HIDDEN_PART.match(f"{part}/") and not any(fnmatchcase(part, s) for s in spelled):
+            is_folder = at + 1 < len(parts) or filesystem.info(path)["type"] == "directory"
+            if is_folder or part.startswith("."):
+                return "/".join(parts[: at + 1])
+    return None
+
+
+def found_at(filesystem: Any, path: str) -> Found:
+    return _found(filesystem, path, name_of(filesystem, path))
+
+
+def name_of(filesystem: Any, path: str) -> str:
+    return path if listing.is_local(filesystem) else shown(filesystem.unstrip_protocol(path))
+
+
+def _found(filesystem: Any, root: str, name: str) -> Found:
+    if filesystem.info(root)["type"] != "directory":
+        return Found(name, [_file(filesystem, root, name)], False, [], [])
+    paths = listing.files_under(
+        filesystem, root, lambda path: _HIDDEN_PART.match(f"{posixpath.basename(path)}/")
+    )
+    files, hidden, set_apart = dict[File, None](), set(), list[File]()
+    for path in sorted((path for path in paths if not path.endswith("/")), key=_natural):
+        inside = path.removeprefix(root.rstrip("/") + "/")
+        if match := _HIDDEN_PART.search(inside):
+            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
+        elif match := re.search(r"(?<![^/])_[^/=]*(?=/)", inside):
+            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
+            set_apart.append(_file(filesystem, path, f"{name.rstrip('/')}/{inside}"))
+        else:
+            file = _file(filesystem, path, f"{name.rstrip('/')}/{inside}")
+            # What a folder holds twice, by way of a link, is judged as a copy would be.
+            files[replace(file, resolved=inside) if file in files else file] = None
+    return Found(name, list(files), True, sorted(hidden), set_apart)
+
+
+def _file(filesystem: Any, path: str, name: str) -> File:
+    info, (folder, own) = filesystem.info(path), posixpath.split(path)
+    resolved = posixpath.join(os.path.realpath(folder), own) if listing.is_local(filesystem) else path
+    return File(filesystem, path, name, *_version(info), resolved, _tag(info))
+
+
+def _version(info: listing.Info) -> tuple[int, str]:
+    return info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS])
+
+
+def _tag(info: listing.Info) -> str | None:
+    return str(info.get("ETag") or info.get("etag") or "").strip('"') or None
+
+
+def _natural(path: str) -> tuple[list[Any], str]:
+    """Shard 2 comes before shard 10."""
+    return [int(part) if i % 2 else part for i, part in enumerate(re.split(r"([0-9]+)", path))], path

@@ -1,0 +1,85 @@
+"""Which reader a file calls for: by its name's ending, or else by the signature at its start."""
+
+import re
+from collections.abc import Callable
+
+from medoid.errors import BadRequest
+from medoid.readers import arrays
+from medoid.readers.csv_rows import CsvReader
+from medoid.readers.files import File, reading
+from medoid.readers.json_rows import JsonReader
+from medoid.readers.json_shapes import BARE
+from medoid.readers.lists import ListReader, read_list
+from medoid.readers.reader import Reader
+from medoid.readers.typed_tables import ArrowReader, ParquetReader
+
+FORMATS: dict[str, str] = {
+    **dict.fromkeys([".parquet", ".pq", ".parq"], "Parquet"),
+    **dict.fromkeys([".arrow", ".arrows", ".feather", ".ipc"], "Arrow"),
+    **dict.fromkeys([".jsonl", ".ndjson", ".json"], "JSON"),
+    **dict.fromkeys([".csv", ".tsv"], "CSV"),
+    **dict.fromkeys(sorted(arrays.SUFFIXES), "arrays"),
+}
+_READERS: dict[str, Callable[[File, str | None, bool], Reader]] = {
+    "Parquet": ParquetReader,
+    "Arrow": ArrowReader,
+    "JSON": JsonReader,
+    "CSV": CsvReader,
+}
+_SIGNATURES = {
+    rb"PAR1": "Parquet",
+    rb"ARROW1|\xff{4}...\0.\0\0\0": "Arrow",
+    rb"\x93NUMPY": "arrays",
+}
+# What is often found where vectors should be.
+_OTHER_SIGNATURES = {
+    rb"version https://git-lfs": "a Git LFS pointer; fetch the real file with `git lfs pull`",
+    rb"(?i)\s*<(!doctype|html|\?xml)": "a web page, as a failed download leaves",
+    rb"\x80[\x02-\x05]|PK.{28}[^\0]*\.pkl": "a pickle, which is never loaded, as it can run code; save .npy",
+    rb"PK.*(\[Content_Types\]|xl/|opendocument)": "a spreadsheet; save it as CSV",
+    rb"PK.{28}[^\0]*\.(csv|tsv|json|txt|parquet)|\xfd7zXZ": "a zip or xz archive; unpack it first",
+    rb"\x89HDF": "HDF5, which is not read; save the array as .npy",
+    rb"ORC|Obj\x01|SQLite format|.{8}DUCK": "ORC, Avro or a database, which are not read; save Parquet",
+}
+
+
+def format_of(file: File) -> str | None:
+    if file.suffix in FORMATS and not (file.compression and FORMATS[file.suffix] == "Parquet"):
+        return FORMATS[file.suffix]
+    return (
+        _match(_SIGNATURES, file) or FORMATS.get(file.suffix) or ("text" if file.suffix == ".txt" else None)
+    )
+
+
+def foreign_format(file: File) -> str | None:
+    return _match(_OTHER_SIGNATURES, file)
+
+
+def open_reader(file: File, vector_column: str | None = None, has_vectors: bool = True) -> Reader:
+    kind = format_of(file)
+    try:
+        with reading(file.name):
+            if kind is None:
+                raise BadRequest(f"its name must end in one of {', '.join(FORMATS)}")
+            if file.compression and kind not in ("JSON", "CSV", "text") and not _match(_SIGNATURES, file):
+                raise BadRequest("only CSV and JSON are read compressed; unpack it first")
+            if kind == "arrays" and has_vectors:
+                return arrays.ArrayReader(file, vector_column)
+            if kind not in _READERS and not has_vectors:
+                return ListReader(file, read_list(file))
+            reader = _READERS.get(kind, CsvReader)(file, vector_column, has_vectors)
+            return ListReader(file, reader.texts(BARE)) if reader.names == [BARE] else reader
+    except BadRequest:
+        if kind and not file.head:
+            raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None
+        if file.head.startswith(b"\x1f\x8b\x08") and not file.compression:
+            raise BadRequest(f"{file.name} is compressed with gzip, so its name must end in .gz") from None
+        if actual := foreign_format(file):
+            raise BadRequest(f"{file.name} is {actual}") from None
+        if (actual := _match(_SIGNATURES, file)) not in (None, kind):
+            raise BadRequest(f"{file.name} holds {actual}, which its name's ending does not say") from None
+        raise
+
+
+def _match(signatures: dict[bytes, str], file: File) -> str | None:
+    return next((what for start, what in signatures.items() if re.match(start, file.head, re.S)), None)

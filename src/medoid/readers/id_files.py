@@ -1,0 +1,169 @@
+"""A list of IDs in files: any file that `--out` writes, or a user's own."""
+
+import logging
+import os
+import re
+from collections.abc import Container, Sequence
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.errors import BadRequest
+from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading
+from medoid.readers.folders import has_format, refuse_logged_table, refuse_set_apart
+from medoid.readers.formats import foreign_format, format_of, open_reader
+from medoid.readers.lists import lines_of, read_list
+from medoid.readers.reader import Reader
+from medoid.readers.spreadsheet import unescape_text
+from medoid.rows.attributes import is_text
+from medoid.rows.columns import ID_NAMES, find_id_column, is_frame_index, is_result, listed
+from medoid.rows.ids import cast_ids, refuse_mask
+from medoid.rows.schema import IdType
+
+_ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
+_log = logging.getLogger(__name__)
+
+
+def read_ids(
+    path: PathLike,
+    id_type: IdType,
+    id_column: str | None = None,
+    attributes: Container[str] = (),
+    imported: Sequence[str] | None = (),
+) -> pa.Array:
+    """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
+
+    `id_column` is the column from which the rows took their IDs, which a list may be named after.
+    `attributes` are their other columns, which a list that was cut from the same table has too.
+    `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
+    """
+    if is_pipe(path):
+        with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
+            return _from_list(lines_of(piped), id_type)
+    files = []
+    for found in find_files(path):
+        taken = _lists_in(found) if found.is_folder else found.files
+        if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
+            _log.warning(f"left out: {listed(others)}")
+        files += taken
+    lists = []
+    for file in files:
+        lists.append(_from_file(file, id_type, id_column, attributes, imported))
+        if file.size:  # a device, or a terminal, has no version
+            with reading(file.name):
+                file.check_unchanged()
+    return pa.concat_arrays(lists)
+
+
+def list_files(path: PathLike) -> list[File]:
+    """Those that `read_ids` reads."""
+    found = [] if is_pipe(path) else find_files(path)
+    return [file for each in found for file in (_lists_in(each) if each.is_folder else each.files)]
+
+
+def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
+    if is_text(ids.type):  # spaces may be part of a string ID, but never of a number
+        ids = ids if id_type == "string" else pc.utf8_trim_whitespace(ids)
+        ids = ids.filter(pc.not_equal(ids, ""))
+    return cast_ids(ids, id_type)
+
+
+def _lists_in(folder: Found) -> list[File]:
+    """An ID that is passed over leaks, so whatever may hold some is read, or refused."""
+    refuse_logged_table(folder.name, folder.files)
+    refuse_set_apart(folder, _may_hold_ids)
+    files = list(filter(_may_hold_ids, folder.files))
+    if not files:
+        raise BadRequest(f"{folder.name} holds no table, .npy or .txt file")
+    return [file for file in files if file.stem not in ("state", "dataset_info")] or files
+
+
+def _may_hold_ids(file: File) -> bool:
+    is_numbered = re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix
+    return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
+
+
+def _is_lone_id(reader: Reader, name: str) -> bool:
+    """A frame whose index held the IDs is saved with its one column of labels, and with or without them."""
+    if name.startswith("$"):  # a bare list
+        return True
+    values, indexes = reader.texts(name), [each for each in reader.names if each != name]
+    refuse_mask(values)
+    is_named, are_distinct = bool(_ID_WORD.search(name)), len(values.unique()) == len(values)
+    if indexes:
+        is_the_text = reader.kinds.get(name) == "string" and "string" not in map(reader.kinds.get, indexes)
+        is_id = are_distinct and (is_named or is_the_text)
+    else:
+        is_id = are_distinct or is_named
+    if is_id:
+        _log.info(f"{reader.file.name}: the IDs are taken from its one column, {name!r}")
+    return is_id
+
+
+def _check_sole_choice(
+    reader: Reader,
+    name: str,
+    is_known: bool,
+    id_type: IdType,
+    attributes: Container[str],
+    imported: Sequence[str] | None,
+) -> None:
+    """A list that was cut from the rows' table may have all its columns, even those that were not kept."""
+    others = [each for each in reader.names if each != name]
+    others = [each for each in others if not is_frame_index(each) or each in (imported or ())]
+    if not others:
+        return
+    advice = "save them alone, in a .txt file or a column named 'id'"
+    if name in attributes:
+        raise BadRequest(
+            f"its column {name!r} is also an attribute of the rows, so the IDs may be in another of "
+            f"{listed([name, *others])}; {advice}"
+        )
+    if is_known:
+        return
+    is_cut = any(each in attributes or each not in reader.kinds for each in others)  # as vectors are not
+    for other in others:
+        is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
+        fits = reader.kinds.get(other) in ("int64", id_type)
+        gave_ids = other in (imported or ())
+        if gave_ids or ((is_named or imported is None) and fits and other not in attributes):
+            values, chosen = reader.texts(other), reader.texts(name)
+            is_varied = gave_ids or len(values.unique()) >= len(chosen.unique()) > 0
+            if is_varied and not values.equals(chosen):
+                raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+    _log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
+
+
+def _from_file(
+    file: File,
+    id_type: IdType,
+    id_column: str | None,
+    attributes: Container[str],
+    imported: Sequence[str] | None,
+) -> pa.Array:
+    kind = format_of(file)
+    with reading(file.name):
+        if kind == "arrays" and file.suffix != ".npy":
+            raise BadRequest("an array of IDs must be a .npy file")
+        if kind in ("text", "arrays") or not (kind or foreign_format(file)):
+            return _from_list(read_list(file), id_type)
+        reader = open_reader(file, has_vectors=False)
+        if reader.wraps and file.suffix not in (".jsonl", ".ndjson") and not is_result(reader.names):
+            raise BadRequest(
+                f"it is one object with both an ID and the list {reader.wraps[:200]!r}, so either may be "
+                "meant; keep one"
+            )
+        names = [name for name in reader.names if not is_frame_index(name)]
+        name = id_column if id_column in names else find_id_column(names, None)
+        if name is None and not names and not reader.rows:
+            return cast_ids([], id_type)
+        # The lone column of a CSV file may have no header, and then its name would be a lost ID.
+        if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
+            raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
+        name = name or names[0]
+        if len(reader.names) > 1 and not (reader.stamp or is_result(names)):
+            _check_sole_choice(reader, name, name == id_column, id_type, attributes, imported)
+        reader.id_type(name)  # refuses IDs that were rounded
+        ids = reader.texts(name)
+        # A list may have been cut out of a result, whose reader would have removed the escapes.
+        return cast_ids(unescape_text(ids) if kind == "CSV" and not is_result(reader.names) else ids, id_type)

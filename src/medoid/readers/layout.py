@@ -1,0 +1,260 @@
+"""Which of the user's files hold the vectors, and which holds the metadata of each."""
+
+import glob
+import posixpath
+import re
+from collections import Counter
+from collections.abc import Callable, Hashable, Sequence
+from concurrent.futures import Executor
+from functools import cache, partial
+
+from medoid.errors import BadRequest
+from medoid.readers import folders, listing
+from medoid.readers.arrays import ArrayReader
+from medoid.readers.files import (
+    File,
+    Found,
+    PathLike,
+    find_files,
+    find_matches,
+    found_at,
+    name_of,
+    reading,
+    shown,
+)
+from medoid.readers.formats import FORMATS, format_of, open_reader
+from medoid.readers.lists import ListReader
+from medoid.readers.reader import Reader
+from medoid.readers.shard import Shard
+from medoid.rows.columns import ID_NAMES, listed
+from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
+
+_LAION_FOLDERS = ("img_emb", "text_emb")
+_NO_FILE = f"holds no file of rows whose name ends in one of {', '.join(FORMATS)}"
+Paths = Sequence[PathLike]
+
+
+class Layout:
+    """`shards` are in the order of `paths`. Whatever was named must be read; a folder may hold more."""
+
+    def __init__(self, paths: Paths, metadata: Paths, vector_column: str | None, pool: Executor) -> None:
+        self.notes: list[str] = []
+        self._pool, self._named = pool, vector_column
+        self._as_metadata = cache(partial(open_reader, has_vectors=False))
+        found, given = self._find(paths), self._find(metadata)
+        self._folders = [each for each in found if each.is_folder]
+        self._by_name = {each.files[0] for each in found if not each.is_folder}
+        tables = [file for each in given for file in _metadata_in(each)]
+        files = _without([file for each in found for file in each.files], tables)
+        readable = [file for file in files if file in self._by_name or folders.has_format(file)]
+        self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
+        holders = self._holders()
+        readers = self._one_set([each for each in holders if isinstance(each, ArrayReader)] or holders)
+        taken = [each.file for each in readers]
+        if readers and isinstance(readers[0], ArrayReader) and not tables:
+            tables = self._tables_for(readers, holders, files) or _siblings(taken)
+        used = {*taken, *tables} if taken else set()
+        for each in found:
+            if used.isdisjoint(each.files) and (each.is_folder or not taken):
+                raise self._why_not(each.files, f"{each.name} {_NO_FILE}")
+        # A few shards may be picked by name out of a set. A whole folder must match its metadata in full.
+        spare_allowed = not self._folders and any(file not in self._by_name for file in tables)
+        spare_allowed &= not given or any(each.is_folder for each in given)
+        paired = _pair(taken, tables, spare_allowed) if tables else []
+        partners = pool.map(self._as_metadata, paired) if paired else [None] * len(readers)
+        self.shards = list(map(Shard, readers, partners))
+        for inside in (set(folder.files) for folder in self._folders):
+            own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
+            self.notes += folders.check_versions(own, pool)
+        for folder in self._folders:
+            folders.refuse_set_apart(folder, partial(self._holds_rows, {*taken, *tables}, readers))
+        hidden = [name for each in found + given for name in each.hidden]
+        self._leave_out(_without(files, taken + paired), readers, hidden)
+
+    def _find(self, paths: Paths) -> list[Found]:
+        found, named = [], []
+        for path in paths:
+            found += (matches := find_files(path))
+            if [(each.name, each.is_folder) for each in matches] == [(shown(path), False)]:
+                named += matches[0].files
+            else:
+                folders.refuse_logged_table(shown(path), (file for each in matches for file in each.files))
+        with reading(named[0].name if named else ""):
+            kind = folders.logged_table(file for file in named if not listing.is_web(file.filesystem))
+        if kind:
+            self.notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
+        return found
+
+    def _attempt(self, file: File) -> Reader | BadRequest:
+        try:
+            return open_reader(file, self._named)
+        except BadRequest as error:
+            return error
+
+    def _holds_rows(self, used: set[File], read: list[Reader], file: File) -> bool:
+        """Whether a file that is not used has rows like those that are read, or may have."""
+        if file in used:
+            return False
+        reader = self._attempt(file) if folders.has_format(file) else None
+        if isinstance(reader, Reader):
+            return reader.dim in {each.dim for each in read if each.rows}
+        return any(folders.lost_shards([file], read))
+
+    def _why_not(self, files: list[File], otherwise: str) -> BadRequest:
+        """The largest of the files is most likely the one that was meant."""
+        errors = (self._opened.get(file) for file in sorted(files, key=lambda file: -file.size))
+        return next((error for error in errors if isinstance(error, BadRequest)), BadRequest(otherwise))
+
+    def _holders(self) -> list[Reader]:
+        """The files with vectors, less those whose numbers are settings or coordinates beside the rows."""
+        readers = [each for each in self._opened.values() if isinstance(each, Reader)]
+        numbers = Counter[tuple[int, bool]]()
+        for reader in readers:
+            numbers[reader.dim or 0, reader.is_one_vector] += reader.rows * (reader.dim or 0)
+        dim, are_single = max(numbers, key=numbers.__getitem__, default=(0, False))
+        main = [each for each in readers if (each.dim or 0, each.is_one_vector) == (dim, are_single)]
+        patterns = {(folders.pattern_of(each.file), each.file.suffix) for each in main}
+        columns, endings = {each.vector for each in main} - {None}, {each.file.suffix for each in main}
+
+        def belongs(reader: Reader) -> bool:
+            file = reader.file
+            if file in self._by_name or (folders.pattern_of(file), file.suffix) in patterns:
+                return True
+            if not reader.dim:
+                return file.suffix in endings
+            if reader.is_one_vector or file.suffix == ".json":
+                return reader.dim == dim and (reader.vector in columns or not reader.is_one_vector)
+            return reader.dim > min(FEW, dim - 1) or reader.vector in columns
+
+        holders = list(filter(belongs, readers))
+        has_arrays = any(isinstance(each, ArrayReader) for each in holders)
+        for file, error in self._opened.items():
+            if isinstance(error, BadRequest) and not (has_arrays and format_of(file) != "arrays"):
+                # Notes and logs need not be sound tables. Any that look like rows are refused later.
+                is_note = format_of(file) in ("CSV", "JSON") and file.suffix not in endings - {".json"}
+                if file in self._by_name or not (is_note or isinstance(error, NoVectors)):
+                    raise error
+        return holders
+
+    def _one_set(self, readers: list[Reader]) -> list[Reader]:
+        chosen = set(self._by_name)
+        for folder in self._folders:
+            inside = set(folder.files)
+            own = folders.one_set(folder, [each for each in readers if each.file in inside], self._named)
+            self.notes += folders.check_shards(own, self._pool)
+            chosen |= {each.file for each in own}
+        return [each for each in readers if each.file in chosen]
+
+    def _tables_for(self, arrays: list[Reader], holders: list[Reader], files: list[File]) -> list[File]:
+        """The tables that may be metadata; else the lists of IDs."""
+        stems, counts = {each.file.stem for each in arrays}, {each.rows for each in arrays if each.rows}
+        for table in (each for each in holders if not isinstance(each, ArrayReader)):
+            is_alike = table.dim == arrays[0].dim or VECTOR_WORD.search(table.vector or "")
+            if table.rows and is_alike and table.file.stem not in stems:
+                raise BadRequest(
+                    f"{table.file.name} has vectors of its own in {table.vector!r}, so it may be more rows, "
+                    f"or the metadata of {arrays[0].file.name}; choose with --vector-column or --metadata"
+                )
+
+        def may_match(file: File) -> bool:
+            """One with a row too few must be refused, but a few lines of statistics are no metadata."""
+            if file in self._by_name or (file.stem in stems and file.suffix != ".json"):
+                return True
+            try:
+                table = self._as_metadata(file)
+            except BadRequest:
+                return file.suffix != ".json"
+            if file.suffix == ".json":
+                return table.rows in counts - {1} and not isinstance(table, ListReader)
+            return 2 * table.rows >= min(counts, default=0)
+
+        tables = [file for file in self._opened if format_of(file) != "arrays"]
+        tables = [file for file, may in zip(tables, self._pool.map(may_match, tables), strict=True) if may]
+        lists = [file for file in files if file.unnumbered.lower() in ID_NAMES and format_of(file)]
+        return [file for file in tables if file.suffix != ".json"] or lists or tables
+
+    def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
+        unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
+        for file in folders.lost_shards(unread, readers):
+            raise self._why_not([file], f"{file.name} may hold rows, but its ending is not read; move it")
+        # The rarest endings come first, so that a crowd of pictures hides no other kind.
+        counts = Counter(file.suffix for file in files)
+        files = sorted(files, key=lambda file: (counts[file.suffix], file.suffix not in FORMATS))
+        names = [file.name for file in files]
+        if names := names + list(dict.fromkeys(hidden)):
+            self.notes.append(f"left out: {listed(names)}")
+
+
+def _without(files: list[File], others: list[File]) -> list[File]:
+    """A file that was given twice takes its last place, where its rows win."""
+    unwanted, places = set(others), {file: place for place, file in enumerate(files)}
+    return [file for file in sorted(places, key=places.__getitem__) if file not in unwanted]
+
+
+def _metadata_in(found: Found) -> list[File]:
+    if not found.is_folder:
+        return found.files
+    for kinds in ({"Parquet", "Arrow", "CSV"}, {"JSON"}, {"arrays"}):
+        if files := [file for file in found.files if folders.has_format(file) and format_of(file) in kinds]:
+            return files
+    raise BadRequest(f"{found.name} {_NO_FILE}")
+
+
+def _siblings(arrays: list[File]) -> list[File]:
+    """Metadata where its writers put it: under the same name, or in LAION's `metadata` folder."""
+    filesystems = {}
+    for file in arrays:
+        if file.place != file.path:  # a signature is good for one file only
+            continue
+        parent, name = posixpath.split(file.folder)
+        own = posixpath.join(file.folder, file.stem + ".parquet")
+        filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
+    found = []
+    for path, filesystem in filesystems.items():
+        with reading(name_of(filesystem, path)):
+            if listing.is_web(filesystem) and not path.endswith(".parquet"):  # there a folder is a page
+                if listing.is_there(filesystem, f"{path}/"):
+                    found += find_matches(filesystem, f"{glob.escape(path)}/*.parquet")
+            elif listing.is_there(filesystem, path):
+                found.append(found_at(filesystem, path))
+    return [file for each in found for file in each.files if file.suffix == ".parquet"]
+
+
+def _shard(file: File) -> int | None:
+    numbers = re.findall(r"[0-9]+", re.sub(r"[-_]of[-_][0-9]+", "", file.stem))
+    return int(numbers[-1]) if numbers else None
+
+
+# Ways to tell which files belong together, the most certain first.
+_KEYS: list[Callable[[File], Hashable]] = [
+    lambda file: (file.folder, file.stem),
+    lambda file: file.stem,
+    lambda file: (file.folder, _shard(file)),
+    lambda file: (posixpath.dirname(file.folder), _shard(file)),
+    _shard,
+]
+
+
+def _pair(arrays: list[File], tables: list[File], spare_allowed: bool) -> list[File]:
+    if len(arrays) == len(tables) == 1 and None in (_shard(arrays[0]), _shard(tables[0])):
+        return tables
+    usable = [key for key in _KEYS if all(len(set(map(key, side))) == len(side) for side in (arrays, tables))]
+    key = max(usable, key=lambda key: len(set(map(key, arrays)) & set(map(key, tables))), default=_shard)
+    if not set(map(key, arrays)) & set(map(key, tables)):
+        key = _shard
+    for side in (arrays, tables):
+        first: dict[Hashable, File] = {}
+        for file in side:
+            if first.setdefault(key(file), file) is not file:
+                raise BadRequest(
+                    f"{first[key(file)].name} and {file.name} cannot be told apart by shard number, "
+                    "so vectors cannot be paired with metadata; name the files, or the tables with --metadata"
+                )
+    partners = {key(table): table for table in tables}
+    for file in arrays:
+        if key(file) not in partners:
+            raise BadRequest(f"{file.name} has no metadata file with its shard number")
+    paired = [partners.pop(key(file)) for file in arrays]
+    if partners and not spare_allowed:
+        raise BadRequest(f"{next(iter(partners.values())).name} has no file of vectors with its shard number")
+    return paired

@@ -1,0 +1,232 @@
+"""What a disk, a store or a web server holds. Only "not found" means absent, and any other failure is raised.
+
+fsspec's `exists`, `isdir`, `glob` and `walk` take a failure for "nothing there", so readers ask here.
+"""
+
+import glob
+import os
+import posixpath
+import re
+import secrets
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+from medoid.errors import BadRequest
+from medoid.readers import tar_files, web_pages
+
+Info = dict[str, Any]
+
+_QUOTED = re.compile("(%[0-9A-Fa-f]{2})+")
+
+
+def is_local(filesystem: Any) -> bool:
+    return "local" in filesystem.protocol
+
+
+def is_web(filesystem: Any) -> bool:
+    return "http" in uncached(filesystem).protocol
+
+
+def uncached(filesystem: Any) -> Any:
+    """What lies behind a cache such as `simplecache::`, which answers for it only in part."""
+    while type(filesystem).__module__ == "fsspec.implementations.cached":
+        filesystem = filesystem.fs
+    return filesystem
+
+
+def unquoted(filesystem: Any, path: str) -> str:
+    """As on the server's disk. A link may spell `lang=en` as `lang%3Den`."""
+    return unquote(path) if is_web(filesystem) else path
+
+
+def without_query(filesystem: Any, path: str) -> str:
+    """A link such as `a.parquet?download=true` is to the file `a.parquet`."""
+    return path.partition("?")[0] if is_web(filesystem) else path
+
+
+def look_up(filesystem: Any, path: str) -> Info | None:
+    try:
+        return filesystem.info(path)
+    except (FileNotFoundError, NotADirectoryError) as error:
+        if is_web(filesystem) and error.__cause__ and _status(error.__cause__) not in (404, 410):
+            raise error.__cause__ from None  # on the web fsspec calls any failure "not found"
+        return None
+
+
+def is_there(filesystem: Any, path: str, is_denial: Callable[[BaseException], bool] | None = None) -> bool:
+    """For a name that the user did not give. Some stores deny whatever they lack, such as a made-up name."""
+    is_denial = is_denial or _is_denial
+    try:
+        return look_up(filesystem, path) is not None
+    except Exception as error:
+        if not is_denial(error):
+            raise
+        try:
+            look_up(filesystem, _made_up(posixpath.dirname(path)))
+        except Exception as other:
+            if is_denial(other):
+                return False
+        raise
+
+
+def files_under(filesystem: Any, root: str, is_hidden: Callable[[str], object]) -> Iterator[str]:
+    """Of a hidden folder there may be only one made-up entry."""
+    if _lists_keys(filesystem):
+        yield from filesystem.find(root)
+        return
+    for path, is_folder in _walk(filesystem, root, lambda path: not is_hidden(path)):
+        if not is_folder or is_hidden(path):
+            yield f"{path}/*" if is_folder else path
+
+
+def first_wild(filesystem: Any, parts: list[str], literal: int) -> int | None:
+    """The place of a pattern's first part with a wildcard. The first `literal` parts were not typed."""
+    wild = re.compile("[*[]" if is_web(filesystem) else "[*[?]")  # on the web a "?" starts the query
+    return next((at for at, part in enumerate(parts) if at >= literal and wild.search(part)), None)
+
+
+def with_single_slashes(filesystem: Any, pattern: str, literal: int) -> str:
+    """As `$DIR/*` is meant if DIR ends in one. Further up, a store's key or a URL may really have two."""
+    parts = pattern.split("/")
+    fixed = 0 if is_local(filesystem) else first_wild(filesystem, parts, literal) or 0
+    start = "/".join(parts[:fixed]).rstrip("/")
+    return start + re.sub("/+", "/", pattern.removeprefix(start))
+
+
+def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
+    """The files and folders that a pattern names, by way of links too."""
+    from fsspec.utils import glob_translate
+
+    parts = pattern.rstrip("/").split("/")
+    fixed = first_wild(filesystem, parts, literal) or 0
+    root = "/".join(parts[:fixed]) or filesystem.root_marker
+    parts[:fixed] = map(glob.escape, parts[:fixed])
+    parts = [_QUOTED.sub(lambda each: glob.escape(unquoted(filesystem, each[0])), part) for part in parts]
+    starts = [re.compile(glob_translate("/".join(parts[:end]))) for end in range(fixed + 1, len(parts))]
+    whole = re.compile(glob_translate("/".join(parts)))
+    if parts[-1] == "**":
+        starts.append(whole)
+
+    def may_lead_on(folder: str) -> bool:
+        is_lost = posixpath.basename(folder) == "lost+found"  # which only root may list
+        return not is_lost and any(start.match(unquoted(filesystem, folder)) for start in starts)
+
+    try:
+        top = _entries(filesystem, root)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    found, walk = [], _walk(filesystem, root, may_lead_on, top)
+    is_shallow = len(parts) == fixed + 1 and parts[-1] != "**"
+    if _lists_keys(filesystem) and not (is_shallow and all(each["name"].rstrip("/") != root for each in top)):
+        walk = _keys(filesystem, root)
+    for path, is_folder in walk:
+        plain = root + re.sub("/+", "/", path.removeprefix(root))
+        names = (unquoted(filesystem, each) for each in (plain, without_query(filesystem, plain)))
+        if any(map(whole.match, names)) and (is_folder or not pattern.endswith("/")):
+            found.append(path)
+        elif tar_files.is_tar(filesystem) and may_lead_on(path):
+            tar_files.refuse_link_out(filesystem, path, root)
+    return found
+
+
+def _keys(filesystem: Any, root: str) -> Iterator[tuple[str, bool]]:
+    """As `_walk` gives them, from a store's own listing."""
+    folders = set()
+    for key in filesystem.find(root):
+        folders |= {key[: end.start()] for end in re.finditer("(?<=[^/])/", key) if end.start() > len(root)}
+        if not key.endswith("/"):
+            yield key, False
+    yield from ((folder, True) for folder in folders)
+
+
+def holds(filesystem: Any, folder: str, name: str) -> bool:
+    """Whether a folder has one of this name in it. A web server may answer any name, so its page is read."""
+    if not is_web(filesystem):
+        return is_there(filesystem, f"{folder}/{name}")
+    try:
+        return f"{folder}/{name}" in (each["name"].rstrip("/") for each in _entries(filesystem, folder))
+    except Exception as error:
+        if isinstance(error, FileNotFoundError) or _is_denial(error):
+            return False
+        if is_there(filesystem, _made_up(folder), is_closed := partial(_is_closed, folder)):
+            raise
+    # The page fails, but the server tells the names that it has from others.
+    return any(is_there(filesystem, f"{folder}/{name}{end}", is_closed) for end in ("", "/"))
+
+
+def _made_up(folder: str) -> str:
+    return posixpath.join(folder, secrets.token_hex(8))
+
+
+def _entries(filesystem: Any, folder: str) -> list[Info]:
+    if is_web(filesystem):
+        return web_pages.entries_at(uncached(filesystem), folder)
+    return filesystem.ls(folder, detail=True)
+
+
+def _walk(
+    filesystem: Any,
+    folder: str,
+    enters: Callable[[str], bool],
+    entries: list[Info] | None = None,
+    above: frozenset[str] = frozenset(),
+) -> Iterator[tuple[str, bool]]:
+    """Each path under a folder, and whether it is a folder. A link back to one above is not followed."""
+    place = os.path.realpath(folder) if is_local(filesystem) else folder
+    if place in above:
+        return
+    if entries is None:
+        entries = _entries(filesystem, folder)
+    for entry in entries:
+        path, kind = entry["name"].rstrip("/"), entry["type"]
+        name = posixpath.basename(path)
+        # In an archive, "." may be a folder like any other.
+        if path == folder.rstrip("/") or (name in (".", "..") and path != "."):
+            continue
+        # A link that leads nowhere may be to a disk that is not mounted. Editors' locks are such links too.
+        if kind == "other" and is_web(filesystem):
+            kind = "directory" if enters(path) and _is_web_folder(filesystem, path) else "file"
+        elif kind not in ("file", "directory") and enters(path):
+            target = look_up(filesystem, path) if name.startswith(".") else filesystem.info(path)
+            kind = target["type"] if target else kind
+        yield path, kind == "directory"
+        if kind == "directory" and enters(path):
+            yield from _walk(filesystem, path, enters, None, above | {place})
+
+
+def _is_web_folder(filesystem: Any, url: str) -> bool:
+    """Some servers link a folder without a slash at its end."""
+    info = look_up(uncached(filesystem), url)
+    if not (info and info.get("mimetype") == "text/html" and is_there(filesystem, f"{url}/")):
+        return False
+    if is_there(filesystem, f"{_made_up(posixpath.dirname(url))}/"):
+        raise BadRequest(
+            f"{url} may or may not be a folder, as its server answers any name; narrow the pattern"
+        )
+    return True
+
+
+def _lists_keys(filesystem: Any) -> bool:
+    """Whether it is a store with a listing of its own. Its keys are not folders: a walk would miss a//b."""
+    filesystem = uncached(filesystem)
+    own = getattr(type(filesystem), "_find" if filesystem.async_impl else "find")
+    walkers = ("fsspec.spec", "fsspec.asyn", "fsspec.implementations.dirfs")
+    return not is_local(filesystem) and own.__module__ not in walkers
+
+
+def _status(error: BaseException) -> object:
+    return getattr(error, "status", None)
+
+
+def _is_closed(url: str, error: BaseException) -> bool:
+    """Whether the server denies a URL, or sends its reader to another host, as for a login."""
+    host = getattr(error, "host", None)  # of a connection that failed
+    return _is_denial(error) or host not in (None, urlsplit(url).hostname)
+
+
+def _is_denial(error: BaseException) -> bool:
+    """As against a failure that may pass."""
+    status = _status(error)
+    return isinstance(error, PermissionError) or (status in range(400, 500) and status not in (408, 425, 429))

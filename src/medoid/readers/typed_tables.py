@@ -1,0 +1,171 @@
+"""Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
+
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from medoid.api.export import attributes_in, stamp_in
+from medoid.errors import BadRequest
+from medoid.readers.files import File, reading
+from medoid.readers.parquet_parts import refuse_joined
+from medoid.readers.reader import Reader
+from medoid.rows.attributes import attribute_type
+from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
+from medoid.rows.ids import as_id_column
+from medoid.rows.origins import origins_in
+from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
+from medoid.rows.vectors import usual_length, vector_type_of
+
+_SCAN_ROWS = 1 << 16
+
+
+class _TypedReader(Reader):
+    def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+        super().__init__(file)
+        self._vectors: VectorColumns | None = None
+        self._schema = self._infer_schema()
+        if not (has_vectors or self.rows) and has_lost_its_rows(self._schema):
+            raise BadRequest(
+                "it is a frame's index alone, whose rows were not saved; use reset_index() first"
+            )
+        empty = pa.Table.from_batches([], self._schema)
+        self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
+        self.exported = attributes_in(self._schema)
+        self._ranges = named_ranges(self._schema, self.rows)
+        empty = self._whole(empty, 0)
+        check_distinct(empty.column_names)
+        if has_vectors and (self.rows or self.stamp):
+            self._find_vectors(empty, vector_column or (self.stamp.vector_column if self.stamp else None))
+        for field in empty.schema:
+            if self._vectors is None or field.name not in self._vectors.columns:
+                self.names.append(field.name)
+                if kind := self._kind(field):
+                    self.kinds[field.name] = kind
+                elif not pa.types.is_null(field.type):
+                    self.unusable[field.name] = str(field.type)
+                else:
+                    self.all_null.add(field.name)
+
+    @abstractmethod
+    def _infer_schema(self) -> pa.Schema:
+        """Count the rows."""
+
+    @abstractmethod
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        """At least these columns, of which "a.b" may be a field of the struct "a"."""
+
+    def id_type(self, name: str) -> IdType:
+        is_bytes = self.unusable.get(name, "").startswith(("binary", "large_binary", "fixed_size_binary"))
+        return "string" if is_bytes else super().id_type(name)
+
+    def is_empty(self, name: str) -> bool:
+        # Parquet's statistics would tell, but Arrow ends the process on a footer that is damaged there.
+        with reading(self.file.name):
+            return all(table[name].null_count == len(table) for table in self._read([name], _SCAN_ROWS))
+
+    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+        for table in self._read([*columns, *(self._vectors.columns if self._vectors else ())], rows):
+            own = {
+                name: as_id_column(table[name], as_text=self.kinds.get(name) == "string")
+                if kind == "string"
+                else table[name]
+                for name, kind in columns.items()
+            }
+            yield pa.table(own | (self._vectors.read(table) if self._vectors else {}))
+
+    def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
+        start = 0
+        for batch in self._batches([name for name in columns if name not in self._ranges], rows):
+            batch.validate(full=True)  # Arrow trusts a file's offsets, and that its text is UTF-8
+            yield self._whole(pa.Table.from_batches([batch]), start).select(columns)
+            start += len(batch)
+
+    def _whole(self, table: pa.Table, start: int) -> pa.Table:
+        parts = {name: each[start : start + len(table)] for name, each in self._ranges.items()}
+        table = flattened(table)
+        for name, part in parts.items():
+            numbers = pa.array(np.arange(part.start, part.stop, part.step))
+            table = table.append_column(name, numbers) if table.num_columns else pa.table({name: numbers})
+        return table
+
+    def _find_vectors(self, empty: pa.Table, named: str | None) -> None:
+        # Columns of bytes may be whole images, and their values decide nothing.
+        names = [named] if named and named in empty.column_names else empty.column_names
+        names = [name for name in names if "binary" not in str(empty[name].type)]
+        sample = next((table for table in self._read(names, SAMPLE_ROWS) if len(table)), empty)
+        self._vectors = VectorColumns(
+            {name: (sample if name in names else empty)[name][:SAMPLE_ROWS] for name in empty.column_names},
+            named,
+        )
+        self.vector = self._vectors.name
+        for table in self._read(self._vectors.columns, SAMPLE_ROWS) if self.rows else [empty]:
+            vectors = self._vectors.lists(table)
+            self.vector_type, self.dim = vector_type_of(vectors.type), usual_length(vectors)
+            if pa.types.is_integer(vectors.type.value_type):
+                self.note_integers(vectors.type.value_type)
+            if self.dim is not None:
+                break
+
+    def _kind(self, field: pa.Field) -> AttributeType | None:
+        if field.type == pa.uuid():
+            return "string"
+        # Only the values tell whether int64 holds these. Snowflake and Oracle write integers as decimals.
+        if field.type == pa.uint64() or (pa.types.is_decimal(field.type) and not field.type.scale):
+            parts = (as_id_column(table[field.name]) for table in self._read([field.name], _SCAN_ROWS))
+            if any(part.type != pa.int64() for part in parts):
+                return "string"
+        return attribute_type(field.type)
+
+
+class ParquetReader(_TypedReader):
+    def _infer_schema(self) -> pa.Schema:
+        with self.file.open() as source:
+            parquet = _open(source)
+            refuse_joined(source, parquet.metadata)
+        self.rows = parquet.metadata.num_rows
+        return parquet.schema_arrow
+
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        with self.file.open() as source:
+            yield from _open(source).iter_batches(rows, columns=columns, use_threads=False)
+
+
+class ArrowReader(_TypedReader):
+    def _infer_schema(self) -> pa.Schema:
+        with self.file.open() as source:
+            schema = self._opened(source).schema
+        self.rows = sum(map(len, self._batches([], 0)))
+        return schema
+
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        with self.file.open() as source:
+            reader = self._opened(source)
+            if not isinstance(reader, pa.RecordBatchReader):
+                yield from map(reader.get_batch, range(reader.num_record_batches))
+                return
+            end = source.tell()
+            for batch in reader:
+                end = source.tell()
+                yield batch
+            if source.tell() == end:
+                raise BadRequest("its stream has no end mark, so it is cut short or was never closed")
+            if source.read(1):
+                raise BadRequest("more follows the end of its stream; save each table in a file of its own")
+
+    def _opened(self, source: Any) -> Any:
+        return (pa.ipc.open_file if self.file.head.startswith(b"ARROW1") else pa.ipc.open_stream)(source)
+
+
+def _open(source: Any) -> pq.ParquetFile:
+    return pq.ParquetFile(
+        source,
+        pre_buffer=False,
+        buffer_size=1 << 20,  # or Arrow holds a whole column chunk, which may be the whole file
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit="us",  # as nanoseconds, Spark's 9999-12-31 wraps round to 1816
+    )
