@@ -1,6 +1,5 @@
 """A list of IDs in files: any file that `--out` writes, or a user's own."""
 
-import logging
 import os
 import re
 from collections.abc import Container, Sequence
@@ -13,6 +12,7 @@ from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, rea
 from medoid.readers.folders import has_format, refuse_logged_table, refuse_set_apart
 from medoid.readers.formats import foreign_format, format_of, open_reader
 from medoid.readers.lists import lines_of, read_list
+from medoid.readers.notes import log
 from medoid.readers.reader import Reader
 from medoid.readers.spreadsheet import unescape_text
 from medoid.rows.attributes import is_text
@@ -21,7 +21,6 @@ from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
 _ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
-_log = logging.getLogger(__name__)
 
 
 def read_ids(
@@ -44,7 +43,7 @@ def read_ids(
     for found in find_files(path):
         taken = _lists_in(found) if found.is_folder else found.files
         if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
-            _log.warning(f"left out: {listed(others)}")
+            log.warning(f"left out: {listed(others)}")
         files += taken
     lists = []
     for file in files:
@@ -96,7 +95,7 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
     else:
         is_id = are_distinct or is_named
     if is_id:
-        _log.info(f"{reader.file.name}: the IDs are taken from its one column, {name!r}")
+        log.info(f"{reader.file.name}: the IDs are taken from its one column, {name!r}")
     return is_id
 
 
@@ -131,7 +130,7 @@ def _check_sole_choice(
             is_varied = gave_ids or len(values.unique()) >= len(chosen.unique()) > 0
             if is_varied and not values.equals(chosen):
                 raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
-    _log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
+    log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
 
 
 def _from_file(

@@ -1,6 +1,5 @@
 """Any set of files as one sequence of checked batches."""
 
-import logging
 import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -20,6 +19,7 @@ from medoid.pool import Pool
 from medoid.readers import account, common_schema
 from medoid.readers.files import File, PathLike, reading, shown
 from medoid.readers.layout import Layout
+from medoid.readers.notes import log
 from medoid.readers.shard import Shard
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
 from medoid.rows.columns import is_frame_index, listed
@@ -32,7 +32,6 @@ BATCH_BYTES = 1 << 24
 
 _THREADS = 8
 _READING = 4  # raised when the same files come to give other batches
-_log = logging.getLogger(__name__)
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,9 +57,9 @@ def open_source(
     with Pool(_THREADS) as pool:
         layout = Layout(_many(paths), _many(options.metadata or []), options.vector_column, pool)
     source = Source(layout.shards, options, into)
-    _log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
+    log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
     for note in layout.notes + source.notes:
-        _log.warning(note)
+        log.warning(note)
     return source
 
 
@@ -152,7 +151,7 @@ class Source:
         """Of the files whose names make IDs. Other rows bring their own, and each part is checked."""
         readers = [each.vectors for each in self.files if each.rows and self.options.id_from_path is not None]
         if (size := sum(each.file.size for each in readers)) > 1 << 30:
-            _log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
+            log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
         with Pool(_THREADS) as pool:
             return dict(
                 pool.map(lambda each: (each.file.stem, _digest([each.file.content, each.vector])), readers)
@@ -207,7 +206,7 @@ class Source:
                 bare_rows = self.expected_rows if self.id_column is None and not columns else None
                 is_named = self.options.vector_column or self.files[0].vectors.vector
                 for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows, bool(is_named)):
-                    _log.warning(f"{name}: {doubt}")
+                    log.warning(f"{name}: {doubt}")
         return Batch(with_attributes(rows, self.schema), skipped)
 
     def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
