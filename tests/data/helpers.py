@@ -16,6 +16,7 @@ from medoid.coordinator.members import Members
 from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import from_matrix, to_matrix
+from medoid.storage.location import Location
 
 DIM = 8
 
@@ -94,6 +95,7 @@ class Tracked:
 @contextlib.asynccontextmanager
 async def coordinator(cluster, **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
+    settings.setdefault("recovery", Location.at(str(cluster.home.recovery)))
     config = CoordinatorConfig(
         name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
     )

@@ -27,6 +27,7 @@ from medoid.cli.settings import Size, box_options, retention_options, take_reten
 from medoid.errors import BadRequest
 from medoid.net.addresses import LOOPBACK, Address
 from medoid.net.security import AUTHORITY, load_security
+from medoid.storage.location import Location
 from medoid.storage.private import make_private_folder
 
 COORDINATOR_PORT, ETCD_PORT, NODE_PORT = 7400, 7410, 7500
@@ -176,6 +177,11 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
 @_tls_option
 @_machine_option
 @click.option("--name", help="[default: coordinator-HOST-PORT]")
+@click.option(
+    "--recovery",
+    metavar="URL",
+    help="A folder or bucket off the cluster, for backups and purges. The same on all coordinators.",
+)
 @retention_options
 def coordinator(
     members: str, credentials: Path, tls: bool | None, machine: str | None, name: str | None, **options: Any
@@ -193,6 +199,7 @@ def coordinator(
         url=place.address.url(tls),
         etcd=tuple(map(client_url, _addresses(members, ETCD_PORT))),
         security=load_security(credentials, tls),
+        recovery=None if options["recovery"] is None else Location.at(options["recovery"]),
         **take_retention(options),
     )
     start_logging(config.name)

@@ -49,6 +49,7 @@ class Home:
         self.folder = Path(folder or os.environ.get("MEDOID_DIR") or ".medoid").expanduser().resolve()
         self.record = self.folder / "cluster.json"
         self.credentials = self.folder / "credentials" / LOOPBACK
+        self.recovery = self.folder / "recovery"
 
     def data_dir(self, slot: Slot) -> Path:
         return self.folder / "data" / slot.name

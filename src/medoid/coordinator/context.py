@@ -8,6 +8,7 @@ from medoid.catalog.lease import Lease
 from medoid.coordinator.members import Members
 from medoid.net.peers import Peers
 from medoid.net.security import Security
+from medoid.storage.location import Location
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -18,6 +19,8 @@ class CoordinatorConfig:
     """Where the other processes reach this coordinator."""
     etcd: tuple[str, ...]
     security: Security
+    recovery: Location | None = None
+    """Reach it through `data.recovery`, which checks that it is the cluster's."""
     snapshot_ttl: float = 7 * 86_400
     """Seconds for which an automatic snapshot is kept."""
     job_ttl: float = 7 * 86_400

@@ -21,6 +21,7 @@ from medoid.cli.launcher.pids import Claim, pid_file
 from medoid.cli.no_pandas import keep_pandas_out
 from medoid.client.layout import Home, Layout, Slot
 from medoid.net.security import load_security
+from medoid.storage.location import Location
 
 Runner = Callable[[Slot, Claim], None]
 _LOOK_EVERY = 0.5
@@ -102,6 +103,7 @@ def _coordinators(home: Home, layout: Layout) -> Runner:
             url=layout.url(slot),
             etcd=tuple(map(layout.url, layout.of("etcd"))),
             security=load_security(home.credentials, layout.tls),
+            recovery=Location.at(str(home.recovery)),
             **layout.retention,
         )
         uvloop.run(run_coordinator(config, slot.address.listen()))

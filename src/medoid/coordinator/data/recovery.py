@@ -1,0 +1,67 @@
+"""A catalog's folder in the recovery location.
+
+It is named after the catalog, so clusters that share a location never meet, and nor do a lost catalog and the
+empty one that is started in its place. Its mark tells it from an unmounted disk or a mistyped URL, in which
+there would seem to be no purges.
+"""
+
+import secrets
+from typing import NamedTuple
+
+import msgspec
+
+from medoid.catalog.tables import Table
+from medoid.coordinator.context import Context
+from medoid.errors import Unavailable
+from medoid.storage.location import Location
+
+_MARK = "mark"
+
+
+class Chosen(msgspec.Struct, frozen=True):
+    mark: str
+    url: str
+    """For messages, without credentials. Coordinators may reach one folder by different paths."""
+
+
+CHOSEN = Table("recovery/", Chosen)  # by the catalog's name, which a restore changes
+
+
+class Folder(NamedTuple):
+    files: Location
+    mark: str
+    """Random, and the same in a copy of the folder."""
+
+
+async def own_folder(context: Context, catalog: str) -> Folder | None:
+    """That of the running catalog, made on first use. None if the cluster has no recovery location.
+
+    It is checked on each call, so ask anew for each piece of work.
+    """
+    location, name = context.config.recovery, context.config.name
+    if (chosen := await CHOSEN.get(context.etcd, catalog)) is None:
+        if location is None:
+            return None
+        await location.under(catalog).create(_MARK, secrets.token_hex(8).encode())
+        if (made := await folder_of(context, catalog)) is None:
+            raise Unavailable(f"the recovery location {location} does not keep what is written to it")
+        choice = CHOSEN.put(catalog, Chosen(made.mark, str(location)))
+        await context.etcd.txn([CHOSEN.absent(catalog)], [choice])
+        return await own_folder(context, catalog)
+    if location is None:
+        raise Unavailable(f"{name} has no --recovery, and the cluster's location is {chosen.record.url}")
+    if (folder := await folder_of(context, catalog)) is None or folder.mark != chosen.record.mark:
+        raise Unavailable(
+            f"{name} does not find the cluster's recovery location in {location}: that must be "
+            f"{chosen.record.url} as it was, or a copy of it"
+        )
+    return folder
+
+
+async def folder_of(context: Context, catalog: str) -> Folder | None:
+    """That of any catalog, such as a lost one. None if this coordinator's location has none for it."""
+    if context.config.recovery is None:
+        return None
+    files = context.config.recovery.under(catalog)
+    mark = await files.read(_MARK)
+    return None if mark is None else Folder(files, mark.decode(errors="replace"))

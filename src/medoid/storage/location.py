@@ -1,0 +1,211 @@
+"""Small files in a folder, or under any URL that fsspec can write to."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import os
+import posixpath
+import secrets
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import unquote
+
+from medoid.errors import HIDDEN, BadRequest, Unavailable, without_credentials
+from medoid.storage.private import sync_folder, write_new
+
+T = TypeVar("T")
+_PATIENCE = 20.0  # seconds for a call
+_PATIENCE_WITH_CONTENT = 120.0
+_THREADS = 32
+
+
+class Location:
+    """Names are relative, with `/` between their parts. Every failure is `Unavailable`.
+
+    A change that has failed may still take effect later. A URL may hold a password, so show only `str()`.
+    """
+
+    def __init__(self, store: "_Store", prefix: str = "") -> None:
+        self._store = store
+        self._prefix = prefix
+
+    @staticmethod
+    def at(url: str) -> "Location":
+        """It is not touched yet."""
+        if not url:  # as an unset variable gives
+            raise BadRequest("the recovery location is empty: give a folder or a URL")
+        is_folder = url.startswith("file://") or "://" not in url
+        return Location(_Folder(url.removeprefix("file://")) if is_folder else _Remote(url))
+
+    def __str__(self) -> str:
+        return self._store.shown
+
+    def under(self, folder: str) -> "Location":
+        return Location(self._store, self._path(folder))
+
+    async def read(self, name: str) -> bytes | None:
+        """None if there is no such file."""
+        return await self._store.call(_PATIENCE_WITH_CONTENT, self._store.read, self._path(name))
+
+    async def write(self, name: str, content: bytes) -> None:
+        """Durably. A reader finds the old content or the new, whole."""
+        await self._store.call(_PATIENCE_WITH_CONTENT, self._store.write, self._path(name), content, False)
+
+    async def create(self, name: str, content: bytes) -> bool:
+        """Like `write`, unless the name is taken. Returns whether the file now holds this content."""
+        await self._store.call(_PATIENCE_WITH_CONTENT, self._store.write, self._path(name), content, True)
+        return await self.read(name) == content  # a client that retries takes its own file for another's
+
+    async def names(self, folder: str = "") -> list[str]:
+        """Of what lies directly in the folder, sorted. There are none if there is no such folder."""
+        found = await self._store.call(_PATIENCE, self._store.names, self._path(folder))
+        return sorted(name for name in found if not name.startswith("."))
+
+    async def delete(self, name: str) -> None:
+        """A file, if there is one."""
+        await self._store.call(_PATIENCE, self._store.delete, self._path(name))
+
+    def _path(self, name: str) -> str:
+        parts = name.split("/") if name else []
+        if not all(part and not part.startswith(".") for part in parts):  # some come from a user's backup
+            raise BadRequest(f"{name!r} is no name of a file in the recovery location")
+        return "/".join(filter(None, [self._prefix, *parts]))
+
+
+class _Store:
+    def __init__(self, url: str) -> None:
+        self.shown = without_credentials(url)
+        password = url.partition("://")[2].rpartition("@")[0].partition(":")[2]
+        self._secrets = {password, unquote(password), url.partition("?")[2]} - {""}
+        self._threads = threading.Semaphore(_THREADS)
+
+    async def call(self, patience: float, work: Callable[..., T], *arguments: object) -> T:
+        """In a thread that nothing waits for: a dead mount must not take the shared pool, or delay exit."""
+        outcome = concurrent.futures.Future[T]()
+
+        def run() -> None:
+            try:
+                if outcome.set_running_or_notify_cancel():
+                    outcome.set_result(work(*arguments))
+            except Exception as error:  # each library has errors of its own
+                outcome.set_exception(self._failure(f"{type(error).__name__}: {error}"))
+            finally:
+                self._threads.release()
+
+        try:
+            async with asyncio.timeout(patience):
+                while not self._threads.acquire(blocking=False):
+                    await asyncio.sleep(0.01)
+                threading.Thread(target=run, daemon=True).start()
+                return await asyncio.wrap_future(outcome)
+        except TimeoutError:
+            raise self._failure(f"no answer in {patience:g} s") from None
+
+    def _failure(self, cause: str) -> Unavailable:
+        for secret in self._secrets:
+            cause = cause.replace(secret, HIDDEN)
+        return Unavailable(f"the recovery location {self.shown} is out of reach ({cause})")
+
+    def read(self, name: str) -> bytes | None:
+        raise NotImplementedError
+
+    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+        raise NotImplementedError
+
+    def names(self, folder: str) -> list[str]:
+        raise NotImplementedError
+
+    def delete(self, name: str) -> None:
+        raise NotImplementedError
+
+
+class _Folder(_Store):
+    """fsspec's own does not sync, has no atomic create, and would let anyone read the files."""
+
+    def __init__(self, path: str) -> None:
+        self._root = Path(path).expanduser().absolute()
+        super().__init__(str(self._root))
+
+    def read(self, name: str) -> bytes | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (self._root / name).read_bytes()
+        return None
+
+    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+        path = self._root / name
+        for folder in reversed([each for each in path.parents if not each.exists()]):
+            folder.mkdir(mode=0o700, exist_ok=True)
+            sync_folder(folder.parent)
+        draft = path.with_name(_draft_name())
+        try:
+            write_new(draft, content)
+            with contextlib.suppress(FileExistsError):
+                (os.link if exclusive else os.replace)(draft, path)
+        finally:
+            draft.unlink(missing_ok=True)
+        sync_folder(path.parent)
+
+    def names(self, folder: str) -> list[str]:
+        with contextlib.suppress(FileNotFoundError):
+            return os.listdir(self._root / folder)
+        return []
+
+    def delete(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            (path := self._root / name).unlink()
+            sync_folder(path.parent)
+
+
+class _Remote(_Store):
+    def __init__(self, url: str) -> None:
+        from fsspec import get_filesystem_class  # slow to import, and a folder does not need it
+
+        super().__init__(url)
+        self._url = url
+        protocol = url.partition("://")[0]
+        if protocol in ("memory", "http", "https") or "::" in protocol:
+            raise BadRequest(f"{url} cannot be a recovery location: give a folder, or a URL such as s3://...")
+        try:
+            get_filesystem_class(protocol)
+        except (ImportError, ValueError) as error:
+            raise BadRequest(f"{url} cannot be a recovery location: {error}") from None
+
+    def _open(self, name: str) -> tuple[Any, str]:
+        from fsspec.core import url_to_fs
+
+        filesystem, root = url_to_fs(self._url, use_listings_cache=False)
+        return filesystem, posixpath.join(root, name).rstrip("/")
+
+    def read(self, name: str) -> bytes | None:
+        filesystem, path = self._open(name)
+        with contextlib.suppress(FileNotFoundError):
+            return filesystem.cat_file(path)
+        return None
+
+    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+        filesystem, path = self._open(name)
+        if filesystem.async_impl:  # an object store, which shows an object only once it is whole
+            with contextlib.suppress(FileExistsError):
+                filesystem.pipe_file(path, content, mode="create" if exclusive else "overwrite")
+        elif not (exclusive and filesystem.exists(path)):
+            filesystem.makedirs(folder := posixpath.dirname(path), exist_ok=True)
+            filesystem.pipe_file(draft := posixpath.join(folder, _draft_name()), content)
+            filesystem.mv(draft, path)
+
+    def names(self, folder: str) -> list[str]:
+        filesystem, path = self._open(folder)
+        with contextlib.suppress(FileNotFoundError):
+            found = (each.rstrip("/") for each in filesystem.ls(path, detail=False))
+            return [posixpath.basename(each) for each in found if each != path]
+        return []
+
+    def delete(self, name: str) -> None:
+        filesystem, path = self._open(name)
+        with contextlib.suppress(FileNotFoundError):
+            filesystem.rm_file(path)
+
+
+def _draft_name() -> str:
+    return f".{secrets.token_hex(8)}.partial"

@@ -1,0 +1,94 @@
+import asyncio
+import stat
+import threading
+
+import fsspec
+import pytest
+from fsspec.implementations.local import LocalFileSystem
+
+from medoid.errors import BadRequest, Unavailable
+from medoid.storage import location as module
+from medoid.storage.location import Location
+
+
+class Broken(fsspec.AbstractFileSystem):
+    protocol = "broken"
+    let_go = threading.Event()
+
+    def cat_file(self, path):
+        raise PermissionError("the password p@ss/word was refused")
+
+    def ls(self, path, detail):
+        self.let_go.wait()
+        return []
+
+
+class Share(LocalFileSystem):
+    protocol = "share"
+
+    @classmethod
+    def _strip_protocol(cls, path):
+        return path.removeprefix("share://")
+
+
+fsspec.register_implementation("broken", Broken, clobber=True)
+fsspec.register_implementation("share", Share, clobber=True)
+
+
+@pytest.mark.parametrize("scheme", ["", "file://", "share://"])
+async def test_files_are_written_listed_and_deleted(tmp_path, scheme):
+    location = Location.at(f"{scheme}{tmp_path}/new").under("a")
+    assert (await location.read("b/c"), await location.names("b")) == (None, [])
+    await location.delete("b/c")
+    await location.write("b/c", b"one")
+    await location.write("b/c", b"two")
+    assert not await location.create("b/c", b"three")
+    assert await location.create("b/a", b"four")
+    (tmp_path / "new/a/b/.cut-short.partial").touch()
+    assert (await location.read("b/c"), await location.names("b")) == (b"two", ["a", "c"])
+    await location.delete("b/c")
+    assert (await location.names(), await location.names("b")) == (["b"], ["a"])
+
+
+async def test_one_of_many_creates_wins_and_only_the_owner_can_read_it(tmp_path):
+    location = Location.at(str(tmp_path / "new"))
+    won = await asyncio.gather(*(location.create("a/b", b"%d" % each) for each in range(100)))
+    assert sum(won) == 1 and await location.read("a/b") == b"%d" % won.index(True)
+    assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.rglob("*")} == {0o700, 0o600}
+
+
+async def test_a_failure_is_not_taken_for_absence(tmp_path):
+    (tmp_path / "file").touch()
+    location = Location.at(str(tmp_path / "file"))
+    for call in location.read("a"), location.names("a"), location.write("a", b""), location.delete("a"):
+        with pytest.raises(Unavailable, match="out of reach"):
+            await call
+
+
+async def test_a_password_is_in_no_message():
+    location = Location.at("broken://user:p%40ss%2Fword@host/folder")
+    with pytest.raises(Unavailable, match="was refused") as raised:
+        await location.read("a")
+    assert "word@" not in str(location) and "ss/word" not in str(raised.value)
+    assert raised.value.__cause__ is None and raised.value.__context__ is None
+
+
+async def test_a_location_that_hangs_is_given_up(monkeypatch):
+    monkeypatch.setattr(module, "_PATIENCE", 0.01)
+    try:
+        with pytest.raises(Unavailable, match="no answer"):
+            await Location.at("broken://host").names()
+    finally:
+        Broken.let_go.set()
+
+
+@pytest.mark.parametrize("url", ["", "memory://a", "https://host/a", "unheard-of://a", "simplecache::s3://a"])
+def test_what_cannot_keep_files_is_refused(url):
+    with pytest.raises(BadRequest, match="recovery location"):
+        Location.at(url)
+
+
+@pytest.mark.parametrize("name", ["../a", "/a", "a//b", "a/.."])
+async def test_no_name_leaves_the_location(tmp_path, name):
+    with pytest.raises(BadRequest):
+        await Location.at(str(tmp_path)).write(name, b"")
