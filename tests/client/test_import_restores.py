@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import medoid
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 
 FIRST, SECOND = np.random.default_rng(0).normal(size=(2, 100, 4)).astype("f4")
 

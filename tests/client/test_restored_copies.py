@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from medoid.errors import Conflict
-from tests.operations.test_backups import lose_catalog
+from tests.support.backups import lose_catalog
 
 X = np.random.default_rng(0).normal(size=(50, 8)).astype("f4")
 

@@ -18,7 +18,7 @@ from medoid.net.peers import Unreachable
 from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.data.test_restore_nodes import lose_catalog_without
-from tests.operations.test_backups import back_up
+from tests.support.backups import back_up
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ from medoid.api.collections import Write
 from medoid.coordinator.data import purges
 from medoid.rows.schema import ID
 from tests.data.helpers import coordinator
-from tests.operations.test_backups import BACKUPS, ask_for_backup
+from tests.support.backups import BACKUPS, ask_for_backup
 
 
 def test_it_waits_for_the_oldest_backups_and_ends_once_those_are_released(cluster, steward, monkeypatch):

@@ -26,7 +26,7 @@ from medoid.errors import BadRequest, NotFound
 from medoid.rows.schema import ID
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import People, holders
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 
 NAMES = [f"person-{number:03}" for number in range(200)]
 NODES = "data/node-*/"

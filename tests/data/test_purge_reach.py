@@ -20,8 +20,8 @@ from tests.data.helpers import coordinator
 from tests.data.test_downloads import ROWS
 from tests.data.test_purge import People
 from tests.data.test_purge_orders import Crowd
-from tests.operations.test_backups import back_up, lose_catalog
 from tests.operations.test_quotas import team_client
+from tests.support.backups import back_up, lose_catalog
 
 
 @pytest.fixture(scope="module")

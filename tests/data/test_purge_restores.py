@@ -17,7 +17,7 @@ from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import holders
 from tests.data.test_purge_orders import NODES, Crowd
-from tests.operations.test_backups import back_up, backups_held, lose_catalog
+from tests.support.backups import back_up, backups_held, lose_catalog
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import stop_without
 from tests.data.test_restore_doubts import await_copies, collect_garbage, come_back, restore
 from tests.data.test_restore_nodes import lose_catalog_without, nodes
-from tests.operations.test_backups import back_up
+from tests.support.backups import back_up
 from tests.support.cluster import eventually
 
 

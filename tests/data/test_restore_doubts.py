@@ -30,7 +30,7 @@ from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import file_under, restoring, scan, stop_without
 from tests.data.test_restore_guards import cut_short
 from tests.data.test_restore_nodes import lose_catalog_without, nodes
-from tests.operations.test_backups import back_up, restore_as_release_3_did
+from tests.support.backups import back_up, restore_as_release_3_did
 from tests.support.cluster import eventually
 
 

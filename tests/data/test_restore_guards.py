@@ -16,7 +16,7 @@ from medoid.errors import Unavailable
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import assert_waits, restoring, scan, stop_without
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from medoid.protocol.nodes import Join
 from tests.data.helpers import coordinator, copies, flip
 from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import as_release_2_wrote_it
-from tests.operations.test_backups import back_up
+from tests.support.backups import back_up
 from tests.support.cluster import eventually
 
 

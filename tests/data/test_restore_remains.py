@@ -17,7 +17,7 @@ from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_reach import forget_the_names
 from tests.data.test_restore_doubts import await_copies, come_back, miss_a_purge, problems, restore
 from tests.data.test_restore_nodes import lose_catalog_without, nodes
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 
 

@@ -7,7 +7,7 @@ import pytest
 
 import medoid
 from tests.data.test_purge_orders import Crowd
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import MEDOID, eventually
 
 SMALL = 40

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from medoid.catalog.gaps import ASK_AGAIN
 from tests.golden import folder
-from tests.operations.test_backups import lose_catalog
+from tests.support.backups import lose_catalog
 from tests.support.cluster import Cluster
 
 FOLDER = Path(__file__).with_name("format-4-sparse")

@@ -10,7 +10,7 @@ from tests.data.stepping import Stepper
 from tests.data.test_purge_restores import restoring
 from tests.golden import folder, kept, purged
 from tests.golden.test_stored_data import holds, reopen, rows
-from tests.operations.test_backups import back_up, lose_catalog
+from tests.support.backups import back_up, lose_catalog
 
 
 def assert_result_stays(cluster, stored, fields):

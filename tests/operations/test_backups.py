@@ -7,16 +7,21 @@ import numpy as np
 import pytest
 
 from medoid import Client
-from medoid.catalog.backups import RESTORE, Progress, decode, write_collection
+from medoid.catalog.backups import decode
 from medoid.catalog.clock import floor_allows
-from medoid.catalog.data import BLOBS
 from medoid.errors import Conflict, NotFound, Unauthorized, Unavailable
 from tests.data.helpers import copies
 from tests.operations.load import DIM, answer, fill, under_load
+from tests.support.backups import (
+    BACKUPS,
+    ask_for_backup,
+    back_up,
+    backups_held,
+    lose_catalog,
+    restore_as_release_3_did,
+)
 from tests.support.cluster import eventually
 from tests.support.post import intercepting
-
-BACKUPS = "/v1/catalog/backups"
 
 
 def files(cluster):
@@ -24,13 +29,6 @@ def files(cluster):
     return {
         path.name.partition(".")[0] for path in cluster.dir.glob("data/node-*/files/**/*") if path.is_file()
     }
-
-
-def lose_catalog(cluster):
-    cluster.down()
-    cluster.wipe("etcd")
-    cluster.up()
-    assert cluster.client().collections() == []
 
 
 def test_a_restore_finds_its_files_after_garbage_collection_and_moves(start_cluster, tmp_path):
@@ -133,23 +131,6 @@ def test_a_damaged_backup_or_missing_files_are_refused_and_nothing_is_written(st
         "Left out: broken" in cluster.run("catalog", "restore", backup, "--skip-lost", "--with-tokens").stdout
     )
     assert answer(cluster.client(token).collection("whole")) == expected
-
-
-def backups_held(cluster):
-    async def read():
-        async with cluster.etcd() as store:
-            return {stored.key.removeprefix("holds/") for stored in await BLOBS.scan(store, "holds/")}
-
-    return asyncio.run(read())
-
-
-def back_up(cluster, file, *options, code=0):
-    cluster.run("catalog", "backup", file, *options, code=code)
-    return decode(file.read_bytes()).id
-
-
-def ask_for_backup(cluster, keep=2):
-    return cluster.transport().call("POST", BACKUPS, message={"keep": keep})["record"]["backup"]["id"]
 
 
 def whole_status(cluster):
@@ -272,21 +253,6 @@ def test_restoring_the_wrong_backup_spares_the_right_one_and_abandoning_does_not
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "newer.json")
     assert answer(cluster.client().collection("second")) == expected
-
-
-def restore_as_release_3_did(cluster, file, meanwhile):
-    """It let others write in the middle. Returns the empty catalog's name, which their files bear."""
-    backup, stand_in = decode(file.read_bytes()), cluster.transport().call("GET", BACKUPS)["catalog"]
-
-    async def restore_all_but_the_name():
-        async with cluster.etcd() as store:
-            await write_collection(store, *backup.collections, RESTORE.absent(""))
-            await asyncio.to_thread(meanwhile)
-            await store.txn((), [RESTORE.put("", Progress(backup.id))])
-
-    asyncio.run(restore_all_but_the_name())
-    cluster.run("catalog", "restore", file)
-    return stand_in
 
 
 def test_files_that_are_written_during_a_restore_belong_to_the_restored_catalog(start_cluster, tmp_path):
