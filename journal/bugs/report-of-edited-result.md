@@ -5,8 +5,10 @@
 - **Cause.** Only the sum of the gains was checked.
 - **Fix.** A result's table carries a digest of its picks in order. Files of 0.3.0 have none, so the count of picks is compared with
   k, the map and the groups. None of 580 results of all four releases was refused, and all 144 old ones that had lost their idle picks were.
-- **Open.** An old file that was sorted passes: gains need not decrease, and nothing else in it ties an ID to a place. So does one that lost idle picks
-  past the 300th, if its job could end short of k. The first has a test that is expected to fail.
+- **Sorted files.** An old file that was sorted passes: gains need not decrease, and nothing else in it ties an ID to a place. Its report showed examples
+  beside the wrong picks. Refusing all old files would punish the untouched ones, so a table with no digest is now read without its examples. That goes by
+  the digest and not by the release, since a result that was downloaded as Arrow has none either. Its chart of value by rank follows the file's order.
+- **Open.** An old file that lost idle picks past the 300th passes, if its job could end short of k.
 - **Tried** on 0.3.0. A result that pyarrow reads and writes again has the very same bytes, so a second saving leaves no trace. Gains rose at 12 to 43 places in three of
   five untouched results, by up to a half, and sorting by gain would pass such a test anyway. Examples and the map name picks by place alone, and the file has no vectors to check them by.
 - **Test.** `tests/readers/test_kept.py` and `test_rare_inputs.py`.

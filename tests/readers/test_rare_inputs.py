@@ -147,10 +147,15 @@ def test_an_old_result_that_lost_or_gained_idle_picks_is_refused(edit, options):
         medoid.Result.read(old_result(edit, **options))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing in such a file records the order of its picks")
-def test_an_old_result_that_was_sorted_is_refused():
-    with pytest.raises(BadRequest, match="was changed"):
-        medoid.Result.read(old_result(lambda rows: rows.sort_by([("id", "descending")])))
+def test_an_old_result_that_was_sorted_shows_no_example_beside_a_wrong_pick():
+    path = old_result(lambda rows: rows.sort_by([("id", "descending")]))
+    assert b'"members":[{' in pq.read_schema(path).metadata[b"medoid.result"]
+    medoid.Result.read(path).write("again.parquet")  # which gives it a digest of the wrong order
+    for result in (
+        *map(medoid.Result.read, [path, "again.parquet"]),
+        medoid.Result.from_arrow(pq.read_table(path)),
+    ):
+        assert (result.examples.members, result.examples.worst) == ([], [])
 
 
 def test_a_damaged_npz_is_refused_where_a_seek_turns_the_checksum_off(monkeypatch):

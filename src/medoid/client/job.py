@@ -81,7 +81,7 @@ class Job:
         reply = self._transport.request(
             "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}, stays=True
         )
-        result = Result.from_arrow(decode_table(reply.data))
+        result = Result.of_job(decode_table(reply.data))
         self.info.trace = result.trace  # a finished job keeps its trace only in its result
         if progress:
             progress(self.info)

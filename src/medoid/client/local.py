@@ -179,7 +179,7 @@ class Points:
                 seconds=time.monotonic() - trace.began,
                 trace=trace.stages,
             )
-        self._last = question, (result := Result.from_arrow(table))
+        self._last = question, (result := Result.of_job(table))
         return result.announced()
 
     def read_ids(self, path: str) -> pa.Array:

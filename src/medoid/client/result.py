@@ -11,12 +11,13 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api import jobs
-from medoid.api.results import json_values, read_result, to_json
+from medoid.api.results import json_values, read_result, reissued, to_json
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
 from medoid.jobs.projection import MAP_PICKS
 from medoid.jobs.request import allotted_by, has_target
+from medoid.jobs.summary import Examples
 
 _PICKS = b"medoid.picks"
 _CHANGED = "was changed after medoid wrote it, so its figures no longer hold"
@@ -42,6 +43,14 @@ class Result(jobs.Result, dict=True):
     @classmethod
     def from_arrow(cls, table: pa.Table) -> Self:
         """The inverse of `to_arrow`. It also reads a table that was saved as Parquet."""
+        if _PICKS not in table.schema.metadata:
+            # It may have been sorted, and an example names its pick only by its place in the list.
+            table = reissued(table, examples=Examples())
+        return cls.of_job(table)
+
+    @classmethod
+    def of_job(cls, table: pa.Table) -> Self:
+        """From a table that has come straight from its job."""
         result = read_result(table, cls)
         # Arrow hands the metadata on to a table that is filtered or sorted, for which the figures are wrong.
         picks = xxhash.xxh3_64_hexdigest(to_json([result.ids, result.gains, result.represents])).encode()
