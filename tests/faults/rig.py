@@ -120,7 +120,7 @@ class Rig:
 
     def run(self, *args, **options):
         env = {"MEDOID_URL": ",".join(self.urls), "MEDOID_TOKEN": self.token, "MEDOID_CA": self.ca_file}
-        return run_medoid(*args, env=clean_env() | env, timeout=HEAL_LIMIT, **options)
+        return run_medoid(*args, env=clean_env() | env, timeout=HEAL_LIMIT, fresh=True, **options)
 
     def start(self, seats):
         """Start those that are not running, as a service manager would."""

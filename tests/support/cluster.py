@@ -17,6 +17,7 @@ from medoid.client.layout import Home
 from medoid.net.peers import open_session
 from medoid.net.security import SECRET, load_security
 from medoid.protocol.nodes import node_url
+from tests.support import forked
 
 MEDOID = [sys.executable, "-m", "medoid"]
 
@@ -27,10 +28,17 @@ def clean_env():
     return {name: value for name, value in os.environ.items() if name not in pointers}
 
 
-def run_medoid(*args, env, code=0, timeout=600, **options):
-    """Run the command line. It must exit with `code`, unless that is None."""
-    command = [*MEDOID, *map(str, args)]
-    done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout, **options)
+def run_medoid(*args, env, code=0, timeout=600, fresh=False, **options):
+    """Run the command line. It must exit with `code`, unless that is None.
+
+    It is forked where that makes no difference. A test of how a command starts asks for a `fresh` Python.
+    """
+    words = list(map(str, args))
+    if env and not fresh and not options and forked.can_run(words, env):
+        done = forked.run(words, env, timeout)
+    else:
+        command = [*MEDOID, *words]
+        done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout, **options)
     assert code in (None, done.returncode), f"{args} exited {done.returncode}:\n{done.stdout}{done.stderr}"
     return done
 
