@@ -109,7 +109,7 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
 
 
 def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, RELEASE_0_3 - 1)
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, algorithm=RELEASE_0_3 - 1)
     in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
     points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
     points.insert(range(300), VECTORS)
@@ -152,7 +152,7 @@ async def test_once_files_may_be_in_the_new_format_no_earlier_node_joins(start_c
     async with coordinator(cluster) as data:
         members = data.context.members
         fields = asdict(members.nodes["node-0"]) | {
-            "algorithm": RELEASE_0_3,
+            "release": 4,
             "as_of": data.context.etcd.revision,
         }
         with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
@@ -168,17 +168,17 @@ async def test_once_files_may_be_in_the_new_format_an_earlier_coordinator_can_do
         store = data.context.etcd
 
         async def is_fenced():
-            return json.loads((await store.get(TIME.prefix)).value)["format"] == 4
+            return json.loads((await store.get(TIME.prefix)).value)["format"] == 5
 
         await until(is_fenced)
-        with mock.patch.object(records, "FORMAT", 3):
+        with mock.patch.object(records, "FORMAT", 4):
             for step in data.clock.refresh, JobCatalog(store).running:  # for any file, and for any job
-                with pytest.raises(Error, match="format 4; this release reads up to 3"):
+                with pytest.raises(Error, match="format 5; this release reads up to 4"):
                     await step()
-        assert not (await store.get(EARLIER_STEWARD.prefix)).lease  # so it is never free
+        assert (await store.get(EARLIER_STEWARD.prefix)).lease  # so it is never free
 
         # It still lets a node of its own release in.
-        node = replace(data.context.members.nodes["node-0"], algorithm=RELEASE_0_3)
+        node = replace(data.context.members.nodes["node-0"], release=RELEASE_0_3)
         await store.txn((), [NODES.put(node.name, node), etcd.put(CHANGED, b"")])
 
         async def is_turned_away():
@@ -193,7 +193,7 @@ async def test_once_files_may_be_in_the_new_format_an_earlier_coordinator_can_do
 
 def test_no_drain_begins_or_ends_beside_an_earlier_coordinator(start_cluster, deaf_url):
     cluster = start_cluster(nodes=4, coordinators=1)
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, RELEASE_0_3)
+    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, algorithm=RELEASE_0_3)
 
     def dated():
         return in_catalog(cluster, lambda store: NODES.get(store, "node-0")).record.draining_since is not None

@@ -1,19 +1,16 @@
 """The coordinators that have started and not been told to stop, so that status can name one that is down."""
 
-import msgspec
-
 from medoid.catalog import etcd, records
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import Compare, Entry, Etcd
+from medoid.protocol.release import StatesRelease
 
 _COORDINATORS = "known-coordinators/"
 
 
-class CoordinatorInfo(msgspec.Struct, frozen=True):
+class CoordinatorInfo(StatesRelease, frozen=True):
     name: str
     machine: str
     url: str
-    algorithm: int = 1
-    """Release 0.1.0 records none."""
 
 
 async def announce(store: Etcd, info: CoordinatorInfo) -> None:
@@ -27,8 +24,16 @@ def read_all() -> etcd.Op:
     return etcd.read(_COORDINATORS, prefix=True)
 
 
+def decode_all(entries: list[Entry]) -> list[CoordinatorInfo]:
+    return [records.decode(entry.value, CoordinatorInfo) for entry in entries]
+
+
+def none_announced_after(revision: int) -> Compare:
+    return etcd.none_written_after(_COORDINATORS, revision)
+
+
 async def list_all(store: Etcd) -> list[CoordinatorInfo]:
-    return [records.decode(entry.value, CoordinatorInfo) for entry in await store.scan(_COORDINATORS)]
+    return decode_all(await store.scan(_COORDINATORS))
 
 
 async def forget(store: Etcd, name: str) -> None:

@@ -1,29 +1,42 @@
-"""Keeping earlier releases out of a cluster whose files they may not be able to read.
+"""Keeping earlier releases out of a cluster whose data they may not be able to read.
 
-A coordinator of 0.3.0 does not look for the least release. So the records without which it can do no work are
-stored in a format that it refuses by name.
+An earlier coordinator cannot be told to stay out. So the records without which it can do no work are stored
+in a format that it refuses by name: the clock, for any file or request; a driver, for any job; and the least
+release itself, for any node's join.
 """
 
 from medoid.catalog import etcd, records
-from medoid.catalog.etcd import Op
+from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.tables import Table
+from medoid.protocol.release import RELEASE
 
-LEAST_RELEASE = Table("least-release", int)  # as in `coordinator.upgrade`
+LEAST_RELEASE = Table("least-release", int)
 EARLIER_STEWARD = Table("steward", str)
-"""Where releases up to 0.3.0 choose their steward. With no lease it is nobody's, and never free again."""
+"""No release up to 0.4.0 stands for steward while this is leased to another."""
 _NO_DRIVER = "drivers/"  # of no job; but all drivers are read before any job is adopted
-_FORMAT = 4
+_FOR_EVER = 9_000_000_000  # seconds: the longest lease that etcd grants
+_OURS = records.encode(RELEASE, records.FORMAT)
+
+
+async def shut_out_earlier(store: Etcd, when: list[Compare], also: list[Op]) -> None:
+    """Make this release the least, in one step."""
+    why = records.encode("kept from earlier releases", records.FORMAT)
+    lease = int((await store.call("lease/grant", {"TTL": _FOR_EVER}))["ID"])
+    writes = [
+        etcd.put(LEAST_RELEASE.prefix, _OURS),
+        etcd.put(_NO_DRIVER, why),
+        etcd.put(EARLIER_STEWARD.prefix, why, lease),
+    ]
+    if not (await store.txn(when, [*writes, *also])).succeeded:
+        await store.call("kv/lease/revoke", {"ID": str(lease)})
 
 
 def put_unreadable(key: str, record: object) -> Op:
-    """Once there is a least release, earlier coordinators can neither read this, nor take up any duty."""
-    why = records.encode("kept from releases before 0.4.0", _FORMAT)
-    duties = [etcd.put(EARLIER_STEWARD.prefix, why), etcd.put(_NO_DRIVER, why)]
-    return etcd.only_if(
+    """In the format of the least release, so that no earlier coordinator can read it."""
+    before = etcd.only_if(
         [LEAST_RELEASE.exists("")],
-        [
-            etcd.put(key, records.encode(record, _FORMAT)),
-            etcd.only_if([etcd.at_revision(_NO_DRIVER, 0)], duties),
-        ],
+        [etcd.put(key, records.encode(record, 4))],
         [etcd.put(key, records.encode(record))],
     )
+    ours = etcd.put(key, records.encode(record, records.FORMAT))
+    return etcd.only_if([etcd.holds(LEAST_RELEASE.prefix, _OURS)], [ours], [before])

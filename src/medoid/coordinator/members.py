@@ -16,11 +16,11 @@ from medoid.catalog.etcd import Etcd
 from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.tables import Stored, Table
 from medoid.errors import Conflict, Error, NotFound
-from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import WHO, Join, NodeInfo
+from medoid.protocol.release import RELEASE, WHICH_RELEASE
 
 KEEP_CONNECTIONS = 600.0
 NODES = Table("nodes/", NodeInfo)
@@ -32,6 +32,7 @@ ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at th
 REFUSED = Table("refused-nodes/", str)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
+_ASK_AGAIN = 10.0  # seconds
 
 
 def _twin_key(node: NodeInfo) -> str:
@@ -45,16 +46,21 @@ class Members:
         self._revision = 0
         self._warmed: dict[str, float] = {}
         self._enrolled = 0
+        self._asked: dict[str, float] = {}
+        self.least_release = 0
         self._stored: list[Stored[NodeInfo]] = []
         self.nodes: dict[str, NodeInfo] = {}
         self.newcomers: dict[str, NodeInfo] = {}
         """Those that the roll has yet to name. They get no rows, since a restore would not know of them."""
 
     def is_up(self, name: str) -> bool:
-        return name in self.nodes and self._peers.is_up(self.nodes[name].url)
+        node = self.nodes.get(name)
+        return bool(node and node.url and self._peers.is_up(node.url))
 
     async def refresh(self) -> None:
-        changed, enrolled = (await self._etcd.txn((), [etcd.read(CHANGED), ENROLLED.read("")])).reads
+        reads = [etcd.read(CHANGED), ENROLLED.read(""), LEAST_RELEASE.read("")]
+        changed, enrolled, least = (await self._etcd.txn((), reads)).reads
+        self.least_release = max([self.least_release, *(LEAST_RELEASE.decode(each).record for each in least)])
         if changed and changed[0].revision > self._revision:
             stored = await NODES.scan(self._etcd)
             if changed[0].revision > self._revision:
@@ -67,6 +73,10 @@ class Members:
         if through := ENROLLED.one(enrolled):
             self._enrolled = max(self._enrolled, through.record)
             self.newcomers = {each.key: each.record for each in self._stored if each.created > self._enrolled}
+
+    def as_read(self) -> etcd.Compare:
+        """No node's record has changed since the last refresh."""
+        return etcd.at_revision(CHANGED, self._revision)
 
     async def keep_warm(self) -> None:
         """Hold two connections to each node, for a call and its ping: a thousand handshakes take seconds."""
@@ -87,7 +97,12 @@ class Members:
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
         least = await LEAST_RELEASE.get(self._etcd, "")
-        if least and join.algorithm < least.record:
+        if least and join.release < least.record:
+            if stored and stored.record.has_address_of(join):  # or it would go on being sent work
+                gone_back = replace(stored.record, url="", release=join.release)
+                await self._etcd.txn(
+                    [NODES.unchanged(stored)], [NODES.put(node.name, gone_back), etcd.put(CHANGED, b"")]
+                )
             raise await self._refusal(
                 join, "it runs an earlier release than the cluster's files need. Upgrade it."
             )
@@ -158,23 +173,32 @@ class Members:
             await self._etcd.txn((), [REFUSED.put(_twin_key(join), refusal, lease["ID"])])
         return Conflict(refusal)
 
-    async def shut_out_before(self, release: int) -> None:
-        """Let no node of an earlier release join again, unless there is one, or may be by now."""
-        if all(node.algorithm >= release for node in self.nodes.values()):
-            await self._etcd.txn(
-                [etcd.at_revision(CHANGED, self._revision)], [LEAST_RELEASE.put("", release)]
-            )
+    async def learn_releases(self) -> None:
+        """A coordinator of 0.4.0 records any node as one of its own release, so ask those."""
+
+        async def learn(name: str) -> None:
+            # Read before the question: a process that joins after the answer writes the record again.
+            if not (stored := await NODES.get(self._etcd, name)):
+                return
+            try:
+                release = await self._peers.call(stored.record.url, WHICH_RELEASE, None, timeout=2)
+            except Error:  # it has no such call, or is away
+                self._asked[name] = time.monotonic()
+                return
+            writes = [NODES.put(name, replace(stored.record, release=release)), etcd.put(CHANGED, b"")]
+            await self._etcd.txn([NODES.unchanged(stored)], writes)
+
+        due = time.monotonic() - _ASK_AGAIN
+        earlier = [name for name, node in self.nodes.items() if node.url and node.release < RELEASE]
+        if unsure := [name for name in earlier if self._asked.get(name, due) <= due]:
+            await asyncio.gather(*map(learn, unsure))
+            await self.refresh()
 
     async def turn_away_earlier(self) -> None:
         """A coordinator of 0.3.0 lets in a node of any release. It counts as down until it joins again."""
-        if earlier := [
-            node for node in self.nodes.values() if node.url and node.algorithm < ALGORITHM_VERSION
-        ]:
-            as_read = etcd.at_revision(CHANGED, self._revision)
-            least = await LEAST_RELEASE.get(self._etcd, "")
-            if out := [node for node in earlier if least and node.algorithm < least.record][: etcd.MAX_OPS]:
-                writes = [NODES.put(node.name, replace(node, url="")) for node in out]
-                await self._etcd.txn([as_read], [*writes, etcd.put(CHANGED, b"")])
+        if out := [node for node in self.nodes.values() if node.url and node.release < self.least_release]:
+            writes = [NODES.put(node.name, replace(node, url="")) for node in out[: etcd.MAX_OPS]]
+            await self._etcd.txn([self.as_read()], [*writes, etcd.put(CHANGED, b"")])
 
     async def _another_answers(self, known: NodeInfo, process: str) -> bool | None:
         """None if that cannot be told."""
@@ -234,7 +258,7 @@ class Members:
 
     async def _mark(self, nodes: list[NodeInfo], draining: bool, dated: bool = True) -> bool:
         """False if the members have changed since they were read, or the clock has just moved."""
-        as_read = etcd.at_revision(CHANGED, self._revision)
+        as_read = self.as_read()
         clock = await TIME.get(self._etcd, "")
         now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b"")]
         for node in nodes:

@@ -19,6 +19,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN, Join
+from medoid.protocol.release import RELEASE
 from medoid.storage.private import write_private
 
 log = logging.getLogger(__name__)
@@ -94,6 +95,7 @@ def _introduction(config: NodeConfig, process: str) -> Join:
         memory=config.memory,
         url=config.url,
         algorithm=ALGORITHM_VERSION,
+        release=RELEASE,
         disk=disk_id(config),
         mount=next(str(each) for each in (folder, *folder.parents) if os.path.ismount(each)),
         folder=str(folder),

@@ -5,9 +5,8 @@ from functools import cached_property
 from pathlib import PurePath
 from urllib.parse import urlsplit
 
-import msgspec
-
 from medoid.net.wire import Rpc
+from medoid.protocol.release import StatesRelease
 
 
 def crew_of(box: str, machine: str) -> int:
@@ -20,7 +19,7 @@ def node_url(origin: str, name: str) -> str:
     return f"{origin}/{name}"
 
 
-class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     name: str
     machine: str
     """The unit of failure: copies go on different machines."""
@@ -31,7 +30,6 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The box's `--memory`; 0 in a record from release 0.1."""
     url: str
     """Empty if a restore has entered the node, and it has not joined since; or if it was turned away."""
-    algorithm: int
     disk: str = ""
     """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
     mount: str = ""

@@ -19,7 +19,7 @@ from medoid.coordinator.data.roll import publish_roll
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
-from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded, shut_out
+from medoid.coordinator.upgrade import RELEASE_0_4, is_finished, not_upgraded, shut_out
 from medoid.net.loops import every
 
 
@@ -63,6 +63,7 @@ class Data:
     async def background(self) -> None:
         await asyncio.gather(
             every(1, self.clock.refresh),
+            every(1, lambda: is_finished(self.context)),
             every(1, self.quota.refresh),
             every(0.5, self._enrol),
             every(1, self._date_drains),

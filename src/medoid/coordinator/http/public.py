@@ -22,6 +22,7 @@ from medoid.coordinator.status import Check, Prober
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
+from medoid.protocol.release import RELEASE
 
 _ANNOUNCE_EVERY = 1.0
 _SIGN_OFF_WITHIN = 1.5
@@ -66,7 +67,9 @@ class PublicApi:
 
     async def _announce(self) -> None:
         config = self._context.config
-        info = coordinators.CoordinatorInfo(config.name, config.machine, config.url, ALGORITHM_VERSION)
+        info = coordinators.CoordinatorInfo(
+            config.name, config.machine, config.url, algorithm=ALGORITHM_VERSION, release=RELEASE
+        )
         await roster.follow(self._context.etcd)  # first, since anything else takes two members
         await coordinators.announce(self._context.etcd, info)
 

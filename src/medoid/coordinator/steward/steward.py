@@ -11,7 +11,6 @@ from medoid.api.operations import Health
 from medoid.catalog import etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
-from medoid.catalog.least_release import EARLIER_STEWARD
 from medoid.catalog.tables import Mirror, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
@@ -97,12 +96,8 @@ class Steward:
         if not (lease := context.lease.id) or time.monotonic() < self._resigned_until:
             return
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
-        is_free = [STEWARD.absent(""), etcd.leased_to(EARLIER_STEWARD.prefix, 0)]
-        also = etcd.only_if(
-            [EARLIER_STEWARD.absent("")], [EARLIER_STEWARD.put("", context.config.name, lease)]
-        )
         try:
-            outcome = await context.etcd.txn(is_free, [claim, also, read], [read])
+            outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
             self.elected = any(held.lease == lease for held in outcome.reads[0])
         except etcd.LeaseEnded:
             self.elected = False
@@ -136,10 +131,7 @@ class Steward:
         """It may be this coordinator that is cut off, so let another one try."""
         store, self._resigned_until, self.elected = self._context.etcd, time.monotonic() + _RESIGN_FOR, False
         if lease := self._context.lease.id:
-            keys = STEWARD.prefix, EARLIER_STEWARD.prefix
-            await store.txn(
-                (), [etcd.only_if([etcd.leased_to(key, lease)], [etcd.delete(key)]) for key in keys]
-            )
+            await store.txn([etcd.leased_to(STEWARD.prefix, lease)], [STEWARD.delete("")])
 
     async def _compact(self) -> None:
         start = time.monotonic()

@@ -1,0 +1,116 @@
+"""The gate before the new format, stepped by hand. tests/release runs the real earlier release against it."""
+
+import asyncio
+import json
+from unittest import mock
+
+import msgspec
+import pytest
+
+from medoid.catalog import coordinators, etcd, records
+from medoid.catalog.clock import TIME, Time, setting
+from medoid.catalog.jobs import JobCatalog
+from medoid.catalog.least_release import EARLIER_STEWARD, LEAST_RELEASE
+from medoid.coordinator import upgrade
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.errors import Conflict, Error
+from medoid.protocol.nodes import Join
+from medoid.protocol.release import RELEASE
+from tests.data.helpers import coordinator
+
+EARLIER = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=4)
+
+
+@pytest.fixture(scope="module")
+def idle(cluster):
+    cluster.kill("coordinator")
+    return cluster
+
+
+@pytest.fixture
+async def context(idle):
+    """With the records as 0.4.0 leaves them, which state no release."""
+    async with idle.etcd() as store:
+        writes = [etcd.put(CHANGED, b""), etcd.put(LEAST_RELEASE.prefix, records.encode(4))]
+        for node in await NODES.scan(store):
+            fields = msgspec.to_builtins(node.record) | {"url": idle.node_url(node.key), "algorithm": 4}
+            del fields["release"]
+            writes.append(etcd.put(NODES.prefix + node.key, records.encode(fields)))
+        await store.txn((), [*writes, EARLIER_STEWARD.delete(""), etcd.delete("drivers/")])
+        await store.txn((), setting(Time("abcdef")))
+        await coordinators.forget(store, EARLIER.name)
+    async with coordinator(idle) as data:
+        yield data.context
+
+
+async def format_of(store, table):
+    return json.loads((await store.get(table.prefix)).value)["format"]
+
+
+def test_a_new_cluster_has_passed_the_gate_by_itself(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    cluster.kill("coordinator")
+
+    async def is_known():
+        async with coordinator(cluster) as data:
+            return upgrade.is_known_finished(data.context)
+
+    assert asyncio.run(is_known())
+
+
+async def test_a_coordinator_that_is_down_holds_the_gate_until_it_is_removed(context):
+    await coordinators.announce(context.etcd, EARLIER)
+    with pytest.raises(Conflict, match=r"a purge must wait .* laggard"):
+        await upgrade.require_finished(context, "a purge")
+    assert await format_of(context.etcd, TIME) == 4
+    await coordinators.forget(context.etcd, EARLIER.name)
+    assert await upgrade.is_finished(context)
+
+
+async def test_nodes_whose_release_was_dropped_are_asked(context):
+    assert {node.release for node in context.members.nodes.values()} == {4}
+    assert await upgrade.is_finished(context)
+    assert {node.release for node in context.members.nodes.values()} == {RELEASE}
+
+
+async def test_a_node_that_cannot_be_asked_holds_the_gate(context):
+    node = msgspec.structs.replace(context.members.nodes["node-0"], url="")
+    await context.etcd.txn((), [NODES.put(node.name, node), etcd.put(CHANGED, b"")])
+    with pytest.raises(Conflict, match="still runs on node-0\\."):
+        await upgrade.require_finished(context, "a purge")
+    assert not upgrade.is_known_finished(context)
+
+
+async def test_an_earlier_coordinator_that_starts_at_the_last_moment_holds_the_gate(context):
+    learn = context.members.learn_releases
+
+    async def meanwhile():
+        await learn()
+        await coordinators.announce(context.etcd, EARLIER)
+
+    with mock.patch.object(context.members, "learn_releases", meanwhile):
+        assert not await upgrade.is_finished(context)
+    assert (await LEAST_RELEASE.get(context.etcd, "")).record == 4
+
+
+async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
+    store = context.etcd
+    assert await upgrade.is_finished(context)
+    assert await format_of(store, TIME) == 5  # at once, and after the next tick
+    await store.txn((), setting(Time("abcdef", 1)))
+    steps = lambda: TIME.get(store, ""), JobCatalog(store).running, lambda: LEAST_RELEASE.get(store, "")
+    with mock.patch.object(records, "FORMAT", 4):
+        for step in steps:  # for any file, any job and any join
+            with pytest.raises(Error, match="format 5; this release reads up to 4"):
+                await step()
+    # What it requires before it stands for steward.
+    assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
+
+
+async def test_a_node_that_goes_back_is_refused_and_counts_as_down(context):
+    assert await upgrade.is_finished(context)
+    fields = msgspec.structs.asdict(context.members.nodes["node-0"]) | {"release": 0, "algorithm": 4}
+    with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
+        await context.members.join(Join(**fields, as_of=context.etcd.revision), memoryview(b""))
+    assert "last ran on node-0" in "".join(await upgrade.shut_out(context))
+    assert not context.members.is_up("node-0")
