@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from medoid.catalog.tables import Mirror, Table
+from medoid.catalog.tables import InBackup, Mirror, Table
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ async def store(cluster, monkeypatch):
 
 
 async def filled(store, prefix):
-    table, model = Table(prefix, int), {f"{number:04}": number for number in range(1000)}
+    table, model = Table(prefix, int, InBackup.DROPPED), {f"{number:04}": number for number in range(1000)}
     await store.in_batches(map(table.put, model, model.values()))
     await (mirror := Mirror(store, table)).refresh()
     return table, model, mirror
@@ -39,7 +39,9 @@ async def test_it_follows_writes_and_deletes_without_another_scan(store):
             batch = {f"{draw.randrange(1500):04}": draw.randrange(9) for _ in range(min(writes, 50))}
             await store.in_batches(map(table.put, batch, batch.values()))
             model |= batch
-        await store.txn((), [table.delete_under(f"0{turn}1"), Table("followed-not/", int).put("a", 1)])
+        await store.txn(
+            (), [table.delete_under(f"0{turn}1"), Table("followed-not/", int, InBackup.DROPPED).put("a", 1)]
+        )
         model = {key: value for key, value in model.items() if not key.startswith(f"0{turn}1")}
         assert await read(mirror) == model
     assert store.scans == 1

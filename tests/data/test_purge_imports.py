@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 import pyarrow as pa
 import pytest
 
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.data import purges
 from medoid.errors import Conflict
 from tests.data.helpers import Tracked, coordinator
@@ -39,7 +39,9 @@ def test_rows_that_a_missing_part_could_bring_back_are_not_purged_yet(cluster, e
 
 
 async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster, monkeypatch):
-    monkeypatch.setattr(purges, "_STARTING", Table("unseen/", str))  # as by a part that has looked already
+    monkeypatch.setattr(
+        purges, "_STARTING", Table("unseen/", str, InBackup.DROPPED)
+    )  # as by a part that has looked
     points = Tracked(cluster)
     name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
     async with coordinator(cluster) as data:

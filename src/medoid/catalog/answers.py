@@ -14,7 +14,7 @@ from medoid.catalog import etcd
 from medoid.catalog.clock import horizon_allows, sortable
 from medoid.catalog.data import RECEIPTS
 from medoid.catalog.etcd import Etcd, Fence
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.errors import Stale
 
 LONGEST_TEXT = 4096  # bytes
@@ -42,7 +42,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
         return None if self.text is None else self.text.encode()
 
 
-_ANSWERS = Table(RECEIPTS.prefix, Answer)
+_ANSWERS = Table(RECEIPTS.prefix, Answer, InBackup.DROPPED)
 
 
 class Copy:

@@ -7,6 +7,7 @@ would be wrong later: leases, other jobs, and writes that are not sealed.
 import asyncio
 import math
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -18,17 +19,9 @@ from medoid.catalog.clock import Time
 from medoid.catalog.data import (
     BATCHES,
     BLOBS,
-    BY_UID,
     COLLECTIONS,
-    DROPPED,
     HEADS,
-    ID_CLAIMS,
-    IMPORTS,
-    PARTS,
-    RETIRED,
     RETIRED_BY_PURGE,
-    SCHEMAS,
-    SNAPSHOTS,
     UNTIMED_RECEIPTS,
     USED_NAMES,
     Collection,
@@ -48,7 +41,7 @@ from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import MENDS, Mend
 from medoid.catalog.purges import PURGES, Purge, ids_name
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
@@ -58,6 +51,8 @@ from medoid.rows.schema import Schema
 
 _EPOCHS = "epochs/"
 _UNDOING = "-"  # in place of a plan
+_Tables = dict[str, dict[str, msgspec.Raw]]
+"""The saved tables that have no field of their own: by prefix, then by key, each record as it is stored."""
 
 
 class Saved(msgspec.Struct, kw_only=True):
@@ -83,6 +78,7 @@ class Saved(msgspec.Struct, kw_only=True):
     """Some could not be sealed, since they were on no running node."""
     has_used_name: bool = False
     """An earlier collection may have had it."""
+    tables: _Tables = {}
 
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
@@ -107,6 +103,7 @@ class Backup(msgspec.Struct, kw_only=True):
     used_names: dict[str, str] = {}
     dropped: dict[str, Dropped | str] = {}
     """With these two, a late request for a dropped collection is still refused."""
+    tables: _Tables = {}
 
     @property
     def begun(self) -> Moment:
@@ -143,13 +140,15 @@ class Progress(msgspec.Struct, frozen=True):
     done: Done | None = None
 
 
-RESTORE = Table("restore", Progress)
+RESTORE = Table("restore", Progress, InBackup.REBUILT)
 RUN_AGAIN = "If it was cut short, run `medoid catalog restore FILE` again."
 
 
 def encode(backup: Backup) -> bytes:
     parts = (part for saved in backup.collections for part in (saved.head, *saved.snapshots.values()))
     latest = max((part.least_format for part in parts), default=1)
+    if any(each.tables for each in _with_tables(backup)):  # an earlier release would pass over them
+        latest = records.FORMAT
     content = msgspec.Raw(msgspec.json.encode(backup))
     return records.encode(_Sealed(digest_of(content), content, latest))
 
@@ -165,19 +164,47 @@ def decode(file: bytes) -> Backup:
     raise BadRequest(f"this is not a whole backup of a catalog: {cause}")
 
 
-async def read_collections(store: Etcd) -> list[Saved]:
-    """All of them as they are at one moment."""
-    tables: list[Table] = [COLLECTIONS, HEADS, SCHEMAS, SNAPSHOTS, RETIRED, IMPORTS, ID_CLAIMS, PURGES, PARTS]
-    tables.append(UNTIMED_RECEIPTS)
-    # In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile.
+def _with_tables(backup: Backup) -> list[Backup | Saved]:
+    return [backup, *backup.collections]
+
+
+def _saved_tables(by_uid: bool) -> list[Table]:
+    return [table for table in TABLES if table.in_backup is InBackup.SAVED and table.by_uid == by_uid]
+
+
+def _save(into: Backup | Saved, table: Table, stored: Stored) -> None:
+    if table.field:
+        getattr(into, table.field)[stored.key] = stored.record
+    else:
+        into.tables.setdefault(table.prefix, {})[stored.key] = msgspec.Raw(records.encode(stored.record))
+
+
+def _records_of(saved: Backup | Saved, table: Table) -> dict[str, Any]:
+    if table.field:
+        return getattr(saved, table.field)
+    stored = saved.tables.get(table.prefix, {})
+    return {key: records.decode(bytes(value), table.kind) for key, value in stored.items()}
+
+
+async def _in_order(store: Etcd, table: Table, revision: int, under: str = "") -> list[Stored]:
+    """In pages: one transaction over a week's snapshots would time out, and hold up every write meanwhile."""
+    return sorted(await table.scan(store, under, revision), key=lambda stored: stored.created)
+
+
+async def read_into(store: Etcd, backup: Backup) -> None:
+    """Fill a new backup with the records as they are at one moment."""
     revision = (await store.txn((), ())).revision
-    prefixes = [*(table.prefix for table in tables), BLOBS.prefix + _EPOCHS]
-    reads = await asyncio.gather(*(store.scan(prefix, revision) for prefix in prefixes))
-    collections, heads, *parts = (
-        sorted(map(table.decode, entries), key=lambda stored: stored.created)
-        for table, entries in zip([*tables, BLOBS], reads, strict=True)
-    )
-    head_of = {head.key: head.record for head in heads}
+    backup.collections = await read_collections(store, revision)
+    backup.used_names = {each.key: each.record for each in await USED_NAMES.scan(store, revision=revision)}
+    for table in _saved_tables(by_uid=False):
+        for stored in await _in_order(store, table, revision):
+            _save(backup, table, stored)
+
+
+async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
+    """All of them as they are at one moment."""
+    revision = revision or (await store.txn((), ())).revision
+    head_of = {head.key: head.record for head in await HEADS.scan(store, revision=revision)}
     marks = {each.key: each for each in await USED_NAMES.scan(store, revision=revision)}
     saved = {
         each.record.uid: Saved(
@@ -185,23 +212,38 @@ async def read_collections(store: Etcd) -> list[Saved]:
             head=head_of[each.record.uid],
             has_used_name=was_used(each, marks.get(name_bucket(each.key))),
         )
-        for each in collections
+        for each in await _in_order(store, COLLECTIONS, revision)
     }
-    fields = "schemas", "snapshots", "retired", "imports", "claims", "purges", "parts", "receipts", "blobs"
     owners = saved | {f"@{each.collection.name}": each for each in saved.values()}
-    # A receipt is written with its batch.
     unsealed = {
         batch.created
         for batch in await BATCHES.scan(store, revision=revision)
         if (head := head_of.get(batch.key.partition("/")[0])) and batch.created > head.sealed_through
     }
-    for field, part in zip(fields, parts, strict=True):
-        for stored in part:
-            owner = owners.get(stored.key.removeprefix(_EPOCHS).partition("/")[0])
-            if field in ("parts", "receipts") and stored.created in unsealed:
-                continue
-            if owner and (field != "purges" or stored.record.is_sealed_by(owner.head.epoch)):
-                getattr(owner, field)[stored.key] = stored.record
+
+    async def owned(table: Table, under: str = "") -> list[tuple[Saved, Stored]]:
+        return [
+            (owner, stored)
+            for stored in await _in_order(store, table, revision, under)
+            if (owner := owners.get(stored.key.removeprefix(under).partition("/")[0]))
+            # A receipt is written with its batch, and the backup lacks the rows of an unsealed one.
+            and not (isinstance(stored.record, Receipt) and stored.created in unsealed)
+        ]
+
+    tables = _saved_tables(by_uid=True)
+    receipts, purges, manifests, *parts = await asyncio.gather(
+        owned(UNTIMED_RECEIPTS), owned(PURGES), owned(BLOBS, _EPOCHS), *map(owned, tables)
+    )
+    for table, part in zip(tables, parts, strict=True):
+        for its, stored in part:
+            _save(its, table, stored)
+    for its, stored in receipts:
+        its.receipts[stored.key] = stored.record
+    for its, stored in purges:
+        if stored.record.is_sealed_by(its.head.epoch):
+            its.purges[stored.key] = stored.record
+    for its, stored in manifests:
+        its.blobs[stored.key] = stored.record
     for job in await read_kept(store, revision):
         # Its pin keeps its collection, unless a restore by release 0.3.0 lost that to another of its name.
         if (owner := saved.get(job.collection_uid)) is None:
@@ -248,6 +290,9 @@ async def begin_restore(store: Etcd, backup: Backup, catalog: str, plan: str) ->
 
     If that one found other things on the nodes, all that it wrote goes first.
     """
+    known = {table.prefix for table in TABLES if table.in_backup is InBackup.SAVED}
+    if unknown := {prefix for each in _with_tables(backup) for prefix in each.tables} - known:
+        raise BadRequest(f"this backup has records under {min(unknown)!r}, which need a later release")
     claim = [RESTORE.put("", Progress(backup.id, plan=plan))] if catalog != backup.time.catalog else []
     unused = [RESTORE.absent(""), COLLECTIONS.none_under(""), ABANDONED.absent(backup.time.catalog)]
     step = unused, claim
@@ -266,7 +311,8 @@ async def begin_restore(store: Etcd, backup: Backup, catalog: str, plan: str) ->
 
 
 def _undoing(backup: Backup) -> Iterator[Op]:
-    yield from (table.delete_under("") for table in (COLLECTIONS, HEADS, *BY_UID, PURGES, ASK_AGAIN))
+    yield from (table.delete_under("") for table in (COLLECTIONS, HEADS, PURGES, ASK_AGAIN))
+    yield from (table.delete_under("") for table in TABLES if table.by_uid)
     yield from map(BLOBS.delete_under, (_EPOCHS, HOLDS, MENDS, ids_name("")))
     for job in (job for saved in backup.collections for job in saved.jobs):
         yield etcd.only_if([], [JOBS.delete(job.info.job), *erasing(job)])
@@ -299,41 +345,30 @@ async def write_receipts(store: Etcd, backup: Backup, guard: Compare, window: fl
         await store.in_batches((UNTIMED_RECEIPTS.put(*each, lease) for each in receipts.items()), [guard])
 
 
-async def write_dropped(store: Etcd, backup: Backup, guard: Compare, leap: int) -> None:
-    """Call it after the collections are written: a mark counts only against those that are newer."""
+async def _add(store: Etcd, table: Table, part: dict[str, Any], guard: Compare, leap: int = 0) -> None:
+    """Write what is not there yet, so that an interrupted restore can simply run again."""
+    leapt = ((key, each.leapt(leap) if hasattr(each, "leapt") else each) for key, each in part.items())
+    new = (etcd.only_if([table.absent(key)], [table.put(key, each)]) for key, each in leapt)
+    await store.in_batches(new, [guard])
+
+
+async def write_shared(store: Etcd, backup: Backup, guard: Compare, leap: int) -> None:
+    """The records of no one collection. Call it after those: a mark counts only against newer collections."""
     await add_marks(store, backup.used_names.items(), guard)
-    dropped = (
-        DROPPED.put(key, replace(each, at=each.at + leap) if isinstance(each, Dropped) else each)
-        for key, each in backup.dropped.items()
-    )
-    await store.in_batches(dropped, [guard])
+    for table in _saved_tables(by_uid=False):
+        await _add(store, table, _records_of(backup, table), guard, leap)
 
 
 async def write_collection(store: Etcd, saved: Saved, guard: Compare, leap: int = LEAP) -> None:
-    """Write what is not there yet, so that an interrupted restore can simply run again."""
-
-    async def add(table: Table, part: dict) -> None:
-        new = (etcd.only_if([table.absent(key)], [table.put(key, part[key])]) for key in part)
-        await store.in_batches(new, [guard])
-
     # Kept jobs come before their snapshots, which could otherwise expire.
     await store.in_batches(
         (etcd.only_if([JOBS.absent(job.info.job)], storing(job)) for job in saved.jobs), [guard]
     )
     # Snapshots come before the head, or compaction would drop the rows that only they can see.
-    snapshots = {key: replace(each, used=each.used + leap) for key, each in saved.snapshots.items()}
-    parts: list[tuple[Table, dict]] = [
-        (SCHEMAS, saved.schemas),
-        (SNAPSHOTS, snapshots),
-        (RETIRED, saved.retired),
-        (IMPORTS, saved.imports),
-        (PARTS, saved.parts),
-        (ID_CLAIMS, saved.claims),
-    ]
-    for table, part in parts:
-        await add(table, part)
+    for table in _saved_tables(by_uid=True):
+        await _add(store, table, _records_of(saved, table), guard, leap)
     collection = saved.collection
     head = replace(saved.head, sealed_through=0)  # revisions start again in a new etcd
-    await add(HEADS, {collection.uid: head})  # apart: both have the schema, which may fill a request
-    await add(COLLECTIONS, {collection.name: collection})
-    await add(BLOBS, saved.blobs)
+    await _add(store, HEADS, {collection.uid: head}, guard)  # apart: each has the schema, which may be long
+    await _add(store, COLLECTIONS, {collection.name: collection}, guard)
+    await _add(store, BLOBS, saved.blobs, guard)

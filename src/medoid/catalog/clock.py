@@ -19,14 +19,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
-from medoid.catalog import etcd, records
+from medoid.catalog import etcd, file_kinds, records
 from medoid.catalog.data import RECEIPTS
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.lease import Lease
 from medoid.catalog.least_release import put_unreadable
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import InBackup, Stored, Table
 
-_FLOOR, _HORIZON = "fences/floor", "fences/horizon"
+_FLOOR = "fences/floor"
 _FLOOR_LAG = 10  # seconds that a file has to be committed, unless its writer leaves a mark
 _MARK_AFTER = 2
 _STALE = 2.0
@@ -40,9 +40,11 @@ class Time(msgspec.Struct, frozen=True):
     horizon: int = 0
 
 
-FLOOR = Table(_FLOOR, str)
-TIME = Table("clock", Time)
-_MARKS = Table("marks/", int)  # lease: the oldest stamp that a coordinator has yet to commit
+FLOOR = Table(_FLOOR, str, InBackup.REBUILT)
+_HORIZON = Table("fences/horizon", str, InBackup.REBUILT).prefix
+TIME = Table("clock", Time, InBackup.SAVED_APART)
+# lease: the oldest stamp that a coordinator has yet to commit
+_MARKS = Table("marks/", int, InBackup.DROPPED)
 
 
 def sortable(number: int) -> str:
@@ -87,6 +89,7 @@ class Clock:
 
     def new_name(self, kind: str) -> str:
         """A name for a file. Call it under a `stamp`."""
+        file_kinds.require_declared(kind)
         return f"{self.time.catalog}-{kind}-{secrets.token_hex(10)}"
 
     @contextlib.asynccontextmanager

@@ -2,15 +2,17 @@
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Entry, Etcd
+from medoid.catalog.tables import InBackup, Table
 from medoid.protocol.release import StatesRelease
-
-_COORDINATORS = "known-coordinators/"
 
 
 class CoordinatorInfo(StatesRelease, frozen=True):
     name: str
     machine: str
     url: str
+
+
+_COORDINATORS = Table("known-coordinators/", CoordinatorInfo, InBackup.REBUILT).prefix
 
 
 async def announce(store: Etcd, info: CoordinatorInfo) -> None:

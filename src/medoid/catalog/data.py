@@ -1,12 +1,12 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
-from typing import ClassVar
+from typing import ClassVar, Self
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from medoid.catalog.etcd import Op
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Conflict
 from medoid.rows.schema import Schema
 
@@ -128,11 +128,17 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     def least_format(self) -> int:
         return 2 if isinstance(self.schema, str) else super().least_format
 
+    def leapt(self, seconds: int) -> Self:
+        return msgspec.structs.replace(self, used=self.used + seconds)
+
 
 class Dropped(msgspec.Struct, frozen=True, kw_only=True):
     owner: str
     at: int
     """The cluster's clock."""
+
+    def leapt(self, seconds: int) -> Self:
+        return msgspec.structs.replace(self, at=self.at + seconds)
 
 
 class Import(msgspec.Struct, frozen=True, kw_only=True):
@@ -164,44 +170,39 @@ class _Blobs(Table[File]):
         return super().put(key, record, lease)
 
 
-COLLECTIONS = Table("collections/", Collection)  # name
+COLLECTIONS = Table("collections/", Collection, InBackup.SAVED_APART)  # name
 # name/request that created it, which must not do so again. Release 0.1.0 stored only the uid.
-DROPPED: Table[Dropped | str] = Table("dropped-collections/", Dropped | str)  # type: ignore[arg-type]
+DROPPED: Table[Dropped | str] = Table(
+    "dropped-collections/",
+    Dropped | str,  # type: ignore[arg-type]
+    InBackup.SAVED,
+    field="dropped",
+)
 # `name_bucket`; the name of a collection that was ever dropped, or "" for several. There are at most 65,536.
-USED_NAMES = Table("used-names/", str)
-HEADS = Table("heads/", Head)  # uid
-SEALERS = Table("sealers/", str)  # uid; leased to the coordinator that is sealing
-BATCHES = Table("batches/", Batch)  # uid/file
-RECEIPTS = Table("receipts/", Receipt)  # ticket/uid/request
-UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt)  # uid/request; leased for the request window
-SNAPSHOTS = Table("snapshots/", SnapshotRecord)  # uid/name
-SCHEMAS = Table("schemas/", Schema)  # uid/digest
-RETIRED = Table("retired-snapshots/", str)  # uid/name
+USED_NAMES = Table("used-names/", str, InBackup.SAVED_APART)
+HEADS = Table("heads/", Head, InBackup.SAVED_APART)  # uid
+SEALERS = Table("sealers/", str, InBackup.DROPPED)  # uid; leased to the coordinator that is sealing
+BATCHES = Table("batches/", Batch, InBackup.DROPPED, by_uid=True)  # uid/file
+RECEIPTS = Table("receipts/", Receipt, InBackup.DROPPED)  # ticket/uid/request
+# uid/request; leased for the request window
+UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt, InBackup.SAVED_APART, by_uid=True)
+SCHEMAS = Table("schemas/", Schema, InBackup.SAVED, by_uid=True, field="schemas")  # uid/digest
+SNAPSHOTS = Table("snapshots/", SnapshotRecord, InBackup.SAVED, by_uid=True, field="snapshots")  # uid/name
+RETIRED = Table("retired-snapshots/", str, InBackup.SAVED, by_uid=True, field="retired")  # uid/name
 RETIRED_BY_PURGE = "$purge"  # in place of the name
-PINS = Table("pins/", str)  # uid/snapshot/job while it runs, or uid/snapshot/job/kept
-LAST_JOBS = Table("last-jobs/", str)  # uid/snapshot; its revision tells expiry of a job that it has not seen
-IMPORTS = Table("imports/", Import)  # uid/import
-PARTS = Table("parts/", Receipt)  # uid/import/part
-FINISHED_IMPORTS = Table("finished-imports/", Import)  # uid/import; leased for the request window
-IMPORT_ENDS = Table("import-ends/", str)  # uid/; the last to end, whose revision stops a late "begin"
+PINS = Table("pins/", str, InBackup.REBUILT)  # uid/snapshot/job while it runs, or uid/snapshot/job/kept
+# uid/snapshot; its revision tells expiry of a job that it has not seen
+LAST_JOBS = Table("last-jobs/", str, InBackup.DROPPED, by_uid=True)
+IMPORTS = Table("imports/", Import, InBackup.SAVED, by_uid=True, field="imports")  # uid/import
+PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")  # uid/import/part
+# uid/import; leased for the request window
+FINISHED_IMPORTS = Table("finished-imports/", Import, InBackup.DROPPED, by_uid=True)
+# uid/; the last to end, whose revision stops a late "begin"
+IMPORT_ENDS = Table("import-ends/", str, InBackup.DROPPED, by_uid=True)
 # uid/prefix/import number; the content and rows of each file that IDs were made from. Prefixes and names are
 # digests. uid/import/prefix has the files that an unfinished import writes again, under earlier claims.
-ID_CLAIMS = Table("id-claims/", dict[str, str])
-BLOBS = _Blobs("blobs/", File)  # logical name
-
-BY_UID = (
-    BATCHES,
-    UNTIMED_RECEIPTS,
-    SNAPSHOTS,
-    SCHEMAS,
-    LAST_JOBS,
-    RETIRED,
-    IMPORTS,
-    PARTS,
-    FINISHED_IMPORTS,
-    IMPORT_ENDS,
-    ID_CLAIMS,
-)
+ID_CLAIMS = Table("id-claims/", dict[str, str], InBackup.SAVED, by_uid=True, field="claims")
+BLOBS = _Blobs("blobs/", File, InBackup.SAVED_APART)  # logical name
 
 
 def name_bucket(name: str) -> str:

@@ -6,9 +6,9 @@ The empty catalog that a backup is restored into is abandoned too. Its files go 
 from collections.abc import Iterable
 
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
-ABANDONED = Table("abandoned-catalogs/", bool)  # the catalog's name
+ABANDONED = Table("abandoned-catalogs/", bool, InBackup.REBUILT)  # the catalog's name
 
 
 async def abandoned(store: Etcd) -> set[str]:

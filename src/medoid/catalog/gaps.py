@@ -8,7 +8,7 @@ is news.
 import msgspec
 
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
 Moment = tuple[float, int]
 """The cluster's clock, which a restore puts forward, and the catalog's revision."""
@@ -20,11 +20,11 @@ class Gap(msgspec.Struct, frozen=True):
     """The clock as the restore set it, which also tells one restore from another."""
 
 
-GAPS = Table("restore-gaps", list[Gap])
-ASK_AGAIN = Table("purge-again/", bool)  # uid: it may have rows that were purged, until its next purge
-MISSED = Table(
-    "missed-purges/", bool
-)  # uid: a late disk has shown a purge of it, which waits to be made again
+GAPS = Table("restore-gaps", list[Gap], InBackup.REBUILT)
+# uid: it may have rows that were purged, until its next purge
+ASK_AGAIN = Table("purge-again/", bool, InBackup.REBUILT)
+# uid: a late disk has shown a purge of it, which waits to be made again
+MISSED = Table("missed-purges/", bool, InBackup.DROPPED)
 
 
 async def read_gaps(store: Etcd, revision: int = 0) -> list[Gap]:

@@ -5,11 +5,12 @@ import time
 
 from medoid.catalog.etcd import Etcd, LeaseEnded, Refused
 from medoid.catalog.lease import Lease
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
 TELL_EVERY = 5.0  # seconds; far less than history is kept in any case
 _IN_USE_FOR = 20.0  # seconds after a revision's last read
-_READING = Table("reading/", int)  # lease: the oldest revision that its coordinator reads at
+# lease: the oldest revision that its coordinator reads at
+_READING = Table("reading/", int, InBackup.DROPPED)
 
 
 async def tell_what_is_read(store: Etcd, lease: Lease) -> None:

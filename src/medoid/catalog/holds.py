@@ -14,7 +14,7 @@ from medoid.api.operations import MOST_BACKUPS, HeldBackup
 from medoid.catalog.data import BLOBS, Collection
 from medoid.catalog.etcd import MAX_OPS, Etcd
 from medoid.catalog.gaps import Moment
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.errors import NotFound
 from medoid.rows.schema import IdType
 
@@ -23,7 +23,7 @@ HOLDS = "holds/"
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
 _OF = "@"  # in a hold, this and a collection's uid come before that collection's files
-_LEDGER = Table("backups", list[HeldBackup])
+_LEDGER = Table("backups", list[HeldBackup], InBackup.REBUILT)
 
 Ledger = list[HeldBackup]
 

@@ -22,7 +22,7 @@ from medoid.api.jobs import Failure, JobInfo, State
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.catalog.turns import Turns
 from medoid.errors import Busy, NotFound
 
@@ -87,10 +87,15 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
         return _snapshot_key(self)
 
 
-JOBS = Table("jobs/", JobRecord)
-OUTLINES = Table("jobs/", Outline)
-DELETED_JOBS = Table("deleted-jobs/", str)
-_KEPT = "kept/"
+JOBS = Table("jobs/", JobRecord, InBackup.SAVED_APART)
+OUTLINES = Table("jobs/", Outline, InBackup.SAVED_APART)
+DELETED_JOBS = Table("deleted-jobs/", str, InBackup.DROPPED)
+_RUNNING = Table("running/", str, InBackup.DROPPED).prefix
+_DRIVERS = Table("drivers/", str, InBackup.DROPPED).prefix
+_RESULTS = Table("results/", str, InBackup.DROPPED).prefix
+_HISTORY = Table("history/", str, InBackup.REBUILT).prefix
+_TEAMS = Table("teams/", str, InBackup.REBUILT).prefix
+_KEPT = Table("kept/", str, InBackup.REBUILT).prefix
 
 
 @dataclass(frozen=True)
@@ -118,11 +123,11 @@ def job_of_blob(name: str) -> str | None:
 
 
 def _history_key(info: JobInfo | _Brief) -> str:
-    return f"history/{_folder(info)}"
+    return f"{_HISTORY}{_folder(info)}"
 
 
 def _listing_keys(info: JobInfo | _Brief) -> list[str]:
-    keys = [_history_key(info), f"teams/{info.team}/{_folder(info)}"]
+    keys = [_history_key(info), f"{_TEAMS}{info.team}/{_folder(info)}"]
     return keys + [_KEPT + key for key in keys if info.kept]
 
 
@@ -145,16 +150,16 @@ def storing(record: JobRecord) -> list[Op]:
 
 
 def driven_by(job: str, url: str) -> Compare:
-    return etcd.holds(f"drivers/{job}", records.encode(url))
+    return etcd.holds(f"{_DRIVERS}{job}", records.encode(url))
 
 
 def driving(job: str, url: str, lease: int) -> Op:
-    return etcd.put(f"drivers/{job}", records.encode(url), lease)
+    return etcd.put(f"{_DRIVERS}{job}", records.encode(url), lease)
 
 
 def erasing(job: JobRecord | Outline) -> list[Op]:
     """Removes all of an ended job but its record."""
-    result = f"results/{job.digest}"
+    result = f"{_RESULTS}{job.digest}"
     return [
         *map(etcd.delete, _listing_keys(job.info)),
         BLOBS.delete_under(job_blob(job.info, "")),
@@ -178,7 +183,7 @@ def unrepeatable(job: JobRecord) -> JobRecord:
 
 async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:
     """The jobs that were kept at a revision."""
-    jobs = list(map(_job_of, await store.scan(_KEPT + "history/", revision)))
+    jobs = list(map(_job_of, await store.scan(_KEPT + _HISTORY, revision)))
     return [stored.record for stored in await JOBS.get_many(store, jobs, revision)]
 
 
@@ -193,8 +198,8 @@ class JobCatalog:
 
     async def check_room(self, job: str, team: str) -> int:
         """Refuse a job that would pass a limit. Returns the revision at which it would not."""
-        _, revision, (running,) = await self._etcd.txn((), [etcd.read("running/", True)])
-        teams = [records.decode(entry.value, str) for entry in running if entry.key != f"running/{job}"]
+        _, revision, (running,) = await self._etcd.txn((), [etcd.read(_RUNNING, True)])
+        teams = [records.decode(entry.value, str) for entry in running if entry.key != f"{_RUNNING}{job}"]
         if teams.count(team) >= MAX_JOBS_OF_TEAM:
             raise Busy(
                 f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
@@ -206,11 +211,11 @@ class JobCatalog:
     async def create(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
         """False if its ID is taken, or `when` fails."""
         job, team = record.info.job, record.info.team
-        writes = [*storing(record), etcd.put(f"running/{job}", records.encode(team)), *also]
+        writes = [*storing(record), etcd.put(f"{_RUNNING}{job}", records.encode(team)), *also]
         allowed = [JOBS.absent(job), DELETED_JOBS.absent(job), *when]
         async with self._creating:
             while True:
-                still_room = etcd.none_written_after("running/", await self.check_room(job, team))
+                still_room = etcd.none_written_after(_RUNNING, await self.check_room(job, team))
                 if (await self._etcd.txn([*allowed, still_room], writes)).succeeded:
                     return True
                 if not (await self._etcd.txn(allowed, ())).succeeded:
@@ -242,7 +247,7 @@ class JobCatalog:
 
         def refusing(stored: Stored[JobRecord]) -> Op:
             old, job, new = stored.record, stored.key, erased(stored.record)
-            gone = [f"running/{job}", f"drivers/{job}", *(_KEPT + key for key in _listing_keys(new.info))]
+            gone = [f"{_RUNNING}{job}", f"{_DRIVERS}{job}", *(_KEPT + key for key in _listing_keys(new.info))]
             ops = [
                 JOBS.put(job, new),
                 *map(etcd.delete, gone),
@@ -268,51 +273,54 @@ class JobCatalog:
         job = record.info.job
         writes = [
             etcd.put(f"jobs/{job}", records.encode(record)),
-            etcd.delete(f"running/{job}"),
-            etcd.delete(f"drivers/{job}"),
+            etcd.delete(f"{_RUNNING}{job}"),
+            etcd.delete(f"{_DRIVERS}{job}"),
         ]
         if record.info.state == "done":
-            writes.append(etcd.put(f"results/{record.digest}", records.encode(job)))
+            writes.append(etcd.put(f"{_RESULTS}{record.digest}", records.encode(job)))
         # The history key tells this job from a later one that was given its ID.
         await self._etcd.txn(
-            [etcd.exists(f"running/{job}"), etcd.exists(_history_key(record.info)), *when], [*writes, *also]
+            [etcd.exists(f"{_RUNNING}{job}"), etcd.exists(_history_key(record.info)), *when], [*writes, *also]
         )
 
     async def claim(self, job: str, url: str, lease: int) -> bool:
         """Become a running job's driver, if it has none."""
-        key = f"drivers/{job}"
+        key = f"{_DRIVERS}{job}"
         outcome = await self._etcd.txn(
-            [etcd.exists(f"running/{job}"), etcd.at_revision(key, 0)],
+            [etcd.exists(f"{_RUNNING}{job}"), etcd.at_revision(key, 0)],
             [driving(job, url, lease)],
             [etcd.read(key)],
         )
         return outcome.succeeded or any(entry.lease == lease for entry in outcome.reads[0])
 
     async def resign(self, job: str, url: str) -> None:
-        await self._etcd.txn([driven_by(job, url)], [etcd.delete(f"drivers/{job}")])
+        await self._etcd.txn([driven_by(job, url)], [etcd.delete(f"{_DRIVERS}{job}")])
 
     async def driver(self, job: str) -> str | None:
-        entry = await self._etcd.get(f"drivers/{job}")
+        entry = await self._etcd.get(f"{_DRIVERS}{job}")
         return records.decode(entry.value, str) if entry else None
 
     async def running(self) -> dict[str, Running]:
-        reads = [etcd.read("running/", True), etcd.read("drivers/", True)]
+        reads = [etcd.read(_RUNNING, True), etcd.read(_DRIVERS, True)]
         jobs, drivers = (await self._etcd.txn((), reads)).reads
-        urls = {entry.key.removeprefix("drivers/"): records.decode(entry.value, str) for entry in drivers}
-        teams = {entry.key.removeprefix("running/"): records.decode(entry.value, str) for entry in jobs}
+        urls = {entry.key.removeprefix(_DRIVERS): records.decode(entry.value, str) for entry in drivers}
+        teams = {entry.key.removeprefix(_RUNNING): records.decode(entry.value, str) for entry in jobs}
         return {job: Running(team, urls.get(job)) for job, team in teams.items()}
 
     async def answered(self, digest: str) -> JobRecord | None:
         """A finished job with this digest, or else one with the same picks and other columns."""
-        reads = [etcd.read(f"results/{digest}"), etcd.read(f"results/{digest.partition('-')[0]}-", True, 1)]
+        reads = [
+            etcd.read(f"{_RESULTS}{digest}"),
+            etcd.read(f"{_RESULTS}{digest.partition('-')[0]}-", True, 1),
+        ]
         entry = next((entry for read in (await self._etcd.txn((), reads)).reads for entry in read), None)
         record = await self.get(records.decode(entry.value, str)) if entry else None
-        is_same = record and entry and entry.key == f"results/{record.digest}"
+        is_same = record and entry and entry.key == f"{_RESULTS}{record.digest}"
         return (
             record if record and is_same and record.info.state == "done" and record.info.repeatable else None
         )
 
     async def newest(self, limit: int, team: str | None, kept: bool = False) -> list[JobRecord]:
-        prefix = _KEPT * kept + ("history/" if team is None else f"teams/{team}/")
+        prefix = _KEPT * kept + (_HISTORY if team is None else f"{_TEAMS}{team}/")
         (entries,) = (await self._etcd.txn((), [etcd.read(prefix, True, limit)])).reads
         return [stored.record for stored in await JOBS.get_many(self._etcd, list(map(_job_of, entries)))]

@@ -7,11 +7,11 @@ release itself, for any node's join.
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.protocol.release import RELEASE
 
-LEAST_RELEASE = Table("least-release", int)
-EARLIER_STEWARD = Table("steward", str)
+LEAST_RELEASE = Table("least-release", int, InBackup.REBUILT)
+EARLIER_STEWARD = Table("steward", str, InBackup.REBUILT)
 """No release up to 0.4.0 stands for steward while this is leased to another."""
 _NO_DRIVER = "drivers/"  # of no job; but all drivers are read before any job is adopted
 _FOR_EVER = 9_000_000_000  # seconds: the longest lease that etcd grants

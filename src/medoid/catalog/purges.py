@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.gaps import Moment
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
 EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
@@ -63,10 +63,13 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
         return self.bounded and self.through < epoch
 
 
-PURGES = Table("purges/", Purge)  # uid/purge, while it is unfinished
-FINISHED_PURGES = Table("finished-purges/", Purge)  # uid/purge; leased for the request window
-UNHELD = Table("unheld/", bool)  # backup/uid: a purge by release 0.2.0 gave up that part of the backup
-ERASED_BY = Table("erased-by/", int)  # uid: the clock by which its purges without a list had erased
+PURGES = Table("purges/", Purge, InBackup.SAVED_APART)  # uid/purge, while it is unfinished
+# uid/purge; leased for the request window
+FINISHED_PURGES = Table("finished-purges/", Purge, InBackup.DROPPED)
+# backup/uid: a purge by release 0.2.0 gave up that part of the backup
+UNHELD = Table("unheld/", bool, InBackup.DROPPED)
+# uid: the clock by which its purges without a list had erased
+ERASED_BY = Table("erased-by/", int, InBackup.REBUILT)
 
 
 def mark_of(uid: str) -> str:

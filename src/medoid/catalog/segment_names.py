@@ -1,11 +1,12 @@
 """A segment's name tells its collection, so one whose layout is out of reach casts no doubt on the others."""
 
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
 _KIND = "segment"
 _DIGITS = 8  # of the uid. Two collections that share them only wait for each other
 _TAIL = 16  # random digits, so no two names share them
-OLD_SEGMENTS = Table("old-segments/", list[str])  # uid: `tail_of` each old one that its layout may list
+# uid: `tail_of` each old one that its layout may list
+OLD_SEGMENTS = Table("old-segments/", list[str], InBackup.REBUILT)
 
 
 def segment_kind(uid: str) -> str:

@@ -1,5 +1,6 @@
 """Records of one type under one prefix."""
 
+import enum
 import itertools
 from collections.abc import Sequence
 from typing import Generic, TypeVar
@@ -27,10 +28,41 @@ class Stored(msgspec.Struct, Generic[T], frozen=True, gc=False):
     """Bytes in its key and value."""
 
 
+class InBackup(enum.Enum):
+    """What a backup does with a table."""
+
+    SAVED = enum.auto()
+    """It has every record, and a restore writes them back. That takes no code but this declaration.
+
+    A record with readings of the cluster's clock has a method `leapt(seconds)`, since a restore moves the
+    clock on. It names a file only through `BLOBS`, or nothing would keep the file.
+    """
+    SAVED_APART = enum.auto()
+    """Code of its own, in `catalog.backups` or the restore, picks its records or writes them back."""
+    REBUILT = enum.auto()
+    """It has none. They are made again, from the saved records or by the running processes."""
+    DROPPED = enum.auto()
+    """It has none, and they are gone after a restore."""
+
+
+TABLES: list["Table"] = []
+"""Every table of the modules that are loaded. A restore writes them in this order."""
+
+
 class Table(Generic[T]):
-    def __init__(self, prefix: str, kind: type[T]) -> None:
+    def __init__(
+        self, prefix: str, kind: type[T], in_backup: InBackup, *, by_uid: bool = False, field: str = ""
+    ) -> None:
+        """With `by_uid` its keys start with a collection's uid and a slash, and go with that collection.
+
+        `field` is where backups have had it since 0.4.0 or earlier. A new table needs none.
+        """
         self.prefix = prefix
-        self._kind = kind
+        self.kind = kind
+        self.in_backup = in_backup
+        self.by_uid = by_uid
+        self.field = field
+        TABLES.append(self)
 
     async def get(self, store: Etcd, key: str) -> Stored[T] | None:
         return self.one((await store.txn((), [self.read(key)])).reads[0])
@@ -43,7 +75,7 @@ class Table(Generic[T]):
         return [self.decode(entry) async for entry in breathing(entries)]
 
     def decode(self, entry: Entry) -> Stored[T]:
-        record = records.decode(entry.value, self._kind)
+        record = records.decode(entry.value, self.kind)
         size = len(entry.key) + len(entry.value)
         return Stored(entry.key.removeprefix(self.prefix), record, entry.revision, entry.created, size)
 

@@ -7,10 +7,12 @@ import msgspec
 from medoid.api.operations import TokenInfo
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Entry, Etcd
+from medoid.catalog.tables import InBackup, Table
 from medoid.errors import NotFound
 
-_TOKENS = "tokens/"
-_CHANGED = "tokens-changed"  # written with every change, so that a refresh is one small read
+_TOKENS = Table("tokens/", TokenInfo, InBackup.SAVED_APART).prefix
+# Written with every change, so that a refresh is one small read.
+_CHANGED = Table("tokens-changed", bytes, InBackup.REBUILT).prefix
 
 
 PREFIX = "medoid_"

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 
 Kind = Literal["catalog", "rows", "jobs"]
 """Records in etcd; on the nodes, a team's collections; and there, the files of its jobs and snapshots."""
@@ -22,7 +22,10 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     """None while no node has said."""
 
 
-LEDGER = Table("ledger", Ledger)
-ADMITTED = Table("admitted/", Held)  # process, under its lease: what it has let in since that count
-LAST_ADMITTED = Table("last-admitted/", Held)  # the same, but it outlives the process until the next count
-TALLIES = Table("tallies/", dict[str, int])  # ticket/process: each team's bytes of receipts up to that ticket
+LEDGER = Table("ledger", Ledger, InBackup.REBUILT)
+# process, under its lease: what it has let in since that count
+ADMITTED = Table("admitted/", Held, InBackup.DROPPED)
+# the same, but it outlives the process until the next count
+LAST_ADMITTED = Table("last-admitted/", Held, InBackup.DROPPED)
+# ticket/process: each team's bytes of receipts up to that ticket
+TALLIES = Table("tallies/", dict[str, int], InBackup.DROPPED)

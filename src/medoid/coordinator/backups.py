@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
-from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, DROPPED, USED_NAMES, File
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
 from medoid.catalog.mends import MENDS
@@ -63,15 +63,14 @@ class Backups:
                 id=backup_id(self._etcd.revision, (asked.request_id or "") + secrets.token_hex(4)),
                 created=time.time(),
                 time=self._data.clock.time,
-                collections=await backups.read_collections(self._etcd),
+                collections=[],
                 tokens=tokens.by_digest,
                 keep=keep,
                 nodes=list(self._data.context.members.nodes.values()),
                 stand_ins=sorted(await foreign.abandoned(self._etcd)),
                 founding=self._etcd.founding,
-                used_names={each.key: each.record for each in await USED_NAMES.scan(self._etcd)},
-                dropped={each.key: each.record for each in await DROPPED.scan(self._etcd)},
             )
+            await backups.read_into(self._etcd, backup)
             for saved in backup.collections:
                 saved.lacks_writes = saved.collection.uid in unsealed
             needed = await asyncio.gather(*map(self._files_of, backup.collections))

@@ -14,7 +14,7 @@ from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.least_release import LEAST_RELEASE
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Conflict, Error, NotFound
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
@@ -23,13 +23,15 @@ from medoid.protocol.nodes import WHO, Join, NodeInfo
 from medoid.protocol.release import RELEASE, WHICH_RELEASE
 
 KEEP_CONNECTIONS = 600.0
-NODES = Table("nodes/", NodeInfo)
-CHANGED = "nodes-changed"  # written with every change, so that a refresh is one small read
-_REMOVED = "nodes-removed"  # written with every removal, which leaves no other trace
+NODES = Table("nodes/", NodeInfo, InBackup.REBUILT)
+# Written with every change, so that a refresh is one small read.
+CHANGED = Table("nodes-changed", bytes, InBackup.REBUILT).prefix
+# Written with every removal, which leaves no other trace.
+_REMOVED = Table("nodes-removed", bytes, InBackup.DROPPED).prefix
 RECORDS = "nodes"
 """How all three kinds of key start."""
-ENROLLED = Table("enrolled", int)  # the roll names the nodes as they were at this revision
-REFUSED = Table("refused-nodes/", str)  # why, for as long as the process goes on asking
+ENROLLED = Table("enrolled", int, InBackup.REBUILT)  # the roll names the nodes as they were at this revision
+REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
 _ASK_AGAIN = 10.0  # seconds

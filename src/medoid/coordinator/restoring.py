@@ -139,7 +139,7 @@ class _Restore:
             await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
             for each in whole:
                 await self._write(each.saved, guard, leap)
-            await backups.write_dropped(self._etcd, backup, guard, leap)
+            await backups.write_shared(self._etcd, backup, guard, leap)
             await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
             await self._hold(whole, guard, is_sure and not (self._left.lost_holds or self._left.others), now)
             await self._resume_purges(whole, guard, now)

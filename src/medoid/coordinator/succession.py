@@ -16,7 +16,7 @@ from medoid.api.operations import some_of
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import Clock
 from medoid.catalog.least_release import LEAST_RELEASE
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.upgrade import RELEASE_0_4
 from medoid.errors import Conflict, Error, Unavailable
@@ -29,7 +29,7 @@ from medoid.protocol.succession import GIVEN_UP, SUCCESSIONS, Succession, is_rep
 
 log = logging.getLogger(__name__)
 
-TAKEN_OVER = Table("taken-over/", Succession)  # by the catalog's name
+TAKEN_OVER = Table("taken-over/", Succession, InBackup.REBUILT)  # by the catalog's name
 _ASK_EVERY = 1.0  # seconds; a restore waits longer before it returns
 _RETELL = 60.0
 _STALE = 10.0

@@ -8,11 +8,11 @@ import contextlib
 from typing import Self
 
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.errors import Error
 from medoid.net.addresses import Address
 
-BUSY = Table("etcd-busy", Address)  # leased to the one keeper that may stall members now
+BUSY = Table("etcd-busy", Address, InBackup.DROPPED)  # leased to the one keeper that may stall members now
 _LASTS = 120  # seconds, if that keeper dies
 _AHEAD = 1.5  # coordinators look every second
 

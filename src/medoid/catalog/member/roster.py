@@ -9,7 +9,7 @@ import msgspec
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.member.config import client_url
 from medoid.catalog.member.notice import BUSY
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.net.addresses import Address
 
 
@@ -44,8 +44,8 @@ class Roster(msgspec.Struct, frozen=True):
         return Roster((*self.others(handover.leaving), handover.coming), self.epoch + 1, self.cluster)
 
 
-ROSTER = Table("etcd-roster", Roster)
-SPARES = Table("etcd-spares/", Address)  # name; leased to the spare
+ROSTER = Table("etcd-roster", Roster, InBackup.REBUILT)
+SPARES = Table("etcd-spares/", Address, InBackup.REBUILT)  # name; leased to the spare
 
 
 async def follow(store: Etcd) -> None:

@@ -12,11 +12,11 @@ from medoid.catalog.etcd import Compare, Etcd, Refused
 from medoid.catalog.member.config import MEMBERS, MemberConfig, client_url, name_of, raft_url
 from medoid.catalog.member.disk import Contents, Disk
 from medoid.catalog.member.roster import ROSTER, Handover, Roster
-from medoid.catalog.tables import Stored
+from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Error, Unavailable
 from medoid.net.addresses import Address
 
-PROGRESS = "etcd-progress/"
+PROGRESS = Table("etcd-progress/", int, InBackup.REBUILT).prefix
 """How far each member's log has been seen to reach: the evidence, kept off its disk, that a disk is old."""
 COMMIT = "kv/txn", {"success": [etcd.delete("never-written")]}
 

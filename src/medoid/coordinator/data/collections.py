@@ -7,7 +7,6 @@ from medoid.api.collections import CreateCollection
 from medoid.catalog.backups import RESTORE, no_restore, none_unfinished
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
-    BY_UID,
     COLLECTIONS,
     DROPPED,
     HEADS,
@@ -20,7 +19,7 @@ from medoid.catalog.data import (
     name_bucket,
 )
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Stored
+from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
@@ -119,7 +118,7 @@ class Collections:
                     COLLECTIONS.delete(name),
                     DROPPED.put(f"{name}/{collection.request_id}", dropped),
                     HEADS.delete(collection.uid),
-                    *(table.delete_under(under) for table in BY_UID),
+                    *(table.delete_under(under) for table in TABLES if table.by_uid),
                 ],
                 [PINS.read_under(under, limit=1)],
             )

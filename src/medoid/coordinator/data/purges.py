@@ -19,7 +19,7 @@ from medoid.catalog.gaps import ASK_AGAIN, MISSED
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, Remade, ids_name
-from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
@@ -34,7 +34,8 @@ from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
 
 MAX_UNFINISHED = 100
-_STARTING = Table("starting-purges/", str)  # uid/purge/lease, until its commit is made or given up
+# uid/purge/lease, until its commit is made or given up
+_STARTING = Table("starting-purges/", str, InBackup.DROPPED)
 _CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
 _PARTS_WAIT = 10.0  # seconds for purges that came after the part, or they could starve it
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others

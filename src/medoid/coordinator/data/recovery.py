@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
@@ -24,7 +24,7 @@ class Chosen(msgspec.Struct, frozen=True):
     """For messages, without credentials. Coordinators may reach one folder by different paths."""
 
 
-CHOSEN = Table("recovery/", Chosen)  # by the catalog's name, which a restore changes
+CHOSEN = Table("recovery/", Chosen, InBackup.REBUILT)  # by the catalog's name, which a restore changes
 
 
 class Folder(NamedTuple):

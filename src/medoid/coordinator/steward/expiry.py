@@ -10,12 +10,13 @@ from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.catalog.layout import FRAMES, frame_name
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
 from medoid.net.loops import breathing
 
-_TIMELINE = Table("timeline", list[tuple[float, int]])  # the cluster's clock, and the revision at that time
+# the cluster's clock, and the revision at that time
+_TIMELINE = Table("timeline", list[tuple[float, int]], InBackup.DROPPED)
 _MARKS_A_TTL = 200
 _CLOCK_STEP = 3.0  # seconds, at most
 _OF_AN_EPOCH = ("epochs/", "frames/")  # followed by uid/epoch/

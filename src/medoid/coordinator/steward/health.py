@@ -10,7 +10,7 @@ import msgspec
 from medoid.api.operations import Gauge, Health
 from medoid.catalog import foreign
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Table
+from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
@@ -44,7 +44,7 @@ class _Count(msgspec.Struct, frozen=True, kw_only=True):
         return self.on_draining.get(node.name, 1) or int(not is_final)
 
 
-_BLOB_COUNT = Table("blob-count", _Count)  # by the steward, while there are many
+_BLOB_COUNT = Table("blob-count", _Count, InBackup.REBUILT)  # by the steward, while there are many
 
 
 async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now: int) -> None:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from medoid.api.purges import LOST_CATALOG, MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.file_kinds import may_hold_rows
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.purges import (
     ERASED_BY,
@@ -33,8 +34,6 @@ from medoid.coordinator.steward.reach import strangers, uncleared
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
-
-_WITH_ROWS = ("segment", "batch", "blob")
 
 
 @dataclass
@@ -110,7 +109,7 @@ class Remnants:
         if watch is None or watch.at != stored.record.at:
             watch = self._watches[stored.key] = _Watch(stored.record.at)
         writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
-        kinds = tuple(f"{writer}-{kind}-" for writer in writers for kind in _WITH_ROWS)
+        ours = tuple(f"{writer}-" for writer in writers)
         suspects, away = set(), []
         for node, held in self._survey.holdings.items():
             if held.answers:
@@ -119,7 +118,9 @@ class Remnants:
                     watch.suspects[node] = {
                         name
                         for name in there
-                        if name.startswith(kinds) and not is_anothers_segment(name, stored.record.uid)
+                        if name.startswith(ours)
+                        and may_hold_rows(name)
+                        and not is_anothers_segment(name, stored.record.uid)
                     }
                 left = ((watch.suspects[node] | watch.lasting) & there) - innocent
                 watch.suspects[node] = {

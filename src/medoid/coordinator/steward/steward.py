@@ -11,7 +11,7 @@ from medoid.api.operations import Health
 from medoid.catalog import etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
-from medoid.catalog.tables import Mirror, Table
+from medoid.catalog.tables import InBackup, Mirror, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
@@ -31,7 +31,7 @@ from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import every
 
-STEWARD = Table("chosen-steward", str)
+STEWARD = Table("chosen-steward", str, InBackup.REBUILT)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
 _RESIGN_FOR = 3.0
 _NODES_A_SECOND = 100
