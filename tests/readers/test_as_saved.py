@@ -98,7 +98,9 @@ READ = {
         says="left out: 'd/cache-0123456789abcdef.arrow', 'd/state.json'.*not stored.*'input_ids'",
     ),
     "a file for each point": good(lambda: [npy(f"d/img_{n}.npy", X[n]) for n in NUMBERS], NUMBERS),
-    "a missing shard is named": good(lambda: shards("d/a-00000-of-00002.parquet"), says="only 1 of the 2"),
+    "a missing shard is named": good(
+        lambda: shards("d/a-00000-of-00002.parquet"), says="only 1 of the 2", as_given=True
+    ),
     "Feather": good(lambda: arrow("d/a.feather", pa.ipc.new_file, id=IDS, emb=ROWS)),
     # No row or dimension is lost.
     "no header, a vector cell": good(lambda: table("d/a.csv", PAIRS), id_column="column_a", says="no header"),
@@ -409,12 +411,6 @@ def test_integers_are_read_when_named_and_said_to_be_integers(caplog):
     assert "integers (uint8)" in caplog.text
 
 
-def test_named_files_of_a_table_with_a_log_are_read_with_a_warning(caplog):
-    delta()
-    assert read("d/day=1/new.parquet")[ID] == IDS[6:]
-    assert "Delta" in caplog.text
-
-
 @pytest.mark.parametrize(("file", "save"), [("a.npy", npy), ("a.csv", table)])
 def test_ids_among_an_arrays_values_are_refused(file, save):
     save(file, np.c_[IDS, X])
@@ -431,8 +427,8 @@ def test_lists_that_would_let_ids_through(caplog):
     text("d/_temporary/b.txt", [2])
     assert read_ids("d", "int64").to_pylist() == [1]
     assert "left out: 'd/_temporary'" in caplog.text
-    text("d/_more/b.txt", [2])
-    with pytest.raises(BadRequest, match=r"d/_more/b\.txt is in a folder whose name starts with '_'"):
+    text("d/.more/b.txt", [2])
+    with pytest.raises(BadRequest, match=r"d/\.more/b\.txt is hidden by a name"):
         read_ids("d", "int64")
 
 

@@ -13,7 +13,7 @@ import fsspec
 import numpy as np
 import pytest
 
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Unavailable
 from medoid.readers import ReadOptions, open_source, read_ids, source
 from medoid.readers.files import find_files
 from medoid.rows.schema import ID, VECTOR
@@ -29,7 +29,7 @@ class Files(http.server.SimpleHTTPRequestHandler):
             return self.connection.shutdown(socket.SHUT_RDWR)
         if fault == "login":
             self.send_response(302)
-            self.send_header("Location", f"http://127.0.0.2:{self.server.server_port}/login")
+            self.send_header("Location", "/top/d/login.html")
             return self.end_headers()
         if fault:
             return self.send_error(fault)
@@ -43,6 +43,11 @@ class Files(http.server.SimpleHTTPRequestHandler):
 
     def log_message(self, *_):
         pass
+
+
+def refusal(fault):
+    """A failure that may pass is no fault of the input."""
+    return pytest.raises(BadRequest if fault in (403, 404) else Unavailable)
 
 
 @pytest.fixture
@@ -73,7 +78,7 @@ def test_a_folder_that_cannot_be_listed_is_no_empty_one(web, fault, pattern):
     shards("d/a/p.parquet", "d/b/p.parquet", "d/c/p.parquet")
     assert read(f"{web.url}/{pattern}")[ID] == IDS
     web.fault = {"/d/b": fault}.get
-    with pytest.raises(BadRequest, match="cannot be read"):
+    with refusal(fault):
         read(f"{web.url}/{pattern}")
 
 
@@ -86,7 +91,7 @@ def test_metadata_that_cannot_be_reached_is_not_missing(web, fault, array, table
     parquet(table, id=NAMES)
     assert read(f"{web.url}/{array}")[ID] == NAMES
     web.fault = {f"/{table.split('/')[0]}": fault}.get
-    with pytest.raises(BadRequest, match="cannot be read"):
+    with refusal(fault):
         read(f"{web.url}/{array}")
 
 
@@ -126,7 +131,7 @@ def test_a_pages_links_count_however_they_are_spelled(web):
 @pytest.mark.parametrize("pattern", ["d/*", "d/**", "d/**/*.parquet"])
 def test_a_wildcard_matches_nothing_hidden(pattern, caplog):
     shards("d/a.parquet", "d/b/c.parquet")
-    drafts = ["d/.a.parquet", "d/.ipynb_checkpoints", "d/_temporary"]
+    drafts = ["d/._a.parquet", "d/.ipynb_checkpoints", "d/_temporary"]
     for path in drafts[0], f"{drafts[1]}/a.parquet", f"{drafts[2]}/0/a.parquet":
         parquet(path, id=[1], emb=ROWS[:1])
     assert read(pattern)[ID] == IDS
@@ -214,7 +219,7 @@ def test_a_file_that_is_given_twice_takes_its_last_place(first):
     assert read([first, "d/fixes.parquet"])[VECTOR] == ROWS + ROWS[-1:]
 
 
-@pytest.mark.parametrize("name", ["web.h5", "web.orc", "web.avro", "_unlabeled/web.parquet"])
+@pytest.mark.parametrize("name", ["web.h5", "web.orc", "web.avro", ".unlabeled/web.parquet"])
 def test_what_may_hold_rows_is_not_passed_over(name):
     shards("d/books.parquet", f"d/{name}")
     with pytest.raises(BadRequest, match=name):
@@ -223,7 +228,7 @@ def test_what_may_hold_rows_is_not_passed_over(name):
 
 def test_a_crowd_of_pictures_hides_no_other_file(caplog):
     shards("d/books.parquet")
-    for name in [*(f"{n}.jpg" for n in range(30)), "model.h5", "_notes/a.md", "_temporary/b.parquet"]:
+    for name in [*(f"{n}.jpg" for n in range(30)), "model.h5", ".notes/a.md", "_temporary/b.parquet"]:
         raw(f"d/{name}", b"?")
     assert read()[ID] == IDS
     assert "left out: 'd/model.h5'" in caplog.text
@@ -335,7 +340,7 @@ def test_a_pattern_finds_each_file_once_whatever_query_its_link_has(web, pattern
         read(f"{web.url}/d/{pattern}")
 
 
-@pytest.mark.parametrize("fault", ["hang up", 500, 503, "login"])
+@pytest.mark.parametrize("fault", ["hang up", 500, 503])
 def test_a_table_is_told_by_its_log_when_the_page_above_fails(web, fault):
     shards("top/d/a0.parquet", "top/d/a1.parquet")
     web.fault = {"/top": fault}.get
@@ -344,11 +349,11 @@ def test_a_table_is_told_by_its_log_when_the_page_above_fails(web, fault):
     with pytest.raises(BadRequest, match="deleted and outdated rows"):
         read(f"{web.url}/top/d/*.parquet")
     web.fault = lambda path: None if f"{path}/".startswith("/top/d/") else fault
-    if fault == "login":  # which denies the rest of the site, as 403 does
-        assert read(f"{web.url}/top/d/*.parquet")[ID] == IDS
-    else:
-        with pytest.raises(BadRequest, match="cannot be read"):
-            read(f"{web.url}/top/d/*.parquet")
+    with refusal(fault):
+        read(f"{web.url}/top/d/*.parquet")
+    text("top/d/login.html", ["Who are you?"])
+    web.fault = lambda path: None if f"{path}/".startswith("/top/d/") else "login"
+    assert read(f"{web.url}/top/d/*.parquet")[ID] == IDS  # the rest of the site is denied, as by 403
 
 
 @pytest.mark.parametrize("pattern", ["**/*.parquet", "*/*.parquet"])
@@ -359,5 +364,5 @@ def test_a_pattern_enters_folders_that_are_linked_without_a_slash(web, pattern):
     text("d/index.html", [f'<a href="{link}">{name}</a>' for link, name in links.items()])
     assert read(f"{web.url}/d/{pattern}")[ID] == IDS
     web.fault = {"/d/v1.2": 503}.get
-    with pytest.raises(BadRequest, match="cannot be read"):
+    with refusal(503):
         read(f"{web.url}/d/{pattern}")

@@ -283,11 +283,11 @@ def test_shards_may_begin_with_the_same_blanks(ending):
 
 @pytest.mark.parametrize("ending", TABLES)
 @pytest.mark.parametrize("stems", [("books", "web"), ("split=test/a", "split=train/a")])
-def test_tables_with_other_names_are_one_set(ending, stems, caplog):
-    for stem, rows in zip(stems, (ROWS[:6], ROWS[6:]), strict=True):
+def test_tables_with_other_names_are_one_set(ending, stems):
+    cut = 7 if "web" in stems else 6
+    for stem, rows in zip(stems, (ROWS[:cut], ROWS[cut:]), strict=True):
         save(f"d/{stem}.{ending}", emb=rows)
     assert read()[VECTOR] == ROWS
-    assert ("equally many rows" in caplog.text) == ("web" in stems)
 
 
 VERSIONS = [

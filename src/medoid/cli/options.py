@@ -44,6 +44,11 @@ reading = together(
         type=click.Choice(["refuse", "skip"]),
         help="Refuse the input (default), or skip and list its bad rows.",
     ),
+    click.option(
+        "--as-given",
+        is_flag=True,
+        help="Go ahead if shards are missing, or a table's log may have deleted rows.",
+    ),
 )
 
 placing = together(

@@ -18,6 +18,7 @@ _FILE_OPTIONS = (
     "attributes",
     "id_from_path",
     "on_bad_row",
+    "as_given",
     "partitions",
     "expected_rows",
     "placement_key",

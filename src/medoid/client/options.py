@@ -78,6 +78,7 @@ class FileOptions(TypedDict, total=False):
     attributes: Sequence[str]
     id_from_path: str
     on_bad_row: Literal["refuse", "skip"]
+    as_given: bool
     partitions: int
     expected_rows: int
     placement_key: int
@@ -100,6 +101,8 @@ def open_files(
         id_from_path=options.get("id_from_path"),
         row_numbers=row_numbers,
         skip_bad_rows=on_bad_row == "skip",
+        as_given=options.get("as_given", False),
+        is_share=options.get("expected_rows") is not None,
     )
     return open_source(path_list(paths), reading, into)
 

@@ -1,6 +1,7 @@
 """Files, on this machine or wherever fsspec reaches."""
 
 import csv
+import errno
 import io
 import os
 import posixpath
@@ -10,7 +11,7 @@ import threading
 import weakref
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
@@ -21,15 +22,11 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
-from medoid.errors import HIDDEN, BadRequest, NotFound, without_credentials
-from medoid.readers import listing, tar_files, web_ranges
+from medoid.errors import HIDDEN, BadRequest, NotFound, Unavailable, without_credentials
+from medoid.readers import listing, tar_files
 
 PathLike = str | os.PathLike[str]
 
-# Hidden names, and the folders in which writers keep their drafts and logs.
-_HIDDEN_PART = re.compile(
-    r"(?<![^/])(\.[^/]*|(__[^/=]*|_(temp|tmp|unfinished|staging|logs?|delta_log|\w*metadata)[^/=]*)(?=/))"
-)
 # Other protocols, such as tar and ftp, may read all their files through one position or connection.
 _CONCURRENT = {"http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
 _TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
@@ -40,6 +37,7 @@ _VERSION_KEYS = (
     *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
     *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
 )
+_BUSY = errno.EBUSY, getattr(errno, "EREMOTEIO", errno.EIO)  # what s3fs makes of 503 and 500
 # What the libraries raise on a file that is damaged or is not what its name says.
 _READ_ERRORS = (
     pa.ArrowException,
@@ -68,6 +66,10 @@ class File:
     @property
     def is_local(self) -> bool:
         return listing.is_local(self.filesystem)
+
+    @property
+    def is_dead_link(self) -> bool:
+        return self.is_local and not os.path.exists(self.path)
 
     @property
     def on_disk(self) -> str | None:
@@ -144,7 +146,7 @@ class File:
         """Few formats would show that they were rewritten between two reads."""
         with _turn_at(self.filesystem):
             self.filesystem.invalidate_cache(self.path)
-            now = self.filesystem.info(self.path)
+            now = listing.uncached(self.filesystem).info(self.path)
         size, changed = _version(now)
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
         if size != self.size or (_tag(now) != self.tag if self.tag else changed != self.changed):
@@ -209,8 +211,8 @@ class Found(NamedTuple):
     name: str
     files: list[File]  # in natural order
     is_folder: bool
-    hidden: list[str]  # the files and folders in it that writers hide, such as `_temporary`
-    set_apart: list[File]  # those under any other folder such as `_old`, which Spark would pass over
+    hidden: list[str]  # writers' leftovers, such as `_temporary`, and names that start with a dot
+    set_apart: list[File]  # the files under those of these names that are no known leftovers
 
 
 def shown(path: PathLike) -> str:
@@ -222,26 +224,25 @@ def shown(path: PathLike) -> str:
 
 @contextmanager
 def reading(name: str) -> Iterator[None]:
-    """Whatever goes wrong inside is reported as bad input in the named file."""
+    """Whatever goes wrong inside is reported as bad input in the named file, unless it may pass."""
     try:
         yield
-    except BadRequest as error:
+    except (BadRequest, Unavailable) as error:
         raise type(error)(str(error) if str(error).startswith(name) else f"{name}: {error}") from None
     except UnicodeError:
         raise BadRequest(f"{name}: it holds text that is not UTF-8; save it as UTF-8") from None
     except Exception as error:
         if "://" not in name and not isinstance(error, _READ_ERRORS):  # each protocol has errors of its own
             raise
-        raise BadRequest(f"{name} cannot be read: {_cause(error, name)}") from None
+        may_pass = isinstance(error, ConnectionError | TimeoutError) or getattr(error, "errno", 0) in _BUSY
+        kind = Unavailable if may_pass and "://" in name else BadRequest
+        raise kind(f"{name} cannot be read: {_cause(error, name)}") from None
 
 
 def _cause(error: BaseException, name: str) -> str:
-    if HIDDEN not in name or not re.search(r"['\"/@?=]", str(error)):
-        return without_credentials(str(error))[:300]
-    # A library may quote any piece of a URL in any spelling, so words that quote are not passed on.
-    error = error.__cause__ or error
-    status = getattr(error, "status", None)
-    return f"the server answered {status}" if isinstance(status, int) else type(error).__name__
+    """A library may quote any piece of a URL in any spelling, so words that quote are not passed on."""
+    may_quote = HIDDEN in name and re.search(r"['\"/@?=]", str(error))
+    return type(error).__name__ if may_quote else without_credentials(str(error))[:300]
 
 
 def is_pipe(path: PathLike) -> bool:
@@ -253,7 +254,7 @@ def is_pipe(path: PathLike) -> bool:
 
 def find_files(path: PathLike) -> list[Found]:
     """A file or a folder, or each that a pattern matches."""
-    from fsspec.core import url_to_fs  # slow to import, and most commands read no file
+    from medoid.readers.web_files import url_to_fs  # slow to import, and most commands read no file
 
     given, name = os.fspath(path), shown(path)
     if not given:  # as an unset variable gives; fsspec would take the current folder
@@ -262,7 +263,7 @@ def find_files(path: PathLike) -> list[Found]:
         raise BadRequest(f"{name} is a pipe, and rows are read more than once; save them in a file first")
     with reading(name):
         try:
-            filesystem, root = url_to_fs(given, **web_ranges.options_for(given))
+            filesystem, root = url_to_fs(given)
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
@@ -290,15 +291,16 @@ def _untyped_parts(given: str) -> int:
 
 def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]:
     pattern = listing.with_single_slashes(filesystem, pattern, literal)
-    paths = listing.matches(filesystem, pattern, literal)
-    paths.sort(key=lambda path: _natural(listing.unquoted(filesystem, path)))
-    found, hidden, listed = [], set(), set(paths)
-    links = dict[str, str]()
-    for path in paths:
+    paths = dict.fromkeys(listing.matches(filesystem, pattern, literal))
+    wanted = pattern.split("/")
+    fixed = listing.first_wild(filesystem, wanted, literal) or 0
+    found, hidden, set_apart, links = [], set[str](), list[File](), dict[str, str]()
+    for path in sorted(paths, key=lambda path: _natural(listing.unquoted(filesystem, path))):
         place = listing.without_query(filesystem, path)
-        if start := _hidden_start(filesystem, place, pattern, literal):
+        if start := _hidden_start(place, fixed, wanted[fixed:]):
             hidden.add(name_of(filesystem, start))
-        elif place != path and place in listed:  # another view of a file that has a plain link
+            set_apart += [] if _is_left_over(place, fixed) else found_at(filesystem, path).files
+        elif place != path and place in paths:  # another view of a file that has a plain link
             hidden.add(name_of(filesystem, path))
         elif links.setdefault(place, path) != path and _is_named_like(place, pattern):
             raise BadRequest(
@@ -307,7 +309,10 @@ def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]
             )
         else:
             found.append(found_at(filesystem, path))
-    return [first._replace(hidden=sorted({*first.hidden, *hidden})) for first in found[:1]] + found[1:]
+    for first in found[:1]:
+        first.hidden.extend(sorted(hidden))
+        first.set_apart.extend(set_apart)
+    return found
 
 
 def _is_named_like(url: str, pattern: str) -> bool:
@@ -315,17 +320,18 @@ def _is_named_like(url: str, pattern: str) -> bool:
     return fnmatchcase(unquote(posixpath.basename(url)), unquote(posixpath.basename(pattern)))
 
 
-def _hidden_start(filesystem: Any, path: str, pattern: str, literal: int) -> str | None:
-    """The path up to a hidden part that only a wildcard has matched. A folder would leave that out too."""
-    wanted, parts = pattern.split("/"), path.split("/")
-    fixed = listing.first_wild(filesystem, wanted, literal) or 0
-    spelled = [part for part in wanted[fixed:] if part.startswith((".", "_"))]
+def _hidden_start(path: str, fixed: int, wanted: Sequence[str] = ()) -> str | None:
+    """The path up to a hidden name past its `fixed` parts, unless a pattern spells how that name starts."""
+    parts, spelled = path.split("/"), [part for part in wanted if part[:1] not in "*?["]
     for at, part in enumerate(parts[fixed:], fixed):
-        if part != "." and _HIDDEN_PART.match(f"{part}/") and not any(fnmatchcase(part, s) for s in spelled):
-            is_folder = at + 1 < len(parts) or filesystem.info(path)["type"] == "directory"
-            if is_folder or part.startswith("."):
-                return "/".join(parts[: at + 1])
+        is_hidden = listing.is_leftover(part) or (part.startswith(".") and part != ".")
+        if is_hidden and not any(fnmatchcase(part, each) for each in spelled):
+            return "/".join(parts[: at + 1])
     return None
+
+
+def _is_left_over(path: str, fixed: int) -> bool:
+    return any(map(listing.is_leftover, path.split("/")[fixed:]))
 
 
 def found_at(filesystem: Any, path: str) -> Found:
@@ -337,30 +343,34 @@ def name_of(filesystem: Any, path: str) -> str:
 
 
 def _found(filesystem: Any, root: str, name: str) -> Found:
-    if filesystem.info(root)["type"] != "directory":
+    if (listing.look_up(filesystem, root) or {}).get("type") != "directory":
         return Found(name, [_file(filesystem, root, name)], False, [], [])
-    paths = listing.files_under(
-        filesystem, root, lambda path: _HIDDEN_PART.match(f"{posixpath.basename(path)}/")
-    )
-    files, hidden, set_apart = dict[File, None](), set(), list[File]()
-    for path in sorted((path for path in paths if not path.endswith("/")), key=_natural):
+    files, hidden, set_apart, top = dict[File, None](), set(), list[File](), name.rstrip("/")
+    for path in sorted(listing.files_under(filesystem, root), key=_natural):
         inside = path.removeprefix(root.rstrip("/") + "/")
-        if match := _HIDDEN_PART.search(inside):
-            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
-        elif match := re.search(r"(?<![^/])_[^/=]*(?=/)", inside):
-            hidden.add(f"{name.rstrip('/')}/{inside[: match.end()]}")
-            set_apart.append(_file(filesystem, path, f"{name.rstrip('/')}/{inside}"))
+        if start := _hidden_start(inside, 0):
+            hidden.add(f"{top}/{start}")
+            set_apart += [] if _is_left_over(inside, 0) else [_file(filesystem, path, f"{top}/{inside}")]
         else:
-            file = _file(filesystem, path, f"{name.rstrip('/')}/{inside}")
+            file = _file(filesystem, path, f"{top}/{inside}")
             # What a folder holds twice, by way of a link, is judged as a copy would be.
             files[replace(file, resolved=inside) if file in files else file] = None
     return Found(name, list(files), True, sorted(hidden), set_apart)
 
 
 def _file(filesystem: Any, path: str, name: str) -> File:
-    info, (folder, own) = filesystem.info(path), posixpath.split(path)
-    resolved = posixpath.join(os.path.realpath(folder), own) if listing.is_local(filesystem) else path
-    return File(filesystem, path, name, *_version(info), resolved, _tag(info))
+    if not listing.is_local(filesystem):
+        return File(
+            filesystem,
+            path,
+            name,
+            *_version(info := listing.uncached(filesystem).info(path)),
+            path,
+            _tag(info),
+        )
+    info = listing.look_up(filesystem, path) or {"size": os.lstat(path).st_size}  # of a dead link
+    folder, own = posixpath.split(path)
+    return File(filesystem, path, name, *_version(info), posixpath.join(os.path.realpath(folder), own))
 
 
 def _version(info: listing.Info) -> tuple[int, str]:

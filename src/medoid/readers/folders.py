@@ -5,13 +5,17 @@ are several sets.
 """
 
 import glob
+import json
 import posixpath
 import re
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import cache, partial
 from itertools import product
+from pathlib import Path
+from typing import Any
+from urllib.parse import unquote
 
 from medoid.errors import BadRequest
 from medoid.readers import listing
@@ -21,6 +25,7 @@ from medoid.readers.reader import Reader, in_batches
 from medoid.readers.shard import Shard
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.schema import VECTOR
+from medoid.rows.vector_columns import VECTOR_WORD
 
 _TELLING = 8  # rows
 _MANY = 1 << 14  # so many rows of two versions overlap, even if ten million were shuffled
@@ -29,7 +34,8 @@ _NAME_THEM = "name the files to read, for instance with a pattern such as '*.par
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
 _UNREAD = {".h5", ".hdf5", ".hdf", ".orc", ".avro", ".lance", ".tfrecord", ".tfrecords", ".mat"}
-_MODEL = re.compile(r"(?i)model|weights|checkpoint|ckpt|encoder|optimizer")
+_NOT_ROWS = re.compile(r"(?i)model|weights|checkpoint|ckpt|encoder|optimizer|labels")
+_COUNTED = re.compile(r"(?i)(.*?)([0-9]+)([-_. ]?of[-_. ]?([0-9]+))[^/]*?((?:\.[a-z][a-z0-9]*)*)")
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
@@ -64,7 +70,9 @@ def lost_shards(left_out: Sequence[File], read: Sequence[Reader]) -> Iterator[Fi
     lines = rf"(?:^.{{0,80}}?(?:[0-9]+\.[0-9eE+-]++[ \t,;\]]*+-?){{{min(first.dim or 1, 16)}}}.*\n){{2}}"
     keyed = rf'"{re.escape(first.vector or "vector")}"\s*:\s*\[\s*-?[0-9]+\.'
     for file in (file for file in left_out if file.size):
-        if file.suffix in _UNREAD and _base(file) not in bases and not _MODEL.search(file.stem):
+        is_other = _NOT_ROWS.search(file.stem) and not VECTOR_WORD.search(file.stem)
+        is_other = is_other or _base(file) in bases or file.size < 4 * (first.dim or 0)
+        if file.suffix in _UNREAD and not is_other:
             yield file
         elif file.suffix in companions:
             continue
@@ -77,11 +85,11 @@ def lost_shards(left_out: Sequence[File], read: Sequence[Reader]) -> Iterator[Fi
                 yield file
 
 
-def refuse_set_apart(folder: Found, holds_rows: Callable[[File], object]) -> None:
-    for file in filter(holds_rows, folder.set_apart):
+def refuse_set_apart(found: Found, holds_rows: Callable[[File], object]) -> None:
+    for file in filter(holds_rows, found.set_apart):
         raise BadRequest(
-            f"{file.name} is in a folder whose name starts with '_', so it may or may not be meant; "
-            f"rename that folder, or {_NAME_THEM}"
+            f"{file.name} is hidden by a name that starts with '.', so it may or may not be meant; "
+            "rename it, or name the files to read, for instance with a pattern such as '[!.]*.parquet'"
         )
 
 
@@ -111,59 +119,82 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
     return choices[names.index(named)]
 
 
-def check_shards(readers: Sequence[Reader], pool: Executor) -> Iterator[str]:
-    """Refuse shards that were saved twice, and yield any doubts. Some names say how many there should be."""
+def check_shards(readers: Sequence[Reader], pool: Executor) -> None:
+    """Refuse shards that were saved twice."""
     copies, counted = defaultdict[object, list[str]](list), defaultdict(list)
     bare = [each for each in readers if each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))]
     for reader, first_rows in zip(bare, pool.map(_first_rows, bare), strict=True):
         copies[first_rows].append(reader.file.name)  # a copy, a link, or the shards joined in one file
     for file in (reader.file for reader in readers):
         copies[f"{file.folder}/{file.stem}"].append(file.name)
-        if match := re.fullmatch(r"(.*?)[0-9]+-of-([0-9]+)[^/]*", file.name):
-            counted[match[1]].append((int(match[2]), file.name))
+        if match := _COUNTED.fullmatch(file.place):
+            counted[match[1]].append((int(match[4]), file.name))
     for start, files in counted.items():
         if len(dict(files)) > 1 or len(files) > files[0][0]:
             copies[start] = [*dict(files).values()] if len(dict(files)) > 1 else [name for _, name in files]
-        elif len(files) < files[0][0]:
-            yield f"{start}* are only {len(files):,} of the {files[0][0]:,} files that their names count"
     if names := next((names for names in copies.values() if len(names) > 1), None):
         raise BadRequest(f"the same rows were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
 
 
-def check_versions(shards: Sequence[Shard], pool: Executor) -> Iterator[str]:
-    """Refuse other vectors for the same points, and yield any doubts.
+def shortfall(paths: Iterable[str]) -> str | None:
+    """Names such as `train-2-of-3` count their set. Each number must come equally often, in any folders."""
+    sets = defaultdict[tuple[str, str, int], Counter[int]](Counter)
+    for match in filter(None, (_COUNTED.fullmatch(posixpath.basename(path)) for path in paths)):
+        sets[match[1], f"{match[3]}{match[5]}", int(match[4])][int(match[2])] += 1
+    for (start, end, total), numbers in sets.items():
+        if (there := numbers.total()) < (wanted := total * max(numbers.values())):
+            return f"the files {start}*{end} are only {there:,} of the {wanted:,} that their names count"
+    return None
 
-    A name with more words than another's is a version of it, unless their points differ. So is a file of as
-    many rows under any name, if its points are the same.
+
+def refuse_missing_shards(files: Sequence[File], advice: str) -> None:
+    """Shards that lie beside the given ones are not missing. They were not asked for."""
+    paths, patterns = {file.place for file in files}, {}
+    for file in files if shortfall(paths) else ():
+        if match := _COUNTED.fullmatch(file.place):
+            patterns[f"{glob.escape(match[1])}*{match[3]}*{match[5]}"] = file
+    for pattern, file in patterns.items():
+        with reading(file.name):
+            paths |= {
+                listing.without_query(file.filesystem, p) for p in listing.matches(file.filesystem, pattern)
+            }
+    if missing := shortfall(paths):
+        raise BadRequest(f"{missing}; fetch the others, or {advice}")
+
+
+def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executor) -> None:
+    """Refuse other vectors for the same points.
+
+    A name with more words than another's is a version of it, unless their points differ. So is any other
+    series that begins with the same points, or has as many rows and nothing to tell its points by.
     """
-    by_words = {_words(each.vectors.file): each for each in shards}
-    alike, many = defaultdict[int, dict[str, Shard]](dict), cache(partial(_points, rows=_MANY))
+    by_words, points = {_words(each.vectors.file): each for each in shards}, partial(_points, id_column)
+    series, many = defaultdict[str, list[Shard]](list), cache(partial(points, rows=_MANY))
     for words, shard in by_words.items():
-        if shard.rows > 1 and len(shard.vectors.file.stem) > 1:
-            alike[shard.rows].setdefault(_series(shard.vectors.file, codes=True), shard)
+        if shard.rows > 1:
+            file = shard.vectors.file  # `model_b` and `vit_b32` end like shard codes, and are none
+            is_lettered = format_of(file) != "arrays" and re.search("[_-][a-f][0-9]{0,2}$", file.stem)
+            series[_base(file) if is_lettered else _series(file, codes=True)].append(shard)
         for at, more in product(range(len(words)), (1, 2, 3)):
             plain = by_words.get(words[:at] + words[at + more :])
             is_version = plain and re.fullmatch(r"[^=]*[^\W\d][^=]*", _SHARD_NUMBER.sub("", words[at]))
             if plain and is_version and not (many(plain) and many(plain).isdisjoint(many(shard))):
                 raise _versions(plain, shard)
-    for group in (list(each.values()) for each in alike.values() if len(each) > 1):
-        first: dict[frozenset[str], Shard] = {}
-        for shard, points in zip(group, pool.map(_points, group), strict=True):
-            if first.setdefault(points, shard) is not shard and len(points) == _TELLING:
-                raise _versions(first[points], shard)
-        if len(first) < len(group):
-            names = listed([each.name for each in group], 4)
-            yield f"{names} have equally many rows, and are read as different points, not as versions"
+    first, sets = dict[object, Shard](), list(series.values()) if len(series) > 1 else []
+    for own, told in zip(sets, pool.map(points, (own[0] for own in sets)), strict=True):
+        key = told if len(told) == _TELLING else (sum(each.rows for each in own), len(told) > 1 and told)
+        if first.setdefault(key, own[0]) is not own[0]:
+            raise _versions(first[key], own[0])
 
 
 def _words(file: File) -> tuple[str, ...]:
     return tuple(re.findall(r"[^/]*=[^/]*|[^\W_]+", f"{file.folder}/{file.stem}"))
 
 
-def _points(shard: Shard, rows: int = _TELLING) -> frozenset[str]:
+def _points(id_column: str | None, shard: Shard, rows: int = _TELLING) -> frozenset[str]:
     """What tells its first points apart: their IDs, or else their most varied text."""
     kinds = {name: reader.kinds[name] for name, reader in shard.columns.items() if name in reader.kinds}
-    telling = {name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES}
+    telling = {name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES or name == id_column}
     telling = telling or {name: kind for name, kind in kinds.items() if kind == "string"}
     columns = next(shard.tables(telling, rows, None)).select(list(telling)).columns if telling else []
     return max((frozenset(map(str, each.drop_null())) for each in columns), key=len, default=frozenset())
@@ -174,34 +205,45 @@ def _versions(one: Shard, other: Shard) -> BadRequest:
     return BadRequest(f"{names} may be more than one set of vectors for the same points; {_NAME_THEM}")
 
 
-def refuse_logged_table(name: str, files: Iterable[File]) -> None:
-    with reading(name):
-        if kind := logged_table(files):
+def refuse_logged_table(files: Sequence[File], advice: str, named: Container[File] = ()) -> None:
+    """Only Delta's log is read, and only to let its current files be named one by one."""
+    under = defaultdict[str, list[File]](list)
+    for file in files:
+        folder = re.sub(r"(/[^/=]+=[^/]*)+$", "", file.folder)
+        # Spark streams CSV and JSON too.
+        while folder.strip("/") and (file.suffix == ".parquet" or file.stem.startswith("part-")):
+            under[folder].append(file)
+            if re.fullmatch("https?:(//[^/]*)?|", folder := posixpath.dirname(folder)):
+                break  # a site's front page lists no folder above
+    for folder, inside in under.items():
+        with reading(inside[0].name):
+            kind = _table_kind(inside[0].filesystem, folder)
+            current = _current_files(folder) if kind == "Delta" and inside[0] in named else ()
+        for file in (each for each in inside if kind and not (each in named and each.path in current)):
             raise BadRequest(
-                f"it is in a table of {kind}, whose files include deleted and outdated rows; "
-                "write the current rows as plain Parquet, or name each file that its log lists"
+                f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows; "
+                f"write the current rows as plain Parquet, or {advice}"
             )
 
 
-def logged_table(files: Iterable[File]) -> str | None:
-    """The kind of table that any of these files are part of, if it has a log."""
-    above = {}
-    for file in files:
-        folder = re.sub(r"(/[^/=]+=[^/]*)+$", "", file.folder)
-        if file.suffix == ".parquet" or file.stem.startswith("part-"):  # Spark streams CSV and JSON too
-            while folder.strip("/") and folder not in above:
-                above[folder], folder = file.filesystem, posixpath.dirname(folder)
-                if re.fullmatch("https?:(//[^/]*)?", folder):  # a site's front page lists no folder above
-                    break
-    for folder, filesystem in above.items():
-        parent, name = posixpath.split(folder)
-        has_notes = name == "data" and listing.holds(filesystem, parent, "metadata")
-        if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
-            return "Iceberg"
-        for log, kind in _TABLE_LOGS.items():
-            if listing.holds(filesystem, folder, log):
-                return kind
-    return None
+def _table_kind(filesystem: Any, folder: str) -> str | None:
+    parent, name = posixpath.split(folder)
+    has_notes = name == "data" and listing.held(filesystem, parent, ["metadata"])
+    if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
+        return "Iceberg"
+    return next(map(_TABLE_LOGS.get, listing.held(filesystem, folder, list(_TABLE_LOGS))), None)
+
+
+def _current_files(table: str) -> set[str]:
+    """Those that a commit added, and that have lost no row since. Old commits are cleaned up first."""
+    is_current = {}
+    for commit in sorted(Path(table, "_delta_log").glob("[0-9]" * 20 + ".json")):
+        for line in map(json.loads, filter(str.strip, commit.read_text("utf-8").split("\n"))):
+            if action := line.get("add") or line.get("remove"):
+                is_current[f"{table}/{unquote(action['path'])}"] = "add" in line and not action.get(
+                    "deletionVector"
+                )
+    return set(filter(is_current.get, is_current))
 
 
 def _first_rows(reader: Reader) -> object:

@@ -8,9 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
-from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading
-from medoid.readers.folders import has_format, refuse_logged_table, refuse_set_apart
-from medoid.readers.formats import foreign_format, format_of, open_reader
+from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading, shown
+from medoid.readers.folders import has_format, refuse_logged_table, refuse_missing_shards, refuse_set_apart
+from medoid.readers.formats import FORMATS, foreign_format, format_of, open_reader
 from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
@@ -20,6 +20,8 @@ from medoid.rows.columns import ID_NAMES, find_id_column, is_frame_index, is_res
 from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
+_SETTINGS = {("state", ".json"), ("dataset_info", ".json")}  # of a Hugging Face data set
+_ONE_WORD_A_LINE = re.compile(rb"(?=.*\w)(?:[^\0- #]++[\r\n]++)++[^\0- ]*+")
 _ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
 
 
@@ -39,12 +41,9 @@ def read_ids(
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
             return _from_list(lines_of(piped), id_type)
-    files = []
-    for found in find_files(path):
-        taken = _lists_in(found) if found.is_folder else found.files
-        if others := [*found.hidden, *sorted({f.name for f in found.files} - {f.name for f in taken})]:
-            log.warning(f"left out: {listed(others)}")
-        files += taken
+    files, others = _lists_at(path)
+    if others:
+        log.warning(f"left out: {listed(others)}")
     lists = []
     for file in files:
         lists.append(_from_file(file, id_type, id_column, attributes, imported))
@@ -56,8 +55,7 @@ def read_ids(
 
 def list_files(path: PathLike) -> list[File]:
     """Those that `read_ids` reads."""
-    found = [] if is_pipe(path) else find_files(path)
-    return [file for each in found for file in (_lists_in(each) if each.is_folder else each.files)]
+    return [] if is_pipe(path) else _lists_at(path)[0]
 
 
 def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
@@ -67,17 +65,32 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
     return cast_ids(ids, id_type)
 
 
+def _lists_at(path: PathLike) -> tuple[list[File], list[str]]:
+    """The files to read, and the names of the others. An ID that is passed over leaks."""
+    matches = find_files(path)
+    files = [file for each in matches for file in (_lists_in(each) if each.is_folder else each.files)]
+    if matches[0].is_folder or matches[0].name != shown(path):
+        refuse_logged_table(files, "name each list to read")
+        refuse_missing_shards(files, "name each list to read")
+    for each in matches:
+        refuse_set_apart(each, _may_hold_ids)
+    others = {file.name for each in matches for file in each.files} - {file.name for file in files}
+    return files, [*(name for each in matches for name in each.hidden), *sorted(others)]
+
+
 def _lists_in(folder: Found) -> list[File]:
-    """An ID that is passed over leaks, so whatever may hold some is read, or refused."""
-    refuse_logged_table(folder.name, folder.files)
-    refuse_set_apart(folder, _may_hold_ids)
     files = list(filter(_may_hold_ids, folder.files))
     if not files:
         raise BadRequest(f"{folder.name} holds no table, .npy or .txt file")
-    return [file for file in files if file.stem not in ("state", "dataset_info")] or files
+    for file in {*folder.files} - {*files}:
+        if file.size and not file.is_dead_link and _ONE_WORD_A_LINE.fullmatch(file.head):
+            raise BadRequest(f"{file.name} may be a list of IDs; end its name in .txt, or name the lists")
+    return [file for file in files if (file.stem, file.suffix) not in _SETTINGS] or files
 
 
 def _may_hold_ids(file: File) -> bool:
+    if file.is_dead_link:
+        return file.suffix in (*FORMATS, ".txt")
     is_numbered = re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix
     return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
 

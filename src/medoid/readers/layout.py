@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import cache, partial
+from typing import TYPE_CHECKING
 
 from medoid.errors import BadRequest
 from medoid.readers import folders, listing
@@ -29,19 +30,30 @@ from medoid.readers.shard import Shard
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
+if TYPE_CHECKING:
+    from medoid.readers.source import ReadOptions
+
 _LAION_FOLDERS = ("img_emb", "text_emb")
 _NO_FILE = f"holds no file of rows whose name ends in one of {', '.join(FORMATS)}"
+_GO_ON = "add --as-given to read the files as they are"
 Paths = Sequence[PathLike]
 
 
 class Layout:
     """`shards` are in the order of `paths`. Whatever was named must be read; a folder may hold more."""
 
-    def __init__(self, paths: Paths, metadata: Paths, vector_column: str | None, pool: Executor) -> None:
+    def __init__(self, paths: Paths, metadata: Paths, options: "ReadOptions", pool: Executor) -> None:
         self.notes: list[str] = []
-        self._pool, self._named = pool, vector_column
+        self._pool, self._named = pool, options.vector_column
         self._as_metadata = cache(partial(open_reader, has_vectors=False))
-        found, given = self._find(paths), self._find(metadata)
+        self._one_by_one, self._doubted = set[File](), list[File]()
+        by_path, given = (
+            list(map(self._find, paths)),
+            [each for path in metadata for each in self._find(path)],
+        )
+        self.paths = [[file for each in own for file in each.files] for own in by_path]
+        found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
+        folders.refuse_logged_table(doubted, _GO_ON, self._one_by_one)
         self._folders = [each for each in found if each.is_folder]
         self._by_name = {each.files[0] for each in found if not each.is_folder}
         tables = [file for each in given for file in _metadata_in(each)]
@@ -65,24 +77,21 @@ class Layout:
         self.shards = list(map(Shard, readers, partners))
         for inside in (set(folder.files) for folder in self._folders):
             own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
-            self.notes += folders.check_versions(own, pool)
-        for folder in self._folders:
-            folders.refuse_set_apart(folder, partial(self._holds_rows, {*taken, *tables}, readers))
+            folders.check_versions(own, options.id_column, pool)
+        for each in found:
+            folders.refuse_set_apart(each, partial(self._holds_rows, {*taken, *tables}, readers))
+        if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
+            folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
+        self.notes += filter(None, [folders.shortfall(file.place for file in taken)])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
 
-    def _find(self, paths: Paths) -> list[Found]:
-        found, named = [], []
-        for path in paths:
-            found += (matches := find_files(path))
-            if [(each.name, each.is_folder) for each in matches] == [(shown(path), False)]:
-                named += matches[0].files
-            else:
-                folders.refuse_logged_table(shown(path), (file for each in matches for file in each.files))
-        with reading(named[0].name if named else ""):
-            kind = folders.logged_table(file for file in named if not listing.is_web(file.filesystem))
-        if kind:
-            self.notes.append(f"files of a table of {kind} are read as named; its log of deletions is not")
+    def _find(self, path: PathLike) -> list[Found]:
+        """A shell may have named files on this machine, but a URL that is named is meant."""
+        found = find_files(path)
+        is_named = found[0].name == shown(path) and not found[0].is_folder
+        self._one_by_one.update(found[0].files if is_named else ())
+        self._doubted += [file for each in found for file in each.files if file.is_local or not is_named]
         return found
 
     def _attempt(self, file: File) -> Reader | BadRequest:
@@ -141,7 +150,7 @@ class Layout:
         for folder in self._folders:
             inside = set(folder.files)
             own = folders.one_set(folder, [each for each in readers if each.file in inside], self._named)
-            self.notes += folders.check_shards(own, self._pool)
+            folders.check_shards(own, self._pool)
             chosen |= {each.file for each in own}
         return [each for each in readers if each.file in chosen]
 
@@ -176,7 +185,10 @@ class Layout:
     def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
         unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
         for file in folders.lost_shards(unread, readers):
-            raise self._why_not([file], f"{file.name} may hold rows, but its ending is not read; move it")
+            raise self._why_not(
+                [file],
+                f"{file.name} may hold rows, but its ending is not read; move it, or name the files to read",
+            )
         # The rarest endings come first, so that a crowd of pictures hides no other kind.
         counts = Counter(file.suffix for file in files)
         files = sorted(files, key=lambda file: (counts[file.suffix], file.suffix not in FORMATS))

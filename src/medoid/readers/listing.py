@@ -8,16 +8,22 @@ import os
 import posixpath
 import re
 import secrets
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
-from urllib.parse import unquote, urlsplit
+from urllib.parse import unquote
 
-from medoid.errors import BadRequest
-from medoid.readers import tar_files, web_pages
+from medoid.errors import BadRequest, Unavailable
+from medoid.readers import tar_files
+from medoid.readers.web_pages import ENDING
 
 Info = dict[str, Any]
 
+# The drafts, logs and copies of Spark, Hadoop, Hive, medoid, editors, version control and operating systems.
+_LEFTOVER = re.compile(
+    r"_(temporary|temp|tmp|staging|unfinished|logs|delta_log|spark_metadata)|__MACOSX|__pycache__|lost\+found"
+    r"|\.(hoodie|ipynb_checkpoints|cache|git|hg|svn|dvc|venv|vscode|idea|snapshot|DS_Store|Trash(es|-[0-9]+)?)"
+    r"|\.(_|#|spark-staging-|hive-staging).*|\..*\.(crc|swp)"
+)
 _QUOTED = re.compile("(%[0-9A-Fa-f]{2})+")
 
 
@@ -48,37 +54,33 @@ def without_query(filesystem: Any, path: str) -> str:
 
 def look_up(filesystem: Any, path: str) -> Info | None:
     try:
-        return filesystem.info(path)
-    except (FileNotFoundError, NotADirectoryError) as error:
-        if is_web(filesystem) and error.__cause__ and _status(error.__cause__) not in (404, 410):
-            raise error.__cause__ from None  # on the web fsspec calls any failure "not found"
+        return uncached(filesystem).info(path)
+    except (FileNotFoundError, NotADirectoryError):
         return None
 
 
-def is_there(filesystem: Any, path: str, is_denial: Callable[[BaseException], bool] | None = None) -> bool:
+def is_there(filesystem: Any, path: str) -> bool:
     """For a name that the user did not give. Some stores deny whatever they lack, such as a made-up name."""
-    is_denial = is_denial or _is_denial
     try:
         return look_up(filesystem, path) is not None
-    except Exception as error:
-        if not is_denial(error):
-            raise
+    except PermissionError:
         try:
             look_up(filesystem, _made_up(posixpath.dirname(path)))
-        except Exception as other:
-            if is_denial(other):
-                return False
+        except PermissionError:
+            return False
         raise
 
 
-def files_under(filesystem: Any, root: str, is_hidden: Callable[[str], object]) -> Iterator[str]:
-    """Of a hidden folder there may be only one made-up entry."""
+def files_under(filesystem: Any, root: str) -> list[str]:
+    """A folder of leftovers may stand for all that is in it."""
     if _lists_keys(filesystem):
-        yield from filesystem.find(root)
-        return
-    for path, is_folder in _walk(filesystem, root, lambda path: not is_hidden(path)):
-        if not is_folder or is_hidden(path):
-            yield f"{path}/*" if is_folder else path
+        return [key for key in filesystem.find(root) if not key.endswith("/")]
+    walk = _walk(filesystem, root, lambda path: not is_leftover(path))
+    return [path for path, is_folder in walk if not is_folder or is_leftover(path)]
+
+
+def is_leftover(path: str) -> bool:
+    return bool(_LEFTOVER.fullmatch(posixpath.basename(path)))
 
 
 def first_wild(filesystem: Any, parts: list[str], literal: int) -> int | None:
@@ -141,19 +143,17 @@ def _keys(filesystem: Any, root: str) -> Iterator[tuple[str, bool]]:
     yield from ((folder, True) for folder in folders)
 
 
-def holds(filesystem: Any, folder: str, name: str) -> bool:
-    """Whether a folder has one of this name in it. A web server may answer any name, so its page is read."""
+def held(filesystem: Any, folder: str, names: Sequence[str]) -> list[str]:
+    """Those of these folders that lie in a folder. A web server may answer any name, so its page is read."""
     if not is_web(filesystem):
-        return is_there(filesystem, f"{folder}/{name}")
+        return [name for name in names if is_there(filesystem, f"{folder}/{name}")]
     try:
-        return f"{folder}/{name}" in (each["name"].rstrip("/") for each in _entries(filesystem, folder))
-    except Exception as error:
-        if isinstance(error, FileNotFoundError) or _is_denial(error):
-            return False
-        if is_there(filesystem, _made_up(folder), is_closed := partial(_is_closed, folder)):
-            raise
-    # The page fails, but the server tells the names that it has from others.
-    return any(is_there(filesystem, f"{folder}/{name}{end}", is_closed) for end in ("", "/"))
+        linked = {each["name"] for each in _entries(filesystem, folder)}
+        return [name for name in names if f"{folder}/{name}" in linked]
+    except (FileNotFoundError, PermissionError):
+        return []
+    except Unavailable:
+        return [name for name in names if is_there(filesystem, f"{folder}/{name}/")]
 
 
 def _made_up(folder: str) -> str:
@@ -161,9 +161,7 @@ def _made_up(folder: str) -> str:
 
 
 def _entries(filesystem: Any, folder: str) -> list[Info]:
-    if is_web(filesystem):
-        return web_pages.entries_at(uncached(filesystem), folder)
-    return filesystem.ls(folder, detail=True)
+    return uncached(filesystem).ls(folder, detail=True)
 
 
 def _walk(
@@ -185,12 +183,12 @@ def _walk(
         # In an archive, "." may be a folder like any other.
         if path == folder.rstrip("/") or (name in (".", "..") and path != "."):
             continue
-        # A link that leads nowhere may be to a disk that is not mounted. Editors' locks are such links too.
         if kind == "other" and is_web(filesystem):
             kind = "directory" if enters(path) and _is_web_folder(filesystem, path) else "file"
         elif kind not in ("file", "directory") and enters(path):
-            target = look_up(filesystem, path) if name.startswith(".") else filesystem.info(path)
-            kind = target["type"] if target else kind
+            # A link that leads nowhere may be to a disk that is not mounted, unless it is named like a file.
+            is_file = ENDING.search(name) or name.startswith(".")
+            kind = ((look_up(filesystem, path) if is_file else filesystem.info(path)) or entry)["type"]
         yield path, kind == "directory"
         if kind == "directory" and enters(path):
             yield from _walk(filesystem, path, enters, None, above | {place})
@@ -198,8 +196,8 @@ def _walk(
 
 def _is_web_folder(filesystem: Any, url: str) -> bool:
     """Some servers link a folder without a slash at its end."""
-    info = look_up(uncached(filesystem), url)
-    if not (info and info.get("mimetype") == "text/html" and is_there(filesystem, f"{url}/")):
+    info = look_up(filesystem, url)
+    if not (info and info["is_page"] and is_there(filesystem, f"{url}/")):
         return False
     if is_there(filesystem, f"{_made_up(posixpath.dirname(url))}/"):
         raise BadRequest(
@@ -214,19 +212,3 @@ def _lists_keys(filesystem: Any) -> bool:
     own = getattr(type(filesystem), "_find" if filesystem.async_impl else "find")
     walkers = ("fsspec.spec", "fsspec.asyn", "fsspec.implementations.dirfs")
     return not is_local(filesystem) and own.__module__ not in walkers
-
-
-def _status(error: BaseException) -> object:
-    return getattr(error, "status", None)
-
-
-def _is_closed(url: str, error: BaseException) -> bool:
-    """Whether the server denies a URL, or sends its reader to another host, as for a login."""
-    host = getattr(error, "host", None)  # of a connection that failed
-    return _is_denial(error) or host not in (None, urlsplit(url).hostname)
-
-
-def _is_denial(error: BaseException) -> bool:
-    """As against a failure that may pass."""
-    status = _status(error)
-    return isinstance(error, PermissionError) or (status in range(400, 500) and status not in (408, 425, 429))

@@ -42,6 +42,8 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     row_numbers: bool = False  # without an ID column, number the rows through all the files
     attributes: Sequence[str] | None = None  # the columns to keep; by default every scalar one
     skip_bad_rows: bool = False
+    as_given: bool = False  # go on although rows may be missing, or have been deleted
+    is_share: bool = False  # other importers bring the other shards
 
 
 class Batch(NamedTuple):
@@ -55,7 +57,7 @@ def open_source(
     """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
     options = options or ReadOptions()
     with Pool(_THREADS) as pool:
-        layout = Layout(_many(paths), _many(options.metadata or []), options.vector_column, pool)
+        layout = Layout(_many(paths), _many(options.metadata or []), options, pool)
     source = Source(layout.shards, options, into)
     log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
     for note in layout.notes + source.notes:
@@ -128,7 +130,9 @@ class Source:
             facts = list(
                 pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
             )
-        options = msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False)
+        options = msgspec.structs.replace(
+            self.options, metadata=None, skip_bad_rows=False, as_given=False, is_share=False
+        )
         return _digest([facts, self._contents, options, self.schema, BATCH_BYTES, _READING])
 
     def made_ids(self, replace: bool) -> MadeIds | None:

@@ -1,61 +1,94 @@
-"""What a web server's page lists. fsspec drops links such as `http_logs.csv`, and cuts others."""
+"""What a web server's pages list. fsspec drops links such as `http_logs.csv`, and cuts others."""
 
 import re
+from collections.abc import Callable
 from html.parser import HTMLParser
 from typing import Any
-from urllib.parse import urldefrag, urljoin
+from urllib.parse import unquote, urldefrag, urljoin
 
+from medoid.errors import BadRequest
+
+ENDING = re.compile(r"\.[0-9]?[A-Za-z][A-Za-z0-9]*$")
 # Only a link that is not made of pieces.
 _IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=?&;]*)\1""")
-_ENDING = re.compile(r"\.[0-9]?[A-Za-z][A-Za-z0-9]*$")
 _NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
+_ONWARD = re.compile(r"(?i)[^\w/]*((load |show )?(next|more|older)( \w+)?|[>›»→])[^\w/]*")  # noqa: RUF001
 
 
-class _Links(HTMLParser):
-    def __init__(self) -> None:
+class Page(HTMLParser):
+    """`links` has the text of each. One that is marked as the next page's has the text "next"."""
+
+    def __init__(self, reply: Any) -> None:
         super().__init__()
-        self.found: list[str] = []
-        self.shown_as_folders: set[str] = set()
-        self._open: list[str] = []
+        marked = re.findall(r"""<([^>]*)>[^<]*rel=["']?next""", reply.headers.get("Link", ""))
+        self.links: list[tuple[str, str]] = [(link, "next") for link in marked]
+        self._open: str | None = None
+        if re.search("html|text/plain", reply.headers.get("Content-Type", "html")):
+            self.feed(str(reply.read(decode_content=True), errors="replace"))
+            self.close()
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        if tag == "a":
-            self._open = [value.strip() for name, value in attrs if name == "href" and value]
-            self.found += self._open
+        given = {name: (value or "").strip() for name, value in attrs}
+        is_next = "next" in given.get("rel", "").split()
+        if is_next or tag == "a" or (tag == "button" and "disabled" not in given):
+            self.links.append((link := given.get("href", ""), "next" if is_next else ""))
+            self._open = None if tag == "link" else link
 
     def handle_endtag(self, tag: str) -> None:
-        if tag == "a":
-            self._open = []
+        if tag in ("a", "button"):
+            self._open = None
 
     def handle_data(self, data: str) -> None:
-        if re.fullmatch(r"[^/]+/", data.strip()):
-            self.shown_as_folders.update(self._open)
-        self.found += re.findall(r"https?://[-\w@:%+.~#?&/=]+", data)
-        self.found += [link.replace("&amp;", "&") for _, link in _IN_SCRIPT.findall(data)]
+        if self._open is not None:
+            self.links.append((self._open, data.strip()))
+        self.links += [(url, "") for url in re.findall(r"https?://[-\w@:%+.~#?&/=]+", data)]
+        self.links += [(link.replace("&amp;", "&"), "") for _, link in _IN_SCRIPT.findall(data)]
 
 
-def entries_at(filesystem: Any, folder: str) -> list[dict[str, Any]]:
-    """The links that lead to somewhere under a folder, in the form of `ls`. An "other" may be a folder."""
-    page, links = f"{folder.rstrip('/')}/", _Links()
-    links.feed(str(filesystem.cat_file(page), errors="replace"))
-    links.close()
-    entries = {}
+def entries_at(folder: str, page_at: Callable[[str], Page]) -> list[dict[str, Any]]:
+    """The links to somewhere under a folder, in the form of `ls`. An "other" may be a folder.
+
+    Its further pages are its own URL with any query, and whatever a link such as "next" leads to.
+    """
+    top, kinds, seen = f"{folder.rstrip('/')}/", dict[str, str](), set[object]()
+    pages, needed, has_control = [top], {top}, False
     # Joining tidies a path such as a//b or a/./b, and leaves a whole URL as it is.
-    heres = _bare(page), _bare(urljoin(page, "."))
-    for link in links.found:
+    heres = _bare(top), _bare(urljoin(top, "."))
+    for page in pages:
         try:
-            url = urldefrag(urljoin(page, f"./{link}" if _NAME_WITH_COLON.match(link) else link)).url
-        except ValueError:  # a link to a malformed host, which is not this one
-            continue
-        inside = next((_bare(url).removeprefix(here) for here in heres if _bare(url).startswith(here)), "")
-        if path := inside.partition("?")[0]:
-            if path.endswith("/") or link in links.shown_as_folders:
-                name, kind = page + path.rstrip("/"), "directory"  # a query only says how to show its page
+            links = page_at(page).links
+        except (FileNotFoundError, PermissionError):
+            if page in needed:
+                raise
+            continue  # such as ?upload
+        names, further = [], []
+        for link, text in links:
+            try:
+                url = urldefrag(urljoin(page, f"./{link}" if _NAME_WITH_COLON.match(link) else link)).url
+            except ValueError:  # a link to a malformed host, which is not this one
+                continue
+            bare = _bare(url).replace(f"{heres[0][:-1]}?", f"{heres[0]}?")
+            inside = next((bare.removeprefix(here) for here in heres if bare.startswith(here)), "")
+            path = inside.partition("?")[0]
+            has_control |= bool(_ONWARD.fullmatch(text) and re.fullmatch("#?|javascript:.*", link))
+            is_onward = (_ONWARD.fullmatch(text) or text.isdigit()) and unquote(path).rstrip("/") != text
+            if inside.startswith("?") or (is_onward and bare.split("/")[0] == heres[0].split("/")[0]):
+                further.append(top + inside if inside else url)
+                needed.update(further[-1:] if is_onward else ())
+            if not path:
+                continue
+            if path.endswith("/") or re.fullmatch("[^/]+/", text):
+                names.append(top + path.rstrip("/"))  # a query only says how to show its page
+                kinds[names[-1]] = "directory"
             else:
-                name, kind = page + inside, "file" if "?" in inside or _ENDING.search(path) else "other"
-            if kind == "directory" or name not in entries:
-                entries[name] = {"name": name, "type": kind}
-    return list(entries.values())
+                names.append(top + inside)
+                kinds.setdefault(names[-1], "file" if "?" in inside or ENDING.search(path) else "other")
+        if tuple(names) not in seen:  # so that pages without end, or in every order, come to one
+            seen.add(tuple(names))
+            pages += [url for url in dict.fromkeys(further) if url not in pages]
+    if has_control and len(needed) == 1:
+        raise BadRequest("its listing goes on behind a button, which cannot be followed; name each URL")
+    return [{"name": name, "type": kind} for name, kind in kinds.items()]
 
 
 def _bare(url: str) -> str:
