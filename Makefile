@@ -1,9 +1,10 @@
 PYTHON ?= python3
 EXTRAS ?= test
 PYTHONS ?= 3.11 3.12 3.13 3.14
+WORKERS ?= $(shell nproc)
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest lock wheels release-checks sanitize oldest-etcd
+.PHONY: setup demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -40,9 +41,14 @@ lint: setup
 	.venv/bin/mypy
 	.venv/bin/lint-imports
 
-# Most tests start real processes, so each worker gets four cores.
+# The tests start thousands of Pythons, which may have been told not to keep what they compile.
 pytest: setup
-	.venv/bin/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+	.venv/bin/python -m compileall -q src bench tests
+	.venv/bin/pytest -q -n $(WORKERS) --durations 20 $(PYTEST_FLAGS)
+
+# The tests are dealt out by how long they took in this run. Repeat it when the run has grown a long tail.
+durations: PYTEST_FLAGS += --record-durations
+durations: pytest
 
 # The catalog's client on the oldest etcd that is accepted. It needs micromamba, mamba or conda.
 oldest-etcd: setup

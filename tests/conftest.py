@@ -1,4 +1,4 @@
-"""The order of the tests, and fixtures that start real clusters and always stop them."""
+"""Fixtures that start real clusters and always stop them."""
 
 import contextlib
 import os
@@ -16,41 +16,6 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 # Hypothesis draws on the constants of whichever of our modules are loaded, even when derandomized. So a
 # test's examples would depend on the tests that the same worker happened to run before it.
 mock.patch("hypothesis.internal.conjecture.providers.is_local_module_file", lambda _: False).start()
-
-# These take a minute or so, or more. Started last, they would run on alone while the other workers idle.
-_SLOW_FILES = (
-    "test_long_cut",
-    "test_long_faults",
-    "test_flipped_records",
-    "test_etcd_members",
-    "test_restore_doubts",
-    "test_purge",
-    "test_purge_orders",
-    "test_purge_restores",
-    "test_quotas",
-    "test_planted",
-    *(f"test_planted_{quarter}" for quarter in (1, 2, 3, 4)),
-    "test_promises",
-    "test_repair",
-    "test_crashes",
-    "test_disks",
-    "test_cuts",
-    "test_held_requests",
-    "test_rebalancing",
-    "test_splits",
-    "test_backups",
-    "test_checker",
-    "test_missing_data",
-    "test_install",
-    "test_growth",
-    "test_late_requests",
-    "test_overlaps",
-)
-
-
-def pytest_collection_modifyitems(items):
-    place = {name: index for index, name in enumerate(_SLOW_FILES)}
-    items.sort(key=lambda item: place.get(item.path.stem, len(place)))
 
 
 def pytest_configure():
