@@ -10,6 +10,7 @@ import pytest
 
 import medoid
 from tests.support.cluster import Cluster
+from tests.support.stepping import Stepper
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "2")
 
@@ -51,6 +52,12 @@ def start_shared_cluster(tmp_path_factory):
 def cluster(start_shared_cluster):
     """Four nodes, shared by a file's tests. A test that breaks something ends with `cluster.up()`."""
     return start_shared_cluster(nodes=4)
+
+
+@pytest.fixture
+def steward(cluster):
+    """From now on the cluster has no live steward: the test steps this one."""
+    return Stepper(cluster).take_over()
 
 
 @pytest.fixture

@@ -8,11 +8,12 @@ import pytest
 from medoid.errors import Conflict, Forbidden, NotFound
 from tests.data.test_lifetimes import ROWS, assignments, filled, overwrite, stored_snapshots
 from tests.operations.test_quotas import team_client
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 def test_a_kept_job_survives_expiry_and_a_restore_until_it_is_deleted(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, coordinators=1)
+    steward = Stepper(cluster).take_over()
     points = filled(cluster, "c")
     wide = {f"column_with_a_long_name_{number}": 1 for number in range(40)}
     points.insert([ROWS], np.ones((1, 4)), text="a", **wide)
@@ -25,7 +26,7 @@ def test_a_kept_job_survives_expiry_and_a_restore_until_it_is_deleted(start_clus
     points.select(1)
     cluster.down()
     cluster.up(job_ttl=1, snapshot_ttl=1)
-    eventually(lambda: stored_snapshots(cluster) == {result.snapshot}, what="all else to expire")
+    steward.run_until(lambda: stored_snapshots(cluster) == {result.snapshot}, what="all else to expire")
 
     def check():
         (listed,) = cluster.json("jobs", "list")
@@ -50,10 +51,11 @@ def test_a_kept_job_survives_expiry_and_a_restore_until_it_is_deleted(start_clus
     cluster.up(job_ttl=1e6).run("catalog", "restore", tmp_path / "backup.json")
     check()
 
+    steward.take_over()  # of the new catalog
     cluster.down()
     cluster.up(job_ttl=1).run("jobs", "delete", kept.id)
     assert "no job" in cluster.run("jobs", "result", kept.id, code=2).stderr
-    eventually(lambda: not stored_snapshots(cluster), what="its snapshot to expire")
+    steward.run_until(lambda: not stored_snapshots(cluster), what="its snapshot to expire")
     cluster.client().drop_collection("c")
 
 

@@ -23,6 +23,7 @@ from medoid.node.box.board import Board, Need
 from medoid.protocol.dispatch import Dispatcher
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 @pytest.fixture
@@ -119,6 +120,7 @@ async def test_a_line_whose_bytes_are_not_taken_is_given_up(cluster):
 
 async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, memory="2G")
+    steward = await asyncio.to_thread(Stepper(cluster).take_over)
     rows = Tracked(cluster, partitions=1)
     rows.insert(range(300))
     rows.snapshot("v1")
@@ -134,7 +136,9 @@ async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
         eventually(lambda: len(board._live()) > 1, 60, "the task")
         rows.insert([1000])
         rows.snapshot()
-        eventually(lambda: not any(old.file.name in path.name for path in copies(cluster)), 180, "collection")
+        steward.run_until(
+            lambda: not any(old.file.name in path.name for path in copies(cluster)), 180, "collection"
+        )
         return waiting
 
     async with board.turn(Need(1 << 36)):

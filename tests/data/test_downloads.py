@@ -10,7 +10,7 @@ import urllib3
 
 from medoid.api.jobs import ARROW
 from tests.data.test_lifetimes import stored_snapshots
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take
 
@@ -22,11 +22,11 @@ def drop(cluster, points, _):
 def delete(cluster, points, job):
     job.delete()
     points.delete_snapshot("v1")
-    eventually(lambda: not stored_snapshots(cluster), what="expiry")
+    Stepper(cluster).run_until(lambda: not stored_snapshots(cluster), what="expiry")
 
 
 @pytest.mark.parametrize("remove", [delete, drop])
-def test_a_download_outlasts_its_snapshot(cluster, remove):
+def test_a_download_outlasts_its_snapshot(cluster, steward, remove):
     random = np.random.default_rng(0)
     points = cluster.client().create_collection(remove.__name__, 2, id_type="string", partitions=2)
     points.insert([random.bytes(120).hex() for _ in range(ROWS)], random.normal(size=(ROWS, 2)))

@@ -11,8 +11,8 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.survey import Holdings, Listing
 from tests.data.helpers import Tracked, copies
-from tests.data.stepping import Stepper
 from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 async def test_a_purge_names_a_node_that_cannot_delete():

@@ -11,7 +11,7 @@ from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.errors import NotFound
 from tests.data.helpers import coordinator
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 ROWS = 200
 
@@ -40,6 +40,7 @@ def assignments(job):
 
 def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, snapshot_ttl=1)
+    steward = Stepper(cluster).take_over()
     points = filled(cluster, "c")
     points.snapshot("v1")
     jobs = [points.submit(3), points.submit(4, snapshot="v1")]
@@ -48,7 +49,7 @@ def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_c
     points.delete_snapshot("v1")
     overwrite(points)
     unused = points.snapshot().name
-    eventually(lambda: unused not in stored_snapshots(cluster), what="a later snapshot to expire")
+    steward.run_until(lambda: unused not in stored_snapshots(cluster), what="a later snapshot to expire")
 
     assert list(map(assignments, jobs)) == before
     assert points.select(3, snapshot=automatic.snapshot, recompute=True).ids == automatic.ids
@@ -58,7 +59,7 @@ def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_c
 
     cluster.down()
     cluster.up(job_ttl=1)
-    eventually(lambda: not stored_snapshots(cluster), what="the snapshots to follow their results")
+    steward.run_until(lambda: not stored_snapshots(cluster), what="the snapshots to follow their results")
 
 
 def test_a_deleted_automatic_snapshot_can_be_taken_again(cluster):

@@ -14,7 +14,6 @@ from medoid.protocol.copies import COPIES
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes
 from tests.data.helpers import Tracked, coordinator
-from tests.support.cluster import eventually
 
 
 def stored(rows):
@@ -43,16 +42,16 @@ def test_one_wide_row_does_not_widen_the_others(cluster):
     assert found.to_pydict() == {"$id": [-2, -1], "f7x": [1.5, 0.5], "f8x": [None, 0.5]}
 
 
-def test_a_few_small_tombstones_free_the_large_rows_that_they_hide(cluster):
+def test_a_few_small_tombstones_free_the_large_rows_that_they_hide(cluster, steward):
     rows = Tracked(cluster, partitions=1, dim=768)
     rows.insert(range(1000))
-    eventually(lambda: rows.call("GET")["rows"] == 1000, 60, "the seal")
+    steward.run_until(lambda: rows.call("GET")["rows"] == 1000, 60, "the seal")
     rows.delete(range(950))
-    eventually(lambda: stored(rows) < 60 * 4 * 768, 120, "the room")
+    steward.run_until(lambda: stored(rows) < 60 * 4 * 768, 120, "the room")
     rows.check()
 
 
-def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster):
+def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster, steward):
     rows = Tracked(cluster, partitions=1, dim=256)
     for number in 1, 2:
         rows.insert([-number])
@@ -61,9 +60,11 @@ def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster):
     rows.snapshot("large")
     rows.delete(range(1000))
     rows.snapshot("emptied")
-    eventually(lambda: rows.layout().partitions[0].pruned.epoch == 4, 120, "a pruning that spares the rows")
+    steward.run_until(
+        lambda: rows.layout().partitions[0].pruned.epoch == 4, 120, "a pruning that spares the rows"
+    )
     rows.call("DELETE", "/snapshots/large")
-    eventually(lambda: stored(rows) < 20_000, 120, "the room")
+    steward.run_until(lambda: stored(rows) < 20_000, 120, "the room")
     rows.check("small1", "small2", "emptied")
 
 

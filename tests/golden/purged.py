@@ -6,9 +6,9 @@ python -m tests.golden.purged      records it; read 'Later releases' in docs/sto
 import tempfile
 from pathlib import Path
 
-from tests.data.stepping import Stepper
 from tests.golden import folder
 from tests.support.cluster import Cluster
+from tests.support.stepping import Stepper
 
 FOLDER = Path(__file__).with_name("format-3-purged")
 ROWS, PURGED, BEGUN = 20, 0, 1

@@ -15,7 +15,7 @@ from medoid.client.streams import download
 from medoid.errors import Conflict, Unauthorized
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden import folder, history
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 # Jobs alone expire by the time of day, which is ever further from that of the recording.
 FOR_EVER = 1e9  # the most that a lifetime may be
@@ -123,13 +123,15 @@ def test_an_unfinished_import_carries_on(opened):
 
 def test_rows_outlast_every_retention_time_and_the_upkeep_that_follows(start_cluster, stored):
     cluster = reopen(start_cluster(nodes=folder.NODES), stored, job_ttl=1, snapshot_ttl=1, request_ttl=5)
-    client = cluster.client()
+    client, steward = cluster.client(), Stepper(cluster).take_over()
     words = client.collection("words")
     segments = list(cluster.dir.glob("data/node-*/files/*-segment-*"))
-    eventually(lambda: all(job.submitted > time.time() for job in client.jobs()), what="old jobs to expire")
-    eventually(lambda: not any(each.name.startswith(AUTOMATIC) for each in words.snapshots()))
+    steward.run_until(
+        lambda: all(job.submitted > time.time() for job in client.jobs()), what="old jobs to expire"
+    )
+    steward.run_until(lambda: not any(each.name.startswith(AUTOMATIC) for each in words.snapshots()))
     cluster.run("catalog", "release")
-    eventually(lambda: not all(path.exists() for path in segments), 180, "garbage collection")
+    steward.run_until(lambda: not all(path.exists() for path in segments), 180, "garbage collection")
     assert_whole(cluster)
 
 

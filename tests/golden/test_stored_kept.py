@@ -5,7 +5,7 @@ import json
 from tests.data.helpers import copies
 from tests.golden import folder, kept
 from tests.golden.test_stored_data import holds, reopen
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 def assert_cited(cluster):
@@ -20,8 +20,9 @@ def assert_cited(cluster):
 
 def test_the_purge_ends_and_the_job_stays(start_cluster):
     cluster = reopen(start_cluster(nodes=folder.NODES), kept.FOLDER, job_ttl=1, snapshot_ttl=1)
+    steward = Stepper(cluster).take_over()
     assert "purges are unfinished" in str(cluster.status()["notes"])
-    eventually(lambda: "purges" not in str(cluster.status()["notes"]), 180, "the purge")
+    steward.run_until(lambda: "purges" not in str(cluster.status()["notes"]), 180, "the purge")
     assert not any(kept.SECRET.encode() in path.read_bytes() for path in copies(cluster, "segment"))
     assert_cited(cluster)
 

@@ -6,11 +6,11 @@ import pytest
 
 from medoid.errors import Conflict, NotFound
 from tests.data.helpers import copies
-from tests.data.stepping import Stepper
 from tests.data.test_purge_restores import restoring
 from tests.golden import folder, kept, purged
 from tests.golden.test_stored_data import holds, reopen, rows
 from tests.support.backups import back_up, lose_catalog
+from tests.support.stepping import Stepper
 
 
 def assert_result_stays(cluster, stored, fields):

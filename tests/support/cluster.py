@@ -95,6 +95,9 @@ class Cluster:
     def status(self):
         return self.json("status", code=None)
 
+    def is_healthy(self):
+        return self.run("status", code=None).returncode == 0
+
     def wait_healthy(self, timeout=120):
         deadline = time.monotonic() + timeout
         while (done := self.run("status", code=None)).returncode:

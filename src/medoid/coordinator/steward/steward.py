@@ -6,6 +6,7 @@ however late, so a steward that wakes from a pause finishes its round and does n
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 
 from medoid.api.operations import Health
 from medoid.catalog import etcd, foreign
@@ -66,16 +67,19 @@ class Steward:
         self.elected = False
 
     async def run(self) -> None:
-        await asyncio.gather(
-            every(1, self._tick),
-            every(0.2, self._mend),
-            every(0.2, self._compact),
-            every(2, self._expire),
-            every(0.2, self._purge),
-            every(60, self._forget_dropped),
-            every(10, self._erase_credentials),
-            every(5, self._note_old_segments),
-        )
+        await asyncio.gather(every(1, self._tick), *(every(*duty) for duty in self.duties()))
+
+    def duties(self) -> list[tuple[float, Callable[[], Awaitable[object]]]]:
+        """Each with the least seconds between its rounds."""
+        return [
+            (0.2, self._mend),
+            (0.2, self._compact),
+            (2, self._expire),
+            (0.2, self._purge),
+            (60, self._forget_dropped),
+            (10, self._erase_credentials),
+            (5, self._note_old_segments),
+        ]
 
     async def health(self) -> Health:
         async with self._health_lock:

@@ -1,22 +1,32 @@
-"""A steward that runs in the test's own process, and only when it is told to."""
+"""A steward that runs in the test's own process, and only when it is told to.
+
+    steward = Stepper(cluster).take_over()  # or the fixture `steward`
+    steward.run_until(lambda: not client.jobs(), within=60, what="the jobs to expire")
+
+Graces and lifetimes then pass as fast as the rounds go, and a busy machine does not make them pass.
+"""
 
 import asyncio
 import contextlib
+import sys
+import time
+from types import SimpleNamespace
 from unittest import mock
 
 from medoid.catalog.backups import is_being_restored
 from medoid.catalog.lease import RENEW_EVERY
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.steward import garbage, steward
-from medoid.errors import NotFound
+from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import every, running
 from tests.data.helpers import coordinator
 
 _MOST_ROUNDS = 60
+_STEP = 3  # seconds from round to round; the longest tick of a live steward
 
 
 class Stepper:
-    """Each call is another steward's, with no memory. Garbage gets no grace."""
+    """Each call is another steward's, with no memory. Garbage gets no grace, except in `run_until`."""
 
     def __init__(self, cluster):
         self._cluster = cluster
@@ -31,6 +41,7 @@ class Stepper:
         if asyncio.run(claim()) != "test":  # the real one may be in the middle of a round
             self._cluster.kill("coordinator")
             self._cluster.up()
+        return self
 
     def hand_back(self):
         async def resign():
@@ -41,9 +52,13 @@ class Stepper:
         asyncio.run(resign())
 
     @contextlib.asynccontextmanager
-    async def steward(self):
-        with mock.patch.object(garbage, "_GRACE", 0), mock.patch.object(steward, "_rest_since", lambda *_: 0):
-            async with coordinator(self._cluster) as data, contextlib.AsyncExitStack() as stack:
+    async def steward(self, grace=0):
+        with (
+            mock.patch.object(garbage, "_GRACE", grace),
+            mock.patch.object(steward, "_rest_since", lambda *_: 0),
+        ):
+            retention = self._cluster.layout.retention
+            async with coordinator(self._cluster, **retention) as data, contextlib.AsyncExitStack() as stack:
                 await data.clock.refresh()
                 await (lease := data.context.lease).renew()  # to seal
                 await stack.enter_async_context(running(every(RENEW_EVERY, lease.renew)))
@@ -56,6 +71,32 @@ class Stepper:
                 acting = steward.Steward(data)
                 acting.elected = True
                 yield data, acting
+
+    def run_until(self, condition, within=60, what="the condition"):
+        """Seal and do every duty, round after round, until `condition()` is true. Returns its value.
+
+        `within` is in the steward's seconds. So do not wait here for what a node or a lease does by itself.
+        """
+
+        async def run():
+            with _stopped_time() as let_pass:
+                async with self.steward(garbage._GRACE) as (data, acting):
+                    for _ in range(within // _STEP):
+                        if value := await asyncio.to_thread(condition):
+                            return value
+                        let_pass(_STEP)
+                        await data.clock.advance(_STEP, data.context.config.request_ttl)
+                        await data.clock.refresh()
+                        await data.sealer.seal_what_is_due()
+                        await asyncio.gather(*data.sealer._steps.values(), return_exceptions=True)
+                        for _, duty in acting.duties():
+                            acting.elected = True
+                            with contextlib.suppress(Unavailable):
+                                await duty()
+
+        value = asyncio.run(run()) or condition()
+        assert value, f"gave up waiting for {what}, after {within} of the steward's seconds"
+        return value
 
     def do(self, *rounds):
         """Such as "purge", "compact" and "mend", which also collects garbage."""
@@ -86,3 +127,20 @@ class Stepper:
                 raise AssertionError(f"still unfinished: {infos}")
 
         asyncio.run(run())
+
+
+@contextlib.contextmanager
+def _stopped_time():
+    """In the steward's modules, `time.monotonic` moves only by the function that this gives."""
+    now = time.monotonic()
+    stand_in = SimpleNamespace(**vars(time) | {"monotonic": lambda: now})
+
+    def let_pass(seconds):
+        nonlocal now
+        now += seconds
+
+    with contextlib.ExitStack() as stack:
+        for name, module in list(sys.modules.items()):
+            if name.startswith(steward.__package__) and vars(module).get("time") is time:
+                stack.enter_context(mock.patch.object(module, "time", stand_in))
+        yield let_pass
