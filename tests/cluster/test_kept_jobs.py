@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from medoid.errors import Conflict, Forbidden, NotFound
-from tests.data.test_lifetimes import ROWS, assignments, filled, overwrite, stored_snapshots
-from tests.operations.test_quotas import team_client
+from tests.support.cluster import team_client
+from tests.support.lifetimes import ROWS, assignments, filled, overwrite, stored_snapshots
 from tests.support.stepping import Stepper
 
 

@@ -12,8 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from tests.operations.test_quotas import team_client
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, team_client
 from tests.support.post import Post
 
 VECTORS = np.random.default_rng(0).normal(size=(100, 4)).astype(np.float32)

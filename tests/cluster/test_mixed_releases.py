@@ -24,8 +24,7 @@ from medoid.errors import Conflict, Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.data.helpers import Tracked, coordinator
-from tests.operations.test_etcd_members import until
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, until
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
 

@@ -9,7 +9,7 @@ import pytest
 import urllib3
 
 from medoid.api.jobs import ARROW
-from tests.data.test_lifetimes import stored_snapshots
+from tests.support.lifetimes import stored_snapshots
 from tests.support.stepping import Stepper
 
 ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take

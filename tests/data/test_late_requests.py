@@ -1,7 +1,6 @@
 """Requests that run long after their callers gave up."""
 
 import asyncio
-import base64
 import contextlib
 
 import pytest
@@ -14,29 +13,12 @@ from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
+from tests.support.held_commits import HeldCommits
 
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):
     return start_shared_cluster(nodes=4)
-
-
-class HeldCommits:
-    """Holds back a coordinator's transactions that write under a prefix, and remembers them."""
-
-    def __init__(self, data, prefix):
-        self.reached, self.release, self.held = asyncio.Event(), asyncio.Event(), []
-        self.send = data.context.etcd.txn
-
-        async def txn(when, then, otherwise=()):
-            keys = [base64.b64decode(op["request_put"]["key"]).decode() for op in then if "request_put" in op]
-            if any(key.startswith(f"/medoid/{prefix}") for key in keys):
-                self.held.append((when, then))
-                self.reached.set()
-                await self.release.wait()
-            return await self.send(when, then, otherwise)
-
-        data.context.etcd.txn = txn
 
 
 async def insert(data, points, ids, write):

@@ -2,40 +2,16 @@
 
 import asyncio
 
-import numpy as np
 import pytest
 
-from medoid.catalog.data import BLOBS, SNAPSHOTS
+from medoid.catalog.data import BLOBS
 from medoid.catalog.tables import Mirror
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.errors import NotFound
 from tests.data.helpers import coordinator
+from tests.support.lifetimes import assignments, filled, overwrite, stored_snapshots
 from tests.support.stepping import Stepper
-
-ROWS = 200
-
-
-def filled(cluster, name):
-    points = cluster.client().create_collection(name, 4)
-    overwrite(points)
-    return points
-
-
-def overwrite(points):
-    points.insert(range(ROWS), np.random.default_rng().normal(size=(ROWS, 4)))
-
-
-def stored_snapshots(cluster):
-    async def read():
-        async with cluster.etcd() as store:
-            return {each.record.name for each in await SNAPSHOTS.scan(store)}
-
-    return asyncio.run(read())
-
-
-def assignments(job):
-    return [piece.to_pydict() for piece in job.assignments()]
 
 
 def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_cluster):

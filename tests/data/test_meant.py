@@ -4,7 +4,6 @@ import asyncio
 
 import numpy as np
 import pytest
-import urllib3
 
 from medoid.api import headers
 from medoid.api.collections import CreateCollection
@@ -14,19 +13,7 @@ from medoid.catalog.usage import ADMITTED, LEDGER
 from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.errors import NotFound, Stale, TooLarge
 from tests.data.helpers import Tracked, coordinator
-
-CHANGES = [
-    ("POST", "/deletes", {"ids": [1]}),
-    ("POST", "/rows", {"rows": [{"id": 9, "vector": [1, 0]}]}),
-    ("POST", "/snapshots", {"name": "late"}),
-    ("POST", "/imports", {"fingerprint": "late"}),
-    ("DELETE", "", None),
-]
-
-
-def plain(cluster, method, path, message=None, **more):
-    sent = {"Authorization": f"Bearer {cluster.token}", **more}
-    return urllib3.request(method, f"{cluster.urls[0]}/v1/{path}", json=message, headers=sent, timeout=120)
+from tests.support.bare_http import CHANGES, plain
 
 
 @pytest.mark.parametrize("fenced", [False, True])

@@ -11,8 +11,8 @@ from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from medoid.rows.placement import SPLIT_AT
 from tests.data.helpers import Tracked, coordinator, copies, shares_files
-from tests.data.test_late_requests import HeldCommits
 from tests.support.cluster import eventually
+from tests.support.held_commits import HeldCommits
 
 REQUEST = {"k": 20, "seed": 3}
 

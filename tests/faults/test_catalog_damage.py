@@ -26,8 +26,8 @@ from medoid.net.peers import Peers
 from medoid.net.security import load_security
 from tests.data.helpers import Tracked
 from tests.faults.model import shapes
-from tests.operations.test_etcd_members import member_ids, until
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, until
+from tests.support.etcd_members import member_ids
 from tests.support.foreground import Machines
 
 SHAPE = shapes("damage", scale=0)[0]

@@ -8,9 +8,9 @@ import tempfile
 from pathlib import Path
 
 from medoid.api.headers import ID_COLUMNS
-from tests.data.test_meant import plain
 from tests.golden import folder
 from tests.support.backups import lose_catalog
+from tests.support.bare_http import plain
 from tests.support.cluster import Cluster
 
 FOLDER = Path(__file__).with_name("format-4-succeeded")

@@ -1,24 +1,18 @@
 """What an earlier release stored opens, whole, in this one."""
 
 import json
-import secrets
 import time
 from pathlib import Path
 
 import msgspec
-import pyarrow as pa
 import pytest
 
 from medoid.api.collections import AUTOMATIC
-from medoid.api.results import with_public_names
-from medoid.client.streams import download
 from medoid.errors import Conflict, Unauthorized
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden import folder, history
 from tests.support.stepping import Stepper
-
-# Jobs alone expire by the time of day, which is ever further from that of the recording.
-FOR_EVER = 1e9  # the most that a lifetime may be
+from tests.support.stored import FOR_EVER, holds, reopen, rows
 
 
 @pytest.fixture(scope="module", params=["format-1"])
@@ -36,33 +30,10 @@ def opened(start_shared_cluster, stored):
     return reopen(start_shared_cluster(nodes=folder.NODES), stored, job_ttl=FOR_EVER)
 
 
-def reopen(cluster, stored, **retention):
-    folder.load_files(cluster, stored)
-    folder.load_catalog(cluster, stored)
-    return cluster.up(**retention)
-
-
-def rows(cluster, collection, snapshot=None):
-    snapshot = snapshot or cluster.client().collection(collection).snapshot(secrets.token_hex(4)).name
-    pieces = download(cluster.transport(), f"/v1/collections/{collection}/snapshots/{snapshot}/rows")
-    table = with_public_names(pa.concat_tables(pieces))
-    assert len(table["id"].unique()) == len(table)
-    return history.by_id(table)
-
-
 def assert_whole(cluster):
     for collection in history.COLLECTIONS:
         for snapshot, expected in history.expected_rows(collection).items():
             assert rows(cluster, collection, snapshot) == expected, (collection, snapshot)
-
-
-def holds(found, recorded):
-    """Whether every recorded field has its old value. A later release may add others."""
-    if isinstance(recorded, dict):
-        return all(name in found and holds(found[name], value) for name, value in recorded.items())
-    if isinstance(recorded, list):
-        return len(found) == len(recorded) and all(map(holds, found, recorded))
-    return found == recorded
 
 
 def test_every_snapshot_and_unsealed_write_is_there(opened, answers):

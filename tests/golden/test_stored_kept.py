@@ -4,8 +4,8 @@ import json
 
 from tests.data.helpers import copies
 from tests.golden import folder, kept
-from tests.golden.test_stored_data import holds, reopen
 from tests.support.stepping import Stepper
+from tests.support.stored import holds, reopen
 
 
 def assert_cited(cluster):

@@ -6,7 +6,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 from tests.golden import folder, sparse
-from tests.golden.test_stored_data import holds, reopen, rows
+from tests.support.stored import holds, reopen, rows
 
 ANSWERS = json.loads((sparse.FOLDER / "answers.json").read_text())
 

@@ -5,7 +5,7 @@ import json
 import pyarrow as pa
 
 from tests.golden import folder, split
-from tests.golden.test_stored_data import reopen
+from tests.support.stored import reopen
 
 
 def test_every_snapshot_keeps_its_rows_digest_and_partitions(start_cluster):

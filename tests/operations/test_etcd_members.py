@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import os
 import shutil
 import signal
@@ -17,38 +16,11 @@ from medoid.catalog.member.config import name_of
 from medoid.catalog.member.disk import Disk
 from medoid.catalog.member.notice import BUSY, Notices
 from medoid.catalog.member.seats import PROGRESS
-from medoid.errors import Error, Unavailable
+from medoid.errors import Unavailable
 from medoid.net.loops import running
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, until
+from tests.support.etcd_members import assert_all_hold, copy_disk, member_ids, write
 from tests.support.foreground import Machines
-
-KEYS = itertools.count()
-
-
-async def until(condition):
-    async with asyncio.timeout(90):
-        while True:
-            with contextlib.suppress(Error):
-                if value := await condition():
-                    return value
-            await asyncio.sleep(0.1)
-
-
-async def member_ids(store):
-    """Once all three vote."""
-
-    async def voting():
-        replies = [await store.call_member(url, "maintenance/status", {}, 2) for url in store.urls]
-        ready = all(reply.get("leader") and not reply.get("isLearner") for reply in replies)
-        return ready and [reply["header"]["member_id"] for reply in replies]
-
-    return await until(voting)
-
-
-async def write(store, written, count):
-    for key in (f"test/{next(KEYS)}" for _ in range(count)):
-        await store.txn([], [etcd.put(key, b"x")])
-        written.add(key)
 
 
 @contextlib.asynccontextmanager
@@ -66,18 +38,6 @@ async def under_writes(store):
         yield
     assert written
     await assert_all_hold(store, written)
-
-
-async def assert_all_hold(store, written):
-    await member_ids(store)
-    for url in store.urls:
-        held = await etcd.Etcd([url], store._session, wary=False).scan("test/")
-        assert written <= {entry.key for entry in held}
-
-
-def copy_disk(source, target):
-    shutil.rmtree(target, ignore_errors=True)
-    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.tmp"))
 
 
 @pytest.fixture(scope="module")

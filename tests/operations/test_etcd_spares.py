@@ -14,8 +14,8 @@ from medoid.catalog.member.roster import ROSTER, SPARES
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 from tests.operations.load import answer, fill, under_load
-from tests.operations.test_etcd_members import assert_all_hold, copy_disk, member_ids, until, write
-from tests.support.cluster import eventually, run_medoid
+from tests.support.cluster import eventually, run_medoid, until
+from tests.support.etcd_members import assert_all_hold, copy_disk, member_ids, write
 from tests.support.foreground import Machines
 
 SOON = "--takeover-after", 3

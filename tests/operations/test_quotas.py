@@ -12,15 +12,10 @@ from medoid.catalog.usage import LEDGER
 from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.errors import TooLarge
 from tests.data.helpers import coordinator
-from tests.support.cluster import eventually
+from tests.support.cluster import eventually, team_client
 
 DIM = 8
 CATALOG_ROOM, DISK_ROOM = 4 << 20, 200 << 20
-
-
-def team_client(cluster, role="write", team=None):
-    message = {"team": team or f"t{secrets.token_hex(3)}", "role": role}
-    return cluster.client(cluster.transport().call("POST", "/v1/tokens", message=message)["token"])
 
 
 def filled(client, rows=50, dim=DIM, **attributes):

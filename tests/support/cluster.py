@@ -1,8 +1,10 @@
 """A real local cluster, started through the product, and the faults that can befall its processes."""
 
+import asyncio
 import contextlib
 import json
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -14,6 +16,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.cli.launcher import lifecycle, pids
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home
+from medoid.errors import Error
 from medoid.net.peers import open_session
 from medoid.net.security import SECRET, load_security
 from medoid.protocol.nodes import node_url
@@ -44,12 +47,22 @@ def run_medoid(*args, env, code=0, timeout=600, fresh=False, **options):
 
 
 def eventually(condition, timeout=60, what="the condition"):
-    """Wait for `condition()` to be true, and return its value."""
+    """Wait for `condition()` to be true, and return its value. For the steward's work, see `stepping`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.1)
     return value
+
+
+async def until(condition):
+    """Like `eventually`, for a coroutine function, which may fail meanwhile."""
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(Error):
+                if value := await condition():
+                    return value
+            await asyncio.sleep(0.1)
 
 
 class Cluster:
@@ -194,3 +207,8 @@ class Cluster:
         for pid in [pid for slot in slots for pid in pids.pids_of(self.home, slot)]:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
+
+
+def team_client(cluster, role="write", team=None):
+    message = {"team": team or f"t{secrets.token_hex(3)}", "role": role}
+    return cluster.client(cluster.transport().call("POST", "/v1/tokens", message=message)["token"])
