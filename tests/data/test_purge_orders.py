@@ -23,7 +23,7 @@ from medoid.coordinator.steward import garbage
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import BadRequest, NotFound
-from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import People, holders
 from tests.support.backups import back_up, lose_catalog
@@ -86,7 +86,7 @@ def test_a_row_that_is_written_before_the_purge_commits_is_erased(cluster, stewa
                     lambda: (crowd.write(crowd.names[:1]), crowd.points.snapshot("between"))
                 )
                 await asyncio.to_thread(crowd.write, crowd.names[:1])
-                await data.intake.write(stored, Write(), lambda _: pa.table({ID: ids}), 0, "", along=along)
+                await data.intake.write(stored, Write(), IdsToDelete(ids), 0, "", along=along)
 
     crowd.points.snapshot()
     asyncio.run(purge_with_a_pause())

@@ -1,6 +1,6 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
-from typing import ClassVar, Self
+from typing import ClassVar, Literal, Self
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
@@ -89,6 +89,12 @@ class Batch(_Splittable, frozen=True, kw_only=True):
     bulk: bool
     origin: int
     stamp: int
+    kind: Literal["rows", "delete"] | None = None
+    """As its file states it. One that release 0.4.0 may have to seal states none."""
+
+    @property
+    def least_format(self) -> int:
+        return 5 if self.kind else super().least_format
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True):

@@ -36,6 +36,7 @@ from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.succession import LEAP
 from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete
 
 _TAKEN_OVER = "another attempt at this restore has taken over"
 
@@ -329,7 +330,7 @@ class _Restore:
             elif not await PURGES.get(self._etcd, key):
                 if (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)) is None:
                     raise Unavailable(_TAKEN_OVER)
-                await self._data.intake.write(stored, Write(), lambda _: ids.select([ID]), 0, "", along=along)
+                await self._data.intake.write(stored, Write(), IdsToDelete(ids[ID]), 0, "", along=along)
 
         for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):
             await resume(key, *found[key])

@@ -18,8 +18,8 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from medoid.errors import Error, Unavailable
 
-FORMAT = 2
-"""The latest that this release reads. Only a segment with ragged values has it."""
+FORMAT = 3
+"""The latest that this release reads. A segment with ragged values has 2, a batch that states its kind 3."""
 _MAGIC = b"medoid"
 _LEAD = struct.Struct("<6sHQ")
 _ENTRY = struct.Struct("<QQ16s")

@@ -6,17 +6,18 @@ from dataclasses import dataclass
 import msgspec
 import pyarrow as pa
 
+from medoid.errors import Error
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_ipc, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
-from medoid.rows.schema import VECTOR, AttributeType, Origin, Schema
-from medoid.storage.batch import is_bulk, pack_batch
+from medoid.rows.schema import ID, VECTOR, AttributeType, Origin, Schema
+from medoid.storage.batch import BatchKind, is_bulk, pack_batch
 from medoid.storage.container import Packed
 
 Check = Callable[[Schema], pa.Table]
-"""Gives a request's rows, checked against a schema; or only its IDs, to delete them."""
+"""Gives a request's rows, checked against a schema."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,16 @@ class ArrowRows:
         return check_rows(from_table(from_ipc(self.body), self.id_column, self.vector_column), schema)
 
 
+@dataclass(frozen=True)
+class IdsToDelete:
+    """The `Check` of a delete. No other is one, whatever columns it gives."""
+
+    ids: pa.Array | pa.ChunkedArray
+
+    def __call__(self, _: Schema) -> pa.Table:
+        return pa.table({ID: self.ids})
+
+
 class Shape(msgspec.Struct, frozen=True):
     """What the rows must fit, and how they are cut."""
 
@@ -39,6 +50,8 @@ class Shape(msgspec.Struct, frozen=True):
     splits: int
     """How often the partitions have doubled, as far as is known."""
     placement_key: int
+    states_kind: bool = False
+    """The upgrade from 0.4.0 is finished, which cannot read such a batch."""
 
 
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,11 +62,16 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     bulk: bool = False
     splits: int = 0
     adds_rows: bool = False
+    kind: BatchKind | None = None
+    """What its file states."""
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     """There is no file if there are no rows."""
     rows = check(shape.schema)
+    kind: BatchKind = "delete" if isinstance(check, IdsToDelete) else "rows"
+    if kind == "rows" and VECTOR not in rows.column_names:
+        raise Error("rows with no vector cannot be written")
     attributes = attributes_of(rows.schema)
     merge_attributes(shape.schema.attributes, attributes)
     if not rows.num_rows:
@@ -68,6 +86,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         origins=origins_in(rows),
         bulk=is_bulk(arranged, partitions),
         splits=shape.splits,
-        adds_rows=VECTOR in rows.column_names,
+        adds_rows=kind == "rows",
+        kind=kind if shape.states_kind else None,
     )
-    return prepared, pack_batch(arranged, offsets if prepared.bulk else None)
+    return prepared, pack_batch(arranged, offsets if prepared.bulk else None, prepared.kind)

@@ -6,10 +6,12 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from medoid.errors import Error
 from medoid.rows import ragged
 from medoid.rows.digest import MODULUS, checksums, total
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
+from medoid.storage.batch import kind_of
 from medoid.storage.segment import (
     CHECKSUM,
     DELETED,
@@ -53,10 +55,12 @@ def label(pieces: Sequence[tuple[pa.Table, int, int]]) -> list[Ragged]:
     """Batches' rows, each with its order and origin, as at most two tables of writes: inserts and deletes."""
     writes = []
     for deleted in (False, True):
-        if chosen := [piece for piece in pieces if (VECTOR not in piece[0].schema.names) == deleted]:
+        if chosen := [piece for piece in pieces if (kind_of(piece[0]) == "delete") == deleted]:
             tables, orders, origins = zip(*chosen, strict=True)
+            if not deleted and not all(VECTOR in table.schema.names for table in tables):
+                raise Error("a batch has rows with no vector, which this release cannot seal")
             counts = [table.num_rows for table in tables]
-            rows = ragged.join([Ragged(table) for table in tables])
+            rows = ragged.join([Ragged(table.replace_schema_metadata()) for table in tables])
             for name, values in (ORDER, orders), (ORIGIN, origins):
                 rows = rows.with_column(name, np.repeat(np.array(values, np.int64), counts))
             writes.append(rows.with_column(DELETED, np.full(len(rows), deleted)))

@@ -32,6 +32,7 @@ from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
 from medoid.coordinator.data.purges import let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.rows.attributes import merge_attributes
 from medoid.rows.origins import after_write
@@ -72,6 +73,7 @@ class Intake:
     ) -> None:
         self._quota = quota
         self._collections = collections
+        self._context = context
         self._etcd = context.etcd
         self._window = context.config.request_ttl
         self._clock = clock
@@ -109,7 +111,13 @@ class Intake:
             may_split = collection.split_at and size > _CHECKED_INLINE
             head = await HEADS.get(self._etcd, uid) if may_split else None
             splits = head.record.splits if head else 0
-            shape = Shape(collection.schema, collection.partitions, splits, collection.placement_key)
+            shape = Shape(
+                collection.schema,
+                collection.partitions,
+                splits,
+                collection.placement_key,
+                is_known_finished(self._context),
+            )
             async with self._clock.stamp() as stamp:
                 taken = None
                 if is_handed_over(check, unfolded):
@@ -204,7 +212,12 @@ class Intake:
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             batch = Batch(
-                file=file, bulk=prepared.bulk, splits=prepared.splits, origin=once.origin, stamp=stamp
+                file=file,
+                bulk=prepared.bulk,
+                splits=prepared.splits,
+                origin=once.origin,
+                stamp=stamp,
+                kind=prepared.kind,
             )
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)

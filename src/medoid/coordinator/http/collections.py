@@ -39,8 +39,8 @@ from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc_limits import MAX_UNFOLDED_BYTES, unfolded_size
-from medoid.rows.schema import ID, Schema
-from medoid.storage.preparing import ArrowRows, Check
+from medoid.rows.schema import Schema
+from medoid.storage.preparing import ArrowRows, Check, IdsToDelete
 
 log = logging.getLogger(__name__)
 
@@ -181,7 +181,7 @@ class _Handlers:
             raise BadRequest("an import cannot delete rows")
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, stored.record.schema)
         digest, collection, purges = xxh3_64_hexdigest(body), stored.record, self._data.purges
-        write = partial(self._data.intake.write, stored, call.query, lambda _: pa.table({ID: ids}), len(body))
+        write = partial(self._data.intake.write, stored, call.query, IdsToDelete(ids), len(body))
         write = partial(write, during=call.body.during)
         if call.body.dry_run:
             if not call.body.purge:

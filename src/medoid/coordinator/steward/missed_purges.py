@@ -37,6 +37,7 @@ from medoid.errors import Conflict, Error
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete
 from medoid.storage.segment import KEYS_SECTION
 
 log = logging.getLogger(__name__)
@@ -138,4 +139,4 @@ async def _begin(data: Data, stored: Stored[Collection], purge: str, ids: pa.Arr
     unwritten = [HEADS.unchanged(head), BATCHES.none_under(collection.uid + "/", head.record.sealed_through)]
     async with data.purges.starting(collection, purge, ids, remade) as (when, ops):
         along = [*when, *unwritten], ops
-        await data.intake.write(stored, Write(), lambda _: pa.table({ID: ids}), 0, "", along=along)
+        await data.intake.write(stored, Write(), IdsToDelete(ids), 0, "", along=along)
