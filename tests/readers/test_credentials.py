@@ -8,6 +8,7 @@ import threading
 import traceback
 from pathlib import Path
 
+import fsspec
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -111,6 +112,13 @@ def test_no_refusal_shows_a_credential(url):
     with pytest.raises(medoid.BadRequest, match="answered 403") as caught:
         medoid.Points.read(wrong)
     assert SECRET not in "".join(traceback.format_exception(caught.value))
+
+
+def test_headers_from_fsspecs_settings_are_sent(url, monkeypatch):
+    npy("a.npy", X)
+    headers = {"Authorization": "Basic " + base64.b64encode(f"me:{SECRET}".encode()).decode()}
+    monkeypatch.setitem(fsspec.config.conf, "http", {"headers": headers})
+    assert len(medoid.Points.read(re.sub(r"me:.*@|\?.*", "", url("a.npy"))).select(12).ids) == 12
 
 
 def test_an_import_is_known_by_its_files_and_not_by_their_credentials(url):

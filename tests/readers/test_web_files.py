@@ -118,6 +118,17 @@ def test_a_compressed_file_may_be_labelled_as_encoded(url):
     assert read(f"{url}/labelled/a.csv.gz")[ID] == IDS
 
 
+def test_an_encoded_stream_that_was_stored_in_part_is_refused(url):
+    raw("b.txt", gzip.compress(Path("a.txt").read_bytes())[:-999])
+    with pytest.raises(BadRequest, match="ended before"):
+        read_ids(f"{url}/labelled/b.txt", "string")
+
+
+def test_an_empty_file_is_an_empty_list(url):
+    raw("b.txt", b"")
+    assert len(read_ids(f"{url}/usual/b.txt", "string")) == 0
+
+
 def test_another_tag_is_a_change_only_if_a_byte_that_was_read_differs(server, url):
     def faults():
         server.turns = itertools.repeat(0)

@@ -1,7 +1,7 @@
 """Which files of a folder are the input, by the same rules for every format.
 
 A file that cannot hold rows like the others' is left out, one that may but cannot be read is refused, and so
-are several sets.
+are several sets, a set that lacks shards, and files whose rows a table's log may have deleted.
 """
 
 import glob
@@ -155,9 +155,8 @@ def refuse_missing_shards(files: Sequence[File], advice: str) -> None:
             patterns[f"{glob.escape(match[1])}*{match[3]}*{match[5]}"] = file
     for pattern, file in patterns.items():
         with reading(file.name):
-            paths |= {
-                listing.without_query(file.filesystem, p) for p in listing.matches(file.filesystem, pattern)
-            }
+            beside = listing.matches(file.filesystem, pattern)
+        paths |= {listing.without_query(file.filesystem, path) for path in beside}
     if missing := shortfall(paths):
         raise BadRequest(f"{missing}; fetch the others, or {advice}")
 
@@ -240,9 +239,8 @@ def _current_files(table: str) -> set[str]:
     for commit in sorted(Path(table, "_delta_log").glob("[0-9]" * 20 + ".json")):
         for line in map(json.loads, filter(str.strip, commit.read_text("utf-8").split("\n"))):
             if action := line.get("add") or line.get("remove"):
-                is_current[f"{table}/{unquote(action['path'])}"] = "add" in line and not action.get(
-                    "deletionVector"
-                )
+                is_whole = "add" in line and not action.get("deletionVector")
+                is_current[f"{table}/{unquote(action['path'])}"] = is_whole
     return set(filter(is_current.get, is_current))
 
 

@@ -1,7 +1,9 @@
 """Files on a web server. fsspec's own client retries nothing, and takes almost any reply for a part."""
 
+import gzip
 import os
 import re
+import shutil
 import tempfile
 import threading
 import weakref
@@ -39,6 +41,7 @@ def _connections(process: int) -> urllib3.PoolManager:
 
 def fetch(url: str, take: Callable[[Reply], T], method: str = "GET", **headers: str) -> T:
     """What `take` makes of a good reply. A failure that may pass is retried, also one within the body."""
+    headers |= fsspec.config.conf.get("http", {}).get("headers", {})  # such as a token, from FSSPEC_HTTP
     if user := urllib3.util.parse_url(url).auth:
         headers |= urllib3.make_headers(basic_auth=unquote(user if ":" in user else f"{user}:"))
     headers["Accept-Encoding"] = "identity"  # a range would count the compressed bytes
@@ -47,7 +50,7 @@ def fetch(url: str, take: Callable[[Reply], T], method: str = "GET", **headers: 
     while True:
         try:
             with send(method, url, decode_content=False) as reply:
-                if reply.status < 400 or reply.status == 416:
+                if reply.status < 300 or reply.status == 416:
                     return take(reply)
             cause, busy = f"the server answered {reply.status}", reply
             if reply.status not in _PASSING:
@@ -122,7 +125,8 @@ class _Remote:
         if "Content-Length" not in reply.headers and not reply.chunked:
             raise BadRequest("its server sends no length, so a cut would not show; download the file first")
         with tempfile.TemporaryFile() as copy:
-            copy.writelines(reply.stream(1 << 20, decode_content=self._is_encoded(reply)))
+            # urllib3's own decoding would not notice that a stream is cut short.
+            shutil.copyfileobj(gzip.GzipFile(fileobj=reply) if self._is_encoded(reply) else reply, copy)
             copy.flush()
             parts = {(a, b): digest(os.pread(copy.fileno(), b - a, a)) for a, b in self._digests}
             if parts != self._digests or self.info["size"] not in (0, copy.tell()):
