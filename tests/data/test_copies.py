@@ -5,41 +5,102 @@ from functools import partial
 
 import pytest
 
+from medoid.coordinator.data.spreading import far_apart
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
-from medoid.protocol.copies import write_copies
+from medoid.protocol.copies import Copier
 from medoid.protocol.files import Target
 
-TARGETS = [Target(name, name[0], "") for name in ("a1", "a2", "b1", "c1", "d1", "e1")]
+TARGETS = [Target(name, name[0], name) for name in ("a1", "a2", "b1", "c1", "d1", "e1")]
+SIZES = 10, 2 << 20
 
 
-async def write(size, failing=(), stuck=()):
-    """The holders, and those that had synced their copy when the write returned."""
-    synced = set()
+class Nodes:
+    """Those that are `silent` answer nothing. Those that are `hung` answer pings, but store nothing."""
 
-    async def send(target):
-        await asyncio.sleep(3600 if target.name in stuck else 0.01)
-        if target.name in failing:
-            raise Unavailable("no room")
-        synced.add(target.name)
+    def __init__(self, targets=TARGETS, failing=(), silent=(), hung=(), slow=()):
+        self.targets, self.failing, self.silent, self.hung, self.slow = targets, failing, silent, hung, slow
+        self.doubted = set()
+        self.copier = Copier(self)
 
-    return await write_copies(send, size, TARGETS), set(synced)
+    def answers(self, url):
+        return url not in self.silent
+
+    def doubt(self, url):
+        self.doubted.add(url)
+
+    async def write(self, size, copies=3):
+        """The holders, and those that had synced their copy when the write returned."""
+        synced = set()
+
+        async def send(target):
+            if target.name in (*self.silent, *self.hung):
+                await asyncio.Event().wait()
+            await asyncio.sleep(1 if target.name in self.slow else 0)
+            if target.name in self.failing:
+                raise Unavailable("no room")
+            synced.add(target.name)
+
+        return await self.copier.write(send, size, self.targets, copies), set(synced)
 
 
-async def test_copies_go_to_different_machines_and_to_substitutes():
-    assert (await write(2 << 20))[0] == ("a1", "b1", "c1")
-    assert (await write(2 << 20, failing={"a1", "b1"}))[0] == ("a2", "c1", "d1")
+def on(*names):
+    return names, set(names)
 
 
-async def test_a_write_returns_once_two_machines_have_it_and_not_before():
-    assert await write(10, stuck={"b1"}) == (("a1", "b1", "c1"), {"a1", "c1"})
-    assert await write(2 << 20, stuck={"b1"}) == (("a1", "c1"), {"a1", "c1"})
-    assert (await write(10, stuck={"a1", "b1"}))[1] == {"c1", "d1"}
+@pytest.mark.parametrize("size", SIZES)
+async def test_copies_go_to_different_machines_and_to_substitutes(size):
+    assert await Nodes().write(size) == on("a1", "b1", "c1")
+    assert await Nodes(failing={"a1", "b1"}).write(size) == on("a2", "c1", "d1")
+    assert await Nodes().write(size, copies=5) == on("a1", "b1", "c1", "d1", "e1")
+    assert await Nodes(TARGETS[:-1]).write(size, copies=5) == on("a1", "b1", "c1", "d1")
+
+
+@pytest.mark.parametrize("size", SIZES)
+@pytest.mark.parametrize("fault", ["silent", "hung"])
+async def test_a_spare_has_the_third_copy_before_the_write_returns(size, fault):
+    nodes = Nodes(**{fault: {"b1"}})
+    assert await nodes.write(size) == on("a1", "c1", "d1")
+    assert nodes.doubted == {"b1"}
+    assert await Nodes(**{fault: {"b1", "d1"}}).write(size) == on("a1", "c1", "e1")
+    assert await Nodes(**{fault: {"b1", "c1"}}).write(size) == on("a1", "d1", "e1")
+    assert await Nodes(TARGETS[:4], **{fault: {"a1"}}).write(size) == on("a2", "b1", "c1")
+
+
+@pytest.mark.parametrize("size", SIZES)
+async def test_a_slow_machine_is_waited_for_if_there_is_no_spare(size):
+    assert await Nodes(TARGETS[:4], slow={"b1"}).write(size) == on("a1", "b1", "c1")
+
+
+@pytest.mark.parametrize("fault", ["silent", "hung"])
+async def test_writes_go_on_with_two_machines(fault):
+    nodes = Nodes(TARGETS[:4], **{fault: {"b1"}})
+    assert await nodes.write(10) == (("a1", "b1", "c1"), {"a1", "c1"})
+    assert await nodes.write(2 << 20) == on("a1", "c1")
+    assert await Nodes(TARGETS[:4], failing={"b1"}).write(10) == on("a1", "c1")
+
+
+async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():
+    nodes = Nodes(TARGETS[:4], hung={"b1"})
+    await nodes.write(10)
+    nodes.hung, nodes.slow = (), {"b1"}
+    assert (await nodes.write(10))[1] == {"a1", "c1"}
+    await asyncio.sleep(1.1)
+    assert await nodes.write(10) == on("a1", "b1", "c1")
 
 
 async def test_two_nodes_of_one_machine_are_not_enough():
     with pytest.raises(Unavailable, match=r"2 machines: .*no room"):
-        await write(10, failing={"b1", "c1", "d1", "e1"})
+        await Nodes(failing={"b1", "c1", "d1", "e1"}).write(10)
+
+
+@pytest.mark.parametrize("count", [3, 6, 24, 25, 26, 800])
+def test_no_run_of_a_third_of_the_names_has_three_neighbours_of_the_order(count):
+    order = [int(name[4:]) for name in far_apart(f"host{number}" for number in range(count))]
+    assert sorted(order) == list(range(count))
+    for at in range(count):
+        three = [order[(at + step) % count] for step in range(3)]
+        assert max(three) - min(three) >= count // 3
 
 
 async def test_only_a_few_slow_calls_are_hedged_at_a_time():

@@ -13,7 +13,7 @@ from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import SLICE, Arriving
 from medoid.node.config import NodeConfig
-from medoid.protocol.copies import send_copy, write_copies
+from medoid.protocol.copies import Copier, copies_of, send_copy
 from medoid.protocol.fetching import Sections, deadline, fetch
 from medoid.protocol.files import READ_PART, FileRef, Put, ReadPart, Spread, Target
 from medoid.storage.container import Container, repack
@@ -31,6 +31,7 @@ class Shelf:
         self.disk = Disk(config.data_dir / "files")
         self.peers = peers
         self._name = config.name
+        self._copier = Copier(peers)
         # Threads of their own, so that an insert's fsync never queues behind a merge or a task.
         self._writers = ThreadPoolExecutor(16, "write")
         self._workers = ThreadPoolExecutor(4, "files")
@@ -113,7 +114,7 @@ class Shelf:
             await send_copy(self.peers, order.put, data, target)
 
         targets = sorted(order.targets, key=lambda target: not self.peers.is_up(target.url))
-        return list(await write_copies(send, len(data), targets))
+        return list(await self._copier.write(send, len(data), targets, copies_of(order.put.name)))
 
     async def read(self, files: Sequence[FileRef], sections: Sections = None) -> list[list[memoryview]]:
         """Verified sections of each file, in memory of their own."""

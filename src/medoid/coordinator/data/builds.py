@@ -19,7 +19,6 @@ from medoid.protocol.files import Built, Target
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 512
 _HEDGES = 16
-_SPARES = 3
 _BUILDERS = 4
 _MOST_DOUBLINGS = 5
 
@@ -65,8 +64,8 @@ class Builds:
         async with self._node_turns[partition.homes[:1]], self._turns:
             async with self._gate:  # one start for each turn of the event loop, which inserts share
                 await asyncio.sleep(0)
-            targets = self._replicas.targets(partition.homes, count=_SPARES)
-            builders = self._replicas.targets(holders, count=_SPARES) if holders else targets
+            targets = self._replicas.targets(partition.homes)
+            builders = self._replicas.targets(holders) if holders else targets
             attempts = (partial(attempt, builder, targets) for builder in builders[:_BUILDERS])
             return await self._hedges.first_answer(
                 attempts, 3 * patience(size), f"partition {index} cannot be written"

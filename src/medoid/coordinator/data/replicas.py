@@ -13,9 +13,10 @@ from xxhash import xxh3_64_intdigest
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.spreading import far_apart
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
-from medoid.protocol.copies import COPIES, send_copy, write_copies
+from medoid.protocol.copies import COPIES, Copier, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch, patience
 from medoid.protocol.files import SPREAD, TAKE_IN, FileRef, Put, Spread, TakeIn, Taken, Target
 from medoid.protocol.nodes import NodeInfo
@@ -43,6 +44,7 @@ class Replicas:
         self._newcomers: dict[str, NodeInfo] = {}
         self._machines: list[list[Target]] = []
         self._version = 0
+        self._copier = Copier(context.peers)
         self._relays = Hedges(4)
         self._shunned: dict[str, float] = {}
 
@@ -125,9 +127,6 @@ class Replicas:
         return (await fetch(self._peers, self.ref(file)))[0]
 
     async def _write(self, put: Put, data: memoryview, targets: list[Target]) -> File:
-        if len(data) > _RELAYED:
-            return File(put.name, len(data), put.digest, await self._relay(put, data, targets))
-
         async def send(target: Target) -> None:
             try:
                 await send_copy(self._peers, put, data, target)
@@ -135,7 +134,12 @@ class Replicas:
                 self._shun(target)
                 raise
 
-        return File(put.name, len(data), put.digest, await write_copies(send, len(data), targets))
+        if len(data) > _RELAYED:
+            holders = await self._relay(put, data, targets)
+        else:
+            holders = await self._copier.write(send, len(data), targets, copies_of(put.name))
+        self._shun_missing(targets, holders)
+        return File(put.name, len(data), put.digest, holders)
 
     async def _relay(self, put: Put, data: memoryview, targets: list[Target]) -> tuple[str, ...]:
         """Send a large file once, and let that node send the other copies: a coordinator has one link."""
@@ -143,9 +147,7 @@ class Replicas:
         def ask(target: Target) -> Awaitable[list[str]]:
             return self._peers.call(target.url, SPREAD, Spread(put, targets), [data], 2 * deadline(len(data)))
 
-        holders = await self._through_one(ask, len(data), targets)
-        self._shun_missing(targets, holders)
-        return tuple(holders)
+        return tuple(await self._through_one(ask, len(data), targets))
 
     async def _through_one(
         self, ask: Callable[[Target], Awaitable[T]], size: int, targets: list[Target]
@@ -194,7 +196,7 @@ class Replicas:
             for node in self._members.nodes.values():
                 if self._is_open(node):
                     machines[node.machine].append(_target(node))
-            self._known, self._machines = self._members.nodes, list(machines.values())
+            self._known, self._machines = self._members.nodes, [machines[m] for m in far_apart(machines)]
             self._version += 1
         return self._machines
 

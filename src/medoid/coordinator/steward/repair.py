@@ -1,4 +1,4 @@
-"""Repair and rebalancing: every file gets three copies on different machines, and a segment's are at home."""
+"""Repair and rebalancing: every file gets its copies on different machines, and a segment's are at home."""
 
 import asyncio
 import logging
@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -29,7 +30,7 @@ from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves, pace
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.copies import COPIES
+from medoid.protocol.copies import COPIES, copies_of
 from medoid.protocol.fetching import deadline
 from medoid.protocol.files import COPY, Copy
 
@@ -40,6 +41,14 @@ _RATE = 100e6
 _LANES = 4
 _MOST_PLANNED = 20_000
 _OTHERS_FIRST = 60.0  # seconds for which a node that failed to copy a file is its last choice
+
+
+class _Asked(NamedTuple):
+    """The nodes that must copy a file or vouch for their copy, those that lack it first."""
+
+    nodes: list[str]
+    are_all: bool = False
+    """If three or more of them have it afterwards, any other holder is dropped."""
 
 
 class Repair:
@@ -60,30 +69,31 @@ class Repair:
         self._failed = {pair: when for pair, when in self._failed.items() if when > recent}
         rehomed = await self._rehome(listing, gone)
         plans = []
+        machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
         async for listed in breathing(listing.files):
             if listed.homes and listed.record in rehomed:
                 continue
-            if self._is_settled(listed) or not self._sources(listed.file):
+            if self._is_settled(listed, machines) or not self._sources(listed.file):
                 continue
-            if nodes := self._nodes_to_ask(listed, gone):
-                plans.append((self._urgency(listed.file, nodes), listed, nodes))
+            if (asked := self._nodes_to_ask(listed, gone)).nodes:
+                plans.append((self._urgency(listed.file, asked.nodes), listed, asked))
         async for listed in breathing(listing.exposed):
-            nodes = [name for name in self._nodes_to_ask(listed, gone) if name not in listed.file.holders]
+            nodes = [n for n in self._nodes_to_ask(listed, gone).nodes if n not in listed.file.holders]
             if nodes and self._survey.copies(listed.file):
-                plans.append((self._urgency(listed.file, nodes), listed, nodes))
+                plans.append((self._urgency(listed.file, nodes), listed, _Asked(nodes)))
         if not plans:
             return bool(rehomed)
         plans = sorted(plans, key=lambda plan: plan[0])[:_MOST_PLANNED]
         moved: defaultdict[str, dict[File, File]] = defaultdict(dict)
         progress = bool(rehomed)
 
-        async def mend(listed: Listed, nodes: list[str]) -> None:
+        async def mend(listed: Listed, asked: _Asked) -> None:
             nonlocal progress
             if isinstance(listed.record, Held):
-                copied = await self._copy_held(listed.file, nodes, stamp)
+                copied = await self._copy_held(listed.file, asked, stamp)
                 progress |= copied
                 return
-            file = await self._copy(listed.file, nodes, stamp)
+            file = await self._copy(listed.file, asked, stamp)
             progress |= file is not None
             if file and file != listed.file:
                 if isinstance(listed.record, Stored):
@@ -94,8 +104,8 @@ class Repair:
         async with self._clock.stamp() as stamp:
             is_hunted = await self._hunted() if listing.exposed else None
             work = [
-                (self._survey.nodes[nodes[0]].box, listed.file.size, partial(mend, listed, nodes))
-                for _, listed, nodes in plans
+                (self._survey.nodes[asked.nodes[0]].box, listed.file.size, partial(mend, listed, asked))
+                for _, listed, asked in plans
                 if not (is_hunted and isinstance(listed.record, Held) and is_hunted(listed.record))
             ]
             await in_waves(work, _RATE, _LANES)
@@ -125,10 +135,10 @@ class Repair:
                         rehomed.append(collection)
         return rehomed
 
-    def _is_settled(self, listed: Listed) -> bool:
+    def _is_settled(self, listed: Listed, machines: int) -> bool:
         file, survey = listed.file, self._survey
         return (
-            len(file.holders) == COPIES == survey.copies(file)
+            len(file.holders) == survey.copies(file) == max(COPIES, min(copies_of(file.name), machines))
             and (not listed.homes or set(listed.homes) == set(file.holders))
             and not any(survey.nodes[name].draining for name in file.holders)
         )
@@ -144,8 +154,7 @@ class Repair:
             file
         )
 
-    def _nodes_to_ask(self, listed: Listed, gone: set[str]) -> list[str]:
-        """The nodes that must copy the file or vouch for their copy, those that lack it first."""
+    def _nodes_to_ask(self, listed: Listed, gone: set[str]) -> _Asked:
         file, survey = listed.file, self._survey
         wanted: dict[str, str] = {}
         # Silent holders get their time, unless that would leave the file unreadable beside unlisted copies.
@@ -169,20 +178,20 @@ class Repair:
                 continue
             if (file.name in held.names or not held.full) if held.answers else name in awaited:
                 wanted.setdefault(node.machine, name)
-            if len(wanted) == COPIES:
+            if len(wanted) == copies_of(file.name):
                 break
         answering = [name for name in wanted.values() if survey.holdings[name].answers]
         needy = [name for name in answering if name not in file.holders or not survey.has(name, file)]
-        if len(answering) == COPIES and set(answering) != set(file.holders):
-            # A holder is dropped only once three others have just verified their copies.
-            return needy + [name for name in answering if name not in needy]
-        return needy
+        if len(answering) == len(wanted) >= COPIES and set(answering) != set(file.holders):
+            # A holder is dropped only once three or more others have just verified their copies.
+            return _Asked(needy + [name for name in answering if name not in needy], are_all=True)
+        return _Asked(needy)
 
-    async def _copy(self, file: File, nodes: Sequence[str], stamp: int) -> File | None:
+    async def _copy(self, file: File, asked: _Asked, stamp: int) -> File | None:
         """The file with its new holders, or None if nothing was gained."""
         survey, sources = self._survey, self._sources(file)
         members = self._context.members.nodes  # unlike the survey's, they are no older than the stamp
-        nodes = [name for name in nodes if name in members and not members[name].draining]
+        nodes = [name for name in asked.nodes if name in members and not members[name].draining]
         order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
 
         async def copy_to(name: str) -> bool:
@@ -199,8 +208,8 @@ class Repair:
         done = [
             name for name, ok in zip(nodes, await asyncio.gather(*map(copy_to, nodes)), strict=True) if ok
         ]
-        if len(done) == COPIES:
-            return file if set(done) == set(file.holders) else replace(file, holders=tuple(done))
+        if asked.are_all and len(done) >= COPIES and set(done) != set(file.holders):
+            return replace(file, holders=tuple(done))
         if all(name in file.holders and survey.has(name, file) for name in done):
             return None
         return replace(file, holders=tuple(dict.fromkeys([*file.holders, *done])))
@@ -223,7 +232,7 @@ class Repair:
 
         return is_hunted
 
-    async def _copy_held(self, file: File, nodes: Sequence[str], stamp: int) -> bool:
+    async def _copy_held(self, file: File, asked: _Asked, stamp: int) -> bool:
         """A restore finds a file by its name on any node, so there is nothing to record."""
         survey, start = self._survey, time.monotonic()
         try:
@@ -231,7 +240,7 @@ class Repair:
         except Error as error:
             log.warning("%s", error)
             return False
-        copied = await self._copy(replace(found, holders=file.holders), nodes, stamp)
+        copied = await self._copy(replace(found, holders=file.holders), asked, stamp)
         await pace(start, found.size, _RATE, _LANES)  # the wave did not know its size
         return copied is not None
 
