@@ -1,13 +1,9 @@
 """What a restore could not see is kept, is looked at when it turns up, and is known to the next restore."""
 
 import asyncio
-import contextlib
 import shutil
-from unittest.mock import AsyncMock
 
 import pytest
-import urllib3
-from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from medoid.catalog import backups, coordinators, etcd, records
@@ -15,14 +11,14 @@ from medoid.catalog.data import BLOBS, File
 from medoid.catalog.gaps import Gap, after_following, unknown_since
 from medoid.catalog.purges import erased_by, marked
 from medoid.cli.launcher.planning import Wishes, plan
+from medoid.coordinator.data.generations import tell
 from medoid.coordinator.data.roll import Roll
 from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.coordinator.succession import TAKEN_OVER, Standing
-from medoid.errors import Conflict, Error, Unavailable
+from medoid.errors import Conflict, Error
+from medoid.protocol.generations import Generation
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.succession import SUCCESSIONS, Succession
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge import People
@@ -579,16 +575,12 @@ def test_a_roll_is_news_only_if_no_restore_on_the_way_here_has_followed_it():
         assert unknown_since(after_following(gaps, *roll), *roll) is None
 
 
-@pytest.mark.parametrize("is_restored_elsewhere", [False, True, "unaware"])
+@pytest.mark.parametrize("is_restored_elsewhere", [False, True])
 def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, steward, is_restored_elsewhere):
     async def restore_elsewhere():
         async with coordinator(cluster) as data:
-            (own,) = await TAKEN_OVER.scan(data.context.etcd)
-            later = Succession("abcdef", "later", frozenset({own.record.heir}))
-            if is_restored_elsewhere == "unaware":
-                later = Succession("abcdef", "later", at=backups.LEAP)
-            for node in data.context.members.nodes.values():
-                await data.context.peers.call(node.url, SUCCESSIONS, [later])
+            later = {"abcdef": Generation(1 << 62, "later")}
+            await tell(data.context, later, data.context.members.nodes.values())
 
     Crowd(cluster).points.snapshot()
     segment = next(iter(copies(cluster, "segment")))
@@ -600,85 +592,3 @@ def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, stewar
         asyncio.run(restore_elsewhere())
     collect_garbage(steward)
     assert foreign.exists() == bool(is_restored_elsewhere)
-
-
-def restore_unrecorded(cluster, file):
-    """As release 0.3.0 does, which leaves no succession in the catalog or on the nodes."""
-
-    async def forget():
-        async with cluster.etcd() as store:
-            await store.txn((), [TAKEN_OVER.delete_under("")])
-
-    before = {path: path.read_bytes() for path in cluster.dir.rglob("successions.json")}
-    lose_catalog_without(cluster)
-    cluster.run("catalog", "restore", file)
-    cluster.kill("coordinator", "node")
-    asyncio.run(forget())
-    for path in cluster.dir.rglob("successions.json"):
-        path.write_bytes(before.get(path, b"{}"))
-
-
-def test_a_catalog_that_release_3_restored_after_this_release_did_is_served(cluster, tmp_path):
-    crowd, file = Crowd(cluster), tmp_path / "backup.json"
-    back_up(cluster, file)
-    crowd.restore(file)
-    (first,) = {each.record.heir for each in scan(cluster, TAKEN_OVER)}
-    restore_unrecorded(cluster, file)
-    cluster.up()
-    crowd.points = cluster.client().collection(crowd.name)
-    crowd.write(["later"])
-    assert crowd.ids() == {"later", *crowd.names}
-    assert [first in each.record.earlier for each in scan(cluster, TAKEN_OVER)] == [True]
-
-
-def test_a_restore_bars_the_heir_before_it_though_the_nodes_have_forgotten(cluster, tmp_path):
-    crowd, file = Crowd(cluster), tmp_path / "backup.json"
-    back_up(cluster, file)
-    crowd.restore(file)
-    (first,) = {each.record.heir for each in scan(cluster, TAKEN_OVER)}
-    cluster.down()
-    for path in cluster.dir.rglob("successions.json"):
-        path.unlink()
-    lose_catalog_without(cluster)
-    cluster.run("catalog", "restore", file)
-    assert all(first in each.record.earlier for each in scan(cluster, TAKEN_OVER))
-
-
-def test_one_that_it_restored_before_is_not(cluster, tmp_path):
-    async def restore_elsewhere():
-        async with coordinator(cluster) as data:
-            await data.clock.refresh()
-            # By a restore that missed all its files, and so set about the same clock.
-            later = Succession(data.clock.time.catalog, "later", at=int(data.clock.time.now) - 100)
-            for node in data.context.members.nodes.values():
-                await data.context.peers.call(node.url, SUCCESSIONS, [later])
-
-    Crowd(cluster)
-    back_up(cluster, file := tmp_path / "backup.json")
-    restore_unrecorded(cluster, file)
-    cluster.up()
-    asyncio.run(restore_elsewhere())
-
-    def is_refused():
-        reply = urllib3.request("GET", f"{cluster.urls[0]}/v1/collections", headers=secret, timeout=60)
-        return b"has been given up" in reply.data
-
-    secret = {"Authorization": f"Bearer {cluster.token}"}
-    eventually(is_refused)
-    assert not scan(cluster, TAKEN_OVER)
-
-
-UNDER_TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk may be from a drill")
-
-
-@pytest.mark.parametrize("method, informed", [("GET", 3), pytest.param("POST", 1, marks=UNDER_TWO)])
-async def test_a_returning_coordinator_asks_the_nodes_before_its_first_answer(cluster, method, informed):
-    async with coordinator(cluster) as data:
-        await data.clock.refresh()
-        await data.context.members.refresh()
-        later, handler = Succession(data.clock.time.catalog, "later"), AsyncMock()
-        for node in list(data.context.members.nodes.values())[:informed]:
-            await data.context.peers.call(node.url, SUCCESSIONS, [later])
-        with contextlib.suppress(Unavailable):
-            await Standing(data.context, data.clock).admit(make_mocked_request(method, "/v1/tokens"), handler)
-    assert not handler.called

@@ -7,12 +7,12 @@ import pytest
 
 from medoid.catalog import backups
 from medoid.catalog.data import COLLECTIONS, SNAPSHOTS
-from medoid.coordinator.succession import TAKEN_OVER
+from medoid.coordinator.data.generations import TAKEN_BY_RELEASE_4
 from tests.data.test_meant import plain
 from tests.data.test_purge_restores import scan
 from tests.golden import folder, succeeded
 from tests.golden.test_stored_data import reopen, rows
-from tests.node.test_succession import node, served, status_for_release_3
+from tests.support.fenced_node import node, served, status_for_release_3
 
 ANSWERS = json.loads((succeeded.FOLDER / "answers.json").read_text())
 CATALOG = backups.decode((succeeded.FOLDER / "backup.json").read_bytes()).time.catalog
@@ -24,7 +24,7 @@ def files_named(part):
 
 
 def succession():
-    key = TAKEN_OVER.prefix + CATALOG
+    key = TAKEN_BY_RELEASE_4.prefix + CATALOG
     (value,) = (each["value"] for each in folder.read_catalog(succeeded.FOLDER) if each["key"].endswith(key))
     return json.JSONDecoder().raw_decode(value[value.index('{"catalog"') :])[0]
 
@@ -47,7 +47,7 @@ def test_the_record_has_what_it_is_for():
 def test_every_row_and_record_is_there(start_cluster):
     cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), succeeded.FOLDER)
     assert_whole(cluster)
-    assert {each.record.heir for each in scan(cluster, TAKEN_OVER)} == {succession()["heir"]}
+    assert {each.record.heir for each in scan(cluster, TAKEN_BY_RELEASE_4)} == {succession()["heir"]}
     points = cluster.client().collection("noted")
     points.delete([0])  # a seal reads the stored widths
     assert points.snapshot().rows == len(succeeded.ROWS) - 2

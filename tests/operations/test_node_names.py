@@ -17,8 +17,8 @@ from medoid.coordinator.members import CHANGED, NODES, REFUSED
 from medoid.net.peers import Peers
 from medoid.net.security import load_security
 from medoid.node import config
+from medoid.protocol.generations import GENERATIONS, Generation
 from medoid.protocol.nodes import Join, NodeInfo
-from medoid.protocol.succession import SUCCESSIONS, Succession
 from tests.operations.load import answer, fill
 from tests.operations.test_etcd_members import until
 from tests.support.cluster import eventually, run_medoid
@@ -266,7 +266,7 @@ def test_one_disk_that_takes_the_catalog_for_replaced_does_not_stop_it(site):
                 (await TIME.get(store, "")).record.catalog,
             )
         async with Peers(load_security(site.machines.credentials, tls=False)) as peers:
-            await peers.call(url, SUCCESSIONS, [Succession(name, "a drill")])
+            await peers.call(url, GENERATIONS, {name: Generation(1, "a drill")})
 
     asyncio.run(tell())
     eventually(lambda: "m3-0 alone takes" in site.machines.log("coordinator", 0), timeout=180)

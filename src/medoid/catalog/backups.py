@@ -45,10 +45,11 @@ from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.succession import LEAP as LEAP
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
 
+LEAP = 10**8
+"""Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
 _EPOCHS = "epochs/"
 _UNDOING = "-"  # in place of a plan
 _Tables = dict[str, dict[str, msgspec.Raw]]

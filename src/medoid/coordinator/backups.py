@@ -21,12 +21,13 @@ from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
+from medoid.coordinator.data import recovery
+from medoid.coordinator.data.generations import CONFIRMED_FOR, take_over
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import whereabouts
 from medoid.coordinator.steward.garbage import grace
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.coordinator.succession import take_over
 from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
@@ -145,13 +146,20 @@ class Backups:
         if catalog not in lost and catalog not in await foreign.abandoned(self._etcd):
             raise NotFound(f"no running node holds the files of another catalog called {catalog}")
         stand_ins = sorted(lost.get(catalog, set()) - {catalog})
-        await take_over(self._data.context, [catalog, *stand_ins])
+        context = self._data.context
+        folder = await recovery.folder_of(context, catalog)
+        if folder and not await recovery.is_of_this_cluster(context, folder):
+            folder = None
+        await take_over(context, [catalog, *stand_ins], in_location=folder is not None)
         # Its own name first, after which none of its backups is restored.
         await self._etcd.in_batches(
             (ABANDONED.put(name, True) for name in [catalog, *stand_ins]), [unrestored]
         )
         if not await ABANDONED.get(self._etcd, catalog):
             raise Conflict("a restore has begun meanwhile, so nothing was abandoned")
+        if folder:
+            await recovery.empty(folder)
+        await asyncio.sleep(CONFIRMED_FOR)
 
     async def _hold(self, backup: Backup, left: int, files: dict[str, set[str]]) -> None:
         await self._holds.add(HeldBackup(id=backup.id, left=left))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
-from medoid.catalog.backups import RESTORE, Backup, Done, Progress, Saved
+from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File, name_bucket
 from medoid.catalog.etcd import Compare, Etcd
@@ -25,16 +25,15 @@ from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_nam
 from medoid.catalog.tokens import Tokens
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator.backups import files_of
+from medoid.coordinator.data.generations import CONFIRMED_FOR, take_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.leftovers import FoundPurge, Leftovers
-from medoid.coordinator.succession import take_over, tell_nodes
 from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.succession import LEAP
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
@@ -79,8 +78,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         more = "".join(f". {what} {some_of(some)}" for what, some in told.items() if some)
         raise Conflict(f"{backups.in_use()}. This backup was restored into it before{more}")
     await Finished(data.context, RELEASE_0_4)()  # the lost catalog's least release went with it
-    await tell_nodes(data.context)
-    await asyncio.sleep(2)  # until every coordinator has read the new clock
+    await asyncio.sleep(CONFIRMED_FOR)  # by then every coordinator has also read the new clock
     await data.publish_roll()
     await data.context.members.refresh()
     return Restored(
@@ -154,9 +152,7 @@ class _Restore:
             # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
             # while they are listed, and the floor keeps more from being listed.
             stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
-            await take_over(
-                self._data.context, [backup.time.catalog, *sorted(stand_ins)], now, self._left.foundings
-            )
+            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
             await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
             asked = set(again) if is_sure else found.keys() - lost
             done = Done(

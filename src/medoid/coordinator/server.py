@@ -10,12 +10,12 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
+from medoid.coordinator.http.standing import Standing
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.steward.steward import Steward
-from medoid.coordinator.succession import Standing
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.server import make_app, run_until_signalled, serve

@@ -10,8 +10,8 @@ from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
+from medoid.node.generations import Fence
 from medoid.node.joining import disk_id, stay_joined
-from medoid.node.succession import Successions
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
@@ -42,8 +42,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board)
-        stamp = files.latest_stamp()
-        Successions(config.name, config.data_dir, config.security, config.coordinators, stamp).guard(app)
+        Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
         runner = Runner(config, peers, files, board)
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)

@@ -5,6 +5,7 @@ empty one that is started in its place. Its mark tells it from an unmounted disk
 there would seem to be no purges.
 """
 
+import hashlib
 import secrets
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from medoid.errors import Unavailable
 from medoid.storage.location import Location
 
 _MARK = "mark"
+_CLUSTERS = "clusters"
 
 
 class Chosen(msgspec.Struct, frozen=True):
@@ -42,6 +44,7 @@ async def own_folder(context: Context, catalog: str) -> Folder | None:
     if (chosen := await CHOSEN.get(context.etcd, catalog)) is None:
         if location is None:
             return None
+        await location.under(catalog).write(_signature(context), b"")
         await location.under(catalog).create(_MARK, secrets.token_hex(8).encode())
         if (made := await folder_of(context, catalog)) is None:
             raise Unavailable(f"the recovery location {location} does not keep what is written to it")
@@ -65,3 +68,19 @@ async def folder_of(context: Context, catalog: str) -> Folder | None:
     files = context.config.recovery.under(catalog)
     mark = await files.read(_MARK)
     return None if mark is None else Folder(files, mark.decode(errors="replace"))
+
+
+async def is_of_this_cluster(context: Context, folder: Folder) -> bool:
+    """Whether its catalog has run here. A disk may bring stray files from a cluster that is alive."""
+    return await folder.files.read(_signature(context)) is not None
+
+
+def _signature(context: Context) -> str:
+    return f"{_CLUSTERS}/{hashlib.sha256(context.config.security.header.encode()).hexdigest()[:16]}"
+
+
+async def empty(folder: Folder) -> None:
+    """Once its catalog is abandoned. The generations stay, since they keep that catalog out."""
+    for part in set(await folder.files.names()) - {_MARK, _CLUSTERS, "generations"}:
+        for name in await folder.files.names(part):
+            await folder.files.delete(f"{part}/{name}")

@@ -8,10 +8,10 @@ from collections.abc import Container
 
 from medoid.catalog.clock import Clock
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.generations import names_lost
 from medoid.coordinator.data.roll import is_roll
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
-from medoid.coordinator.succession import names_lost
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES

@@ -1,0 +1,204 @@
+"""Taking a catalog's next generation, and asking whether another has taken a later one."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+import time
+from collections.abc import Iterable, Sequence
+from typing import ClassVar, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from medoid.api.operations import some_of
+from medoid.catalog import records
+from medoid.catalog.clock import TIME
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.tables import InBackup, Table
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.recovery import Folder, folder_of
+from medoid.coordinator.upgrade import require_finished
+from medoid.errors import Conflict, Error, Unavailable
+from medoid.net.loops import all_of, first_of
+from medoid.protocol.copies import QUORUM
+from medoid.protocol.generations import (
+    GENERATIONS,
+    GIVEN_UP,
+    Generation,
+    Generations,
+    Succession,
+    from_successions,
+    highest,
+)
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.release import RELEASE
+
+log = logging.getLogger(__name__)
+
+CONFIRMED_FOR = 2.0
+"""Seconds for which a coordinator takes changes without asking again. A restore or `abandon` outwaits it."""
+PATIENCE = 10.0
+_MACHINES_ASKED = 2 * QUORUM
+_FOLDER = "generations"
+
+
+class _Taken(msgspec.Struct, frozen=True):
+    """As the catalog and the recovery location store it."""
+
+    least_format: ClassVar[int] = 5
+
+    generation: Generation
+
+
+TAKEN = Table("generations/", _Taken, InBackup.REBUILT)  # by the catalog's name
+TAKEN_BY_RELEASE_4 = Table("taken-over/", Succession, InBackup.DROPPED)
+
+
+class Held(NamedTuple):
+    """The generations that this catalog has."""
+
+    founding: str
+    generations: Generations
+
+    def number(self, catalog: str) -> int:
+        return self.generations.get(catalog, Generation()).number
+
+    def is_outdated(self, catalog: str, known: Generations) -> bool:
+        return known.get(catalog, Generation()).outdates(self.founding, self.number(catalog))
+
+
+async def read_held(context: Context) -> Held:
+    asked = [TIME.read(""), *(each.read_under("") for each in (ABANDONED, TAKEN_BY_RELEASE_4, TAKEN))]
+    clock, abandoned, succeeded, taken = (await context.etcd.txn((), asked)).reads
+    earlier = [TAKEN_BY_RELEASE_4.decode(each).record for each in succeeded]
+    inherited = {ABANDONED.decode(each).key: Generation() for each in abandoned} | from_successions(earlier)
+    owner = TIME.decode(clock[0]).record.catalog if clock else ""
+    return Held(
+        earlier[0].heir if earlier else context.etcd.founding,
+        {name: replace(each, owner=owner) for name, each in inherited.items()}
+        | {each.key: each.record.generation for each in map(TAKEN.decode, taken)},
+    )
+
+
+async def take_over(context: Context, names: Sequence[str], *, in_location: bool = True) -> None:
+    """Afterwards no other catalog is served under these names. The first is the lost catalog's own.
+
+    It may be called again. Raises Conflict if another restore has got there first, or has come since.
+    """
+    await require_finished(context, "giving up a lost catalog")
+    await context.members.refresh()
+    catalog, held = names[0], await read_held(context)
+    heard = await tell(context, {}, context.members.nodes.values())
+    folder = await folder_of(context, catalog) if in_location else None
+    if not await TAKEN.get(context.etcd, catalog):
+        known = highest(*heard.values(), held.generations)
+        new = Generation(_after(known[name] for name in names if name in known), held.founding, catalog)
+        taken = _Taken(await _create(folder, new) if folder else new)
+        await context.etcd.txn([TAKEN.absent(catalog)], [TAKEN.put(catalog, taken)])
+    held = await read_held(context)
+    if await _is_outdated(context, held, catalog, folder):
+        raise _overtaken()
+    await context.etcd.in_batches(TAKEN.put(name, _Taken(held.generations[catalog])) for name in names[1:])
+    silent = heard.keys() - await tell(context, (await read_held(context)).generations, heard)
+    if len({node.machine for node in silent}) >= QUORUM:
+        which = some_of(sorted(node.name for node in silent))
+        raise Unavailable(f"{which} stopped answering: start every node and try again")
+
+
+def _after(known: Iterable[Generation]) -> int:
+    """Above them all. The time orders restores that have met no common witness, and chance breaks a tie."""
+    return max([time.time_ns() // 1000, *(each.number for each in known)]) + 1 + secrets.randbelow(10**6)
+
+
+async def _create(folder: Folder, wanted: Generation) -> Generation:
+    """Of two catalogs that have read the same generations, only one gets the next."""
+    earlier = await _read_all(folder)
+    if (last := max(earlier, default=0)) and earlier[last].holder == wanted.holder:
+        return earlier[last]  # of an attempt that was cut short
+    wanted = replace(wanted, number=_after([*earlier.values(), wanted]))
+    await folder.files.create(f"{_FOLDER}/{last + 1}", records.encode(_Taken(wanted)))
+    if (created := (await _read_all(folder)).get(last + 1, Generation())).holder != wanted.holder:
+        raise _overtaken()
+    return created
+
+
+def _overtaken() -> Conflict:
+    return Conflict(
+        "a restore or `abandon` on other etcd members has taken this catalog over. To do it here all the "
+        "same, empty these members' folders first"
+    )
+
+
+async def _read_all(folder: Folder) -> dict[int, Generation]:
+    """By their places in the order in which they were taken."""
+
+    async def read(name: str) -> tuple[int, Generation]:
+        try:
+            content = await folder.files.read(f"{_FOLDER}/{name}")
+            return int(name), records.decode(content or b"", _Taken).generation
+        except ValueError:
+            raise Unavailable(f"{_FOLDER}/{name} is damaged in {folder.files}") from None
+
+    return dict(await all_of(map(read, filter(str.isdecimal, await folder.files.names(_FOLDER)))))
+
+
+async def confirm(context: Context, catalog: str) -> None:
+    """Raises Unavailable if another catalog has a later generation of this name by now."""
+    if await _is_outdated(context, await read_held(context), catalog, await folder_of(context, catalog)):
+        raise Unavailable(GIVEN_UP)
+
+
+async def _is_outdated(context: Context, held: Held, catalog: str, folder: Folder | None) -> bool:
+    if folder and not await is_current_in(folder, held, catalog):
+        return True
+    return await is_current_on_nodes(context, held, catalog) is False
+
+
+async def is_current_in(folder: Folder, held: Held, catalog: str) -> bool:
+    return not any(held.is_outdated(catalog, {catalog: each}) for each in (await _read_all(folder)).values())
+
+
+async def is_current_on_nodes(context: Context, held: Held, catalog: str) -> bool | None:
+    """By the word of two machines, since a restore tells all but one. None if too few agree."""
+    nodes = [node for node in context.members.nodes.values() if node.url]
+    random.shuffle(nodes)
+    nodes.sort(key=lambda node: (not context.peers.answers(node.url), node.release < RELEASE))
+    machines = dict[str, NodeInfo]()
+    for node in nodes:
+        machines.setdefault(node.machine, node)
+    agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
+
+    async def ask(node: NodeInfo) -> None:
+        for known in (await tell(context, held.generations, [node])).values():
+            (refusing if held.is_outdated(catalog, known) else agreeing).append(node.name)
+            if QUORUM in (len(agreeing), len(refusing)):
+                enough.set()
+
+    await first_of(all_of(map(ask, list(machines.values())[:_MACHINES_ASKED])), enough.wait())
+    if len(refusing) >= QUORUM:
+        return False
+    if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
+        log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
+    witnesses = {node.machine for node in context.members.nodes.values() if node.release >= RELEASE}
+    return len(agreeing) >= min(QUORUM, len(witnesses)) or None
+
+
+async def names_lost(context: Context, node: NodeInfo) -> set[str]:
+    """Those that by this node's word have passed to another catalog since this one abandoned them."""
+    held = await read_held(context)
+    known = await context.peers.call(node.url, GENERATIONS, {}, timeout=PATIENCE)
+    return {name for name in known if held.is_outdated(name, known)}
+
+
+async def tell(context: Context, own: Generations, nodes: Iterable[NodeInfo]) -> dict[NodeInfo, Generations]:
+    """Returns what each that answered knows."""
+    heard = {}
+
+    async def exchange(node: NodeInfo) -> None:
+        with contextlib.suppress(Error):
+            heard[node] = await context.peers.call(node.url, GENERATIONS, own, timeout=PATIENCE)
+
+    await asyncio.gather(*(exchange(node) for node in nodes if node.url))
+    return heard

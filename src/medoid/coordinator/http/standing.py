@@ -1,0 +1,159 @@
+"""Refusing every request once this coordinator's catalog has been given up."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import re
+import time
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from medoid.catalog.clock import Clock
+from medoid.coordinator.context import Context
+from medoid.coordinator.data import generations
+from medoid.coordinator.data.generations import CONFIRMED_FOR, PATIENCE, Held
+from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.upgrade import is_known_finished
+from medoid.errors import Unavailable
+from medoid.net.loops import SingleFlight, every, running
+from medoid.net.server import PING
+from medoid.protocol.coordinators import NAME
+from medoid.protocol.generations import GIVEN_UP
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.release import RELEASE
+
+log = logging.getLogger(__name__)
+
+_ASK_NODES_EVERY = 1.0  # seconds
+_ASK_LOCATION_EVERY = 10.0  # a bucket charges for each call
+_RETELL = 60.0
+_STALE = 10.0
+_NEVER_WAIT = PING.path, NAME.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
+"""These must answer while etcd or the nodes do not."""
+_NEED_NO_CONFIRMING = re.compile(r"/v1/(collections/[^/]+/(rows|deletes)|nodes/remove)")
+"""Two nodes must take a write, and removing the dead is how a cluster gets its witnesses back."""
+_IN_DOUBT = (
+    "this coordinator takes no change until it knows that its catalog has not been restored elsewhere, and "
+    "it can ask neither a recovery location nor the nodes of two machines"
+)
+
+
+class _Witness:
+    """The last word on whether the catalog is current. None if it could not tell."""
+
+    def __init__(self, ask: Callable[[], Awaitable[bool | None]], outdated: asyncio.Event) -> None:
+        self._ask = ask
+        self._outdated = outdated
+        self._asking = SingleFlight[None]()
+        self._asked_at = -math.inf
+        self._word: bool | None = None
+
+    async def word(self, within: float) -> bool | None:
+        since = time.monotonic() - within
+        while self._asked_at < since:  # a round that is under way may have begun before a pause
+            await self.ask()
+        return self._word
+
+    async def ask(self) -> None:
+        await self._asking.run(None, self._round)
+
+    async def _round(self) -> None:
+        began = time.monotonic()
+        self._word = await self._ask()
+        self._asked_at = began
+        if self._word is False:
+            self._outdated.set()
+
+
+class Standing:
+    """Whether this coordinator's catalog is still the one that the nodes serve."""
+
+    def __init__(self, context: Context, clock: Clock) -> None:
+        self._context = context
+        self._clock = clock
+        self._held = Held("", {})
+        self._told: set[NodeInfo] = set()
+        self._outdated = asyncio.Event()
+        self._nodes = _Witness(self._ask_nodes, self._outdated)
+        self._location = _Witness(self._ask_location, self._outdated)
+
+    def caller(self) -> str:
+        """What its calls to the nodes say. A node of release 0.4.0 expects no number."""
+        catalog = self._clock.time.catalog
+        number = str(self._held.number(catalog)) if is_known_finished(self._context) else ""
+        return f"{catalog} {self._held.founding or self._context.etcd.founding} {number}".strip()
+
+    @web.middleware
+    async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Some requests meet no node. So after a start or a pause all wait until the nodes are asked."""
+        is_confirmed = True
+        if request.path not in _NEVER_WAIT and not self._outdated.is_set():
+            await self._nodes.word(_STALE)
+            if _needs_confirming(request):
+                is_confirmed = await self._is_confirmed()
+        if self._outdated.is_set():
+            raise Unavailable(GIVEN_UP)
+        if not is_confirmed:
+            raise Unavailable(_IN_DOUBT)
+        return await handler(request)
+
+    async def _is_confirmed(self) -> bool:
+        """The location first, as it also knows of a restore for which machines were away."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRMED_FOR):
+                if await self._location.word(CONFIRMED_FOR):
+                    return True
+        return bool(await self._nodes.word(CONFIRMED_FOR) or await self._nodes.word(0))
+
+    async def until_replaced(self) -> None:
+        async with running(
+            every(_ASK_NODES_EVERY, self._nodes.ask),
+            every(_ASK_LOCATION_EVERY, self._location.ask),
+            every(_ASK_NODES_EVERY, self._tell_rest),
+            every(_RETELL, self._forget_told),
+        ):
+            await self._outdated.wait()
+        log.error("%s", GIVEN_UP)
+
+    async def _catalog(self) -> str:
+        """Read it before the generations, which a restore writes before the name."""
+        if not self._clock.time.catalog:
+            await self._clock.refresh()
+        return self._clock.time.catalog
+
+    async def _ask_nodes(self) -> bool | None:
+        context, catalog = self._context, await self._catalog()
+        if not context.members.nodes:
+            await context.members.refresh()
+        if (held := await generations.read_held(context)) != self._held:
+            self._held, self._told = held, set()
+        return await generations.is_current_on_nodes(context, held, catalog)
+
+    async def _ask_location(self) -> bool | None:
+        context, catalog = self._context, await self._catalog()
+        with contextlib.suppress(Unavailable, TimeoutError):  # `status` says so
+            async with asyncio.timeout(PATIENCE):
+                if context.config.recovery and (folder := await own_folder(context, catalog)):
+                    held = await generations.read_held(context)
+                    return await generations.is_current_in(folder, held, catalog)
+        return None
+
+    async def _tell_rest(self) -> None:
+        """Those that are new, or were away."""
+        context, told = self._context, self._told
+        if own := self._held.generations:
+            able = (node for node in context.members.nodes.values() if node.url and node.release >= RELEASE)
+            rest = [node for node in able if node not in told and context.peers.is_up(node.url)]
+            told.update(await generations.tell(context, own, rest))
+
+    async def _forget_told(self) -> None:
+        """A disk may have gone back to an old image."""
+        self._told = set()
+
+
+def _needs_confirming(request: web.Request) -> bool:
+    is_change = request.method != "GET" and request.path.startswith("/v1/")
+    return is_change and not _NEED_NO_CONFIRMING.fullmatch(request.path)

@@ -1,0 +1,204 @@
+"""Only the catalog with a name's latest generation takes changes.
+
+Rival catalogs are played on one etcd, each with its own founding and its own table of generations.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import secrets
+import shutil
+from dataclasses import replace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+from aiohttp.test_utils import make_mocked_request
+
+from medoid.catalog.clock import Time
+from medoid.catalog.etcd import Etcd
+from medoid.coordinator.backups import Backups
+from medoid.coordinator.data import generations
+from medoid.coordinator.data.generations import confirm, names_lost, take_over
+from medoid.coordinator.data.lost_catalogs import lost_catalogs
+from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.http.standing import Standing
+from medoid.errors import Conflict, Unavailable
+from medoid.net.security import Security
+from medoid.storage.location import Location
+from tests.data.helpers import coordinator, copies
+
+FOUNDING = contextvars.ContextVar("founding", default="original")
+CHANGES = ("POST", "/v1/tokens"), ("DELETE", "/v1/tokens/1"), ("DELETE", "/v1/collections/rows")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=4, coordinators=1)
+
+
+@pytest.fixture(autouse=True)
+def rivals(monkeypatch):
+    class OwnTable(type(generations.TAKEN)):
+        prefix = property(lambda _: f"test/{FOUNDING.get()}/")
+
+    monkeypatch.setattr(generations.TAKEN, "__class__", OwnTable)
+    monkeypatch.setattr(Etcd, "founding", property(lambda _: FOUNDING.get()))
+
+
+@pytest.fixture
+def name():
+    return secrets.token_hex(3)
+
+
+async def acting(founding, work):
+    async def run():
+        FOUNDING.set(founding)
+        return await work
+
+    return await asyncio.create_task(run())
+
+
+@contextlib.asynccontextmanager
+async def reaching(cluster, machines=range(4), **settings):
+    """A coordinator to which the other machines' nodes seem to be down."""
+    async with coordinator(cluster, **settings) as data:
+        members = data.context.members
+        for at, node in enumerate(list(members.nodes.values())):
+            if at not in machines:
+                members.nodes[node.name] = msgspec.structs.replace(node, url="")
+        yield data
+
+
+async def answers(data, name, *requests):
+    """For each request, what a coordinator of that catalog says that has just started."""
+    standing, said = Standing(data.context, AsyncMock(time=Time(name))), []
+    for request in requests:
+        try:
+            said.append(await standing.admit(make_mocked_request(*request), AsyncMock(return_value="served")))
+        except Unavailable as error:
+            said.append("given up" if "has been given up" in str(error) else "in doubt")
+    return said
+
+
+@pytest.mark.parametrize("informed", [[], [0]])
+async def test_the_location_stops_a_catalog_whose_nodes_have_missed_the_restore(cluster, name, informed):
+    async with coordinator(cluster) as lost, reaching(cluster, informed) as new:
+        await own_folder(lost.context, name)
+        await acting("new", take_over(new.context, [name]))
+        for change in CHANGES:
+            assert await answers(lost, name, change, ("GET", "/v1/tokens")) == ["given up"] * 2
+        with pytest.raises(Unavailable, match="given up"):
+            await confirm(lost.context, name)
+        assert await acting("new", answers(new, name, *CHANGES)) == ["served"] * 3
+
+
+@pytest.mark.parametrize(
+    "reached, said",
+    [
+        ([0, 1], ["given up"] * 3),
+        ([2, 3], ["served", "in doubt", "served"]),
+        ([3], ["served", "in doubt", "served"]),
+        ([], ["served", "in doubt", "served"]),
+    ],
+)
+async def test_with_no_location_a_change_needs_the_word_of_two_machines(cluster, name, reached, said):
+    async with reaching(cluster, [0, 1, 2], recovery=None) as new:
+        await acting("new", take_over(new.context, [name]))
+    async with reaching(cluster, reached, recovery=None) as lost:
+        assert (
+            await answers(lost, name, ("GET", "/v1/tokens"), CHANGES[0], ("POST", "/v1/nodes/remove")) == said
+        )
+
+
+async def test_either_the_location_or_the_nodes_are_enough_for_a_live_catalog(cluster, name, tmp_path):
+    (tmp_path / "no folder").touch()
+    async with reaching(cluster, []) as data:
+        assert await answers(data, name, CHANGES[0]) == ["served"]
+    for reached, said in ([0, 1], "served"), ([0], "in doubt"):
+        async with reaching(cluster, reached, recovery=Location.at(str(tmp_path / "no folder"))) as data:
+            assert await answers(data, name, CHANGES[0]) == [said]
+
+
+async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, monkeypatch):
+    together, create = asyncio.Barrier(3), Location.create
+
+    async def create_together(*arguments):
+        await together.wait()
+        return await create(*arguments)
+
+    async with reaching(cluster, []) as data:
+        await own_folder(data.context, name)
+        monkeypatch.setattr(Location, "create", create_together)
+        restores = (acting(each, take_over(data.context, [name])) for each in "abc")
+        outcomes = await asyncio.gather(*restores, return_exceptions=True)
+    assert sorted(type(each).__name__ for each in outcomes) == ["Conflict", "Conflict", "NoneType"]
+
+
+@pytest.mark.parametrize("has_location", [True, False])
+async def test_the_later_of_two_restores_that_shared_no_disk_wins(cluster, name, has_location, monkeypatch):
+    settings = {} if has_location else {"recovery": None}
+    clocks = [2 * 10**18, 0 if has_location else 2 * 10**18 + 10**10]  # a location needs no clock
+    for founding, machines, clock in zip(("first", "second"), ([0, 1], [2, 3]), clocks, strict=True):
+        async with reaching(cluster, machines, **settings) as data:
+            await own_folder(data.context, name)
+            with monkeypatch.context() as patch:
+                patch.setattr(generations, "time", AsyncMock(time_ns=lambda clock=clock: clock))
+                await acting(founding, take_over(data.context, [name]))
+    async with coordinator(cluster, **settings) as data:
+        await acting("second", take_over(data.context, [name]))  # again, and now it tells every node
+        assert await acting("second", answers(data, name, CHANGES[0])) == ["served"]
+        assert await acting("first", answers(data, name, CHANGES[0])) == ["given up"]
+        with pytest.raises(Conflict, match="has taken this catalog over"):
+            await acting("first", take_over(data.context, [name]))
+
+
+async def test_a_restore_that_was_cut_short_keeps_its_generation(cluster, name):
+    async with coordinator(cluster) as data:
+        folder = await own_folder(data.context, name)
+        await take_over(data.context, [name])
+        await data.context.etcd.txn((), [generations.TAKEN.delete(name)])
+        await take_over(data.context, [name])
+        await confirm(data.context, name)
+        assert await folder.files.names("generations") == ["1"]
+
+
+async def test_an_abandoned_name_is_spared_once_another_catalog_has_it(cluster, name):
+    async with coordinator(cluster) as data:
+        node = data.context.members.nodes["node-0"]
+        await take_over(data.context, [name])
+        assert name not in await names_lost(data.context, node)
+        await acting("restored", take_over(data.context, [name]))
+        assert name in await names_lost(data.context, node)
+
+
+def plant_rows_of(cluster, name):
+    cluster.client().create_collection(f"for-{name}", 2).insert([1], [[1, 2]])
+    cluster.client().collection(f"for-{name}").snapshot()
+    segment = copies(cluster, "segment")[0]
+    cluster.kill("node")
+    shutil.copy(segment, segment.with_name(f"{name}-segment-{'0' * 20}.1"))
+    cluster.up()
+
+
+async def test_files_under_a_stand_ins_name_belong_to_the_catalog_that_was_restored(cluster, name):
+    plant_rows_of(cluster, stand_in := secrets.token_hex(3))
+    async with coordinator(cluster) as data:
+        await acting("restored", take_over(data.context, [name, stand_in]))
+        assert (await lost_catalogs(data))[name] == {name, stand_in}
+        with pytest.raises(Conflict, match=f"belong to catalog {name}"):
+            await Backups(data).abandon(stand_in)
+
+
+@pytest.mark.parametrize("is_alive_elsewhere", [False, True])
+async def test_abandoning_leaves_the_folder_of_another_cluster_alone(cluster, name, is_alive_elsewhere):
+    plant_rows_of(cluster, name)
+    async with coordinator(cluster) as data:
+        its = data.context
+        if is_alive_elsewhere:
+            its = replace(its, config=replace(its.config, security=Security("another")))
+        folder = await own_folder(its, name)
+        await folder.files.write("backups/1.json", b"")
+        await acting("abandoner", Backups(data).abandon(name))
+        left = await folder.files.names("backups"), await folder.files.names("generations")
+    assert left == ((["1.json"], []) if is_alive_elsewhere else ([], ["1"]))
