@@ -7,3 +7,4 @@
   writer's own folder. What is left out is listed with the rarest endings first.
 - **Test.** `tests/readers/test_listing.py`.
 - **Cost.** None that was noticed.
+- **Since.** A folder such as `_name/` is now read, and an unread file that is smaller than one vector is left out ([why](../which-files.md)).

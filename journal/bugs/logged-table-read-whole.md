@@ -8,3 +8,4 @@
 - **Cost.** A few more requests for a pattern over HTTP. URLs that are named one by one get no note.
 - **Tried.** Reading the site's front page too, which refused sound patterns where that page fails (`pattern-skips-folders` showed it). A table that is a whole site,
   with its files in plain subfolders, is therefore not noticed.
+- **Since.** Local files that are named one by one are now checked too ([why](../which-files.md)).

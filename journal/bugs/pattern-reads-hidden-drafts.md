@@ -6,3 +6,4 @@
 - **Fix.** A hidden file or folder, or a writer's own such as `_temporary`, is left out and named, unless a part of the pattern spells its start.
 - **Test.** `tests/readers/test_listing.py`.
 - **Cost.** A pattern that was meant to take such files must name them.
+- **Since.** Only exact names of leftovers are now passed over, and rows under any other dot name are refused ([why](../which-files.md)).

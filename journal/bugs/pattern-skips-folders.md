@@ -8,3 +8,4 @@
   links reach is read once. Probes for a table's log go the same way.
 - **Test.** `tests/readers/test_listing.py`.
 - **Cost.** `**` on an object store lists folder by folder.
+- **Since.** A dead link with an ending now counts as a file, and a failed listing is retried ([why](../which-files.md)).

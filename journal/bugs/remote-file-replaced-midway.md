@@ -7,3 +7,4 @@
 - **Test.** `tests/readers/test_listing.py`.
 - **Cost.** One more request for each batch. Mirrors behind one URL that give a file different ETags are refused. A server that gives neither an ETag nor a
   time shows only a change of size.
+- **Since.** Over HTTP another ETag now leads to a comparison of the bytes, so mirrors are read ([why](../which-files.md)).

@@ -8,3 +8,4 @@
   tells them from a made-up name. A redirect of both to another host that is out of reach counts as a denial, like 403.
 - **Test.** `tests/readers/test_listing.py`.
 - **Cost.** If the page fails and the names do too, the pattern is still refused: only "not found" means absent.
+- **Since.** A redirect to a host that is out of reach now ends in exit 3, like any other lost connection ([why](../which-files.md)).
