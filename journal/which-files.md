@@ -30,7 +30,7 @@ like a model or labels and not like vectors, which is still a guess. A share of 
 |---|---|
 | Refuse if the named files are all that the folder has | Misses `part-0*`, and refuses a table that never had a deletion |
 | Always refuse, with an option | Breaks the documented way to read such a table |
-| **That, but replay Delta's JSON commits, and trust URLs** | Chosen, for 13 lines. A file whose `add` is only in a checkpoint needs `--as-given`, as do Iceberg and Hudi, whose logs are Avro |
+| **That, but replay Delta's JSON commits, and trust URLs** | Chosen, for 13 lines. A file whose `add` is only in a checkpoint needs `--as-given`, as do the other kinds of table (Iceberg lists its files in Avro) |
 
 Shards that count themselves (`2-of-3`) are refused if the others are not on the disk, and only reported if they were just not asked for. Refusing every shortfall would stop
 `train-0000[0-3]*`. `--expected-rows` marks a share, so imports from many machines work as documented. Gaps in plain numbers are not judged: Spark skips empty partitions.
@@ -54,7 +54,7 @@ that reaches every file. A denied `?upload` is ignored; a denied "next" is a ref
 | option | result |
 |---|---|
 | Keep fsspec's aiohttp client, with a hook | It has no retries, calls every failure "not found", and cannot retry a body that is cut |
-| Add `aiohttp-retry` | One more dependency, and a body is read after it has returned |
+| Add `aiohttp-retry` | Not tried: one more dependency, where urllib3 is one already |
 | Download every file | The least code, but the disk must hold the input, and Parquet's columns could not be skipped |
 | **urllib3 and its `Retry`, ranges by default, and a whole download wherever a reply is doubtful** | Chosen. One way out serves no ranges, short ranges, chunks, gzip and mirrors |
 
