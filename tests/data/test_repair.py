@@ -11,6 +11,7 @@ from medoid.coordinator.steward.steward import STEWARD
 from medoid.errors import Unavailable
 from tests.data.helpers import Tracked, copies, flip
 from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +123,7 @@ def test_a_paused_steward_is_replaced_and_does_no_harm_when_it_wakes(cluster, po
 
 
 def test_a_seal_that_cannot_finish_does_not_fill_the_disks(cluster, points):
+    steward = Stepper(cluster).take_over()  # a live one may see the loss first, and the write is then refused
     points.snapshot()
     paths = segment_copies(points, partition=5)
     for path in paths:
@@ -138,6 +140,7 @@ def test_a_seal_that_cannot_finish_does_not_fill_the_disks(cluster, points):
     assert attempt() >= attempt()
     for path in paths:
         path.with_suffix(".away").rename(path)
+    steward.hand_back()
 
 
 def test_full_disks_refuse_writes_and_lose_nothing(cluster, points):

@@ -43,6 +43,12 @@ def test_every_route_refuses_no_token_a_wrong_one_and_too_low_a_role(cluster):
                 assert needed != "read", (method, path)
 
 
+def test_a_read_token_exports_a_fresh_snapshot(cluster, tmp_path):
+    fill(cluster.client(), "exported", rows=20).insert([-1], [[1.0] * DIM])
+    reader = new_token(cluster, "readers", "read")
+    assert cluster.client(reader).export("exported", tmp_path / "rows").rows == 21
+
+
 def test_calls_between_processes_take_only_the_secret(cluster):
     admin = new_token(cluster, "operators", "admin")
     for url, rpc in (

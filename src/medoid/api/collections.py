@@ -162,6 +162,11 @@ class SnapshotInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Unix time."""
 
 
+class Fresh(msgspec.Struct, forbid_unknown_fields=True):
+    partial: bool = False
+    """Go ahead although an import is unfinished."""
+
+
 class Named(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str | None = None
     """Only this snapshot."""

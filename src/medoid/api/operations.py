@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from medoid.api.losses import Loss
+
 ALGORITHM_HEADER = "Medoid-Algorithm"
 """In the reply to /ping, from release 0.4.0 on: the version that the coordinator's jobs run."""
 Role = Literal["read", "write", "admin"]
@@ -46,6 +48,7 @@ class Health(msgspec.Struct, kw_only=True):
     """Any of these makes the cluster unhealthy."""
     notes: list[str] = []
     gauges: list[Gauge] = []
+    losses: list[Loss] = []
 
 
 class StatusQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -63,6 +66,8 @@ class Status(msgspec.Struct, kw_only=True):
     notes: list[str]
     gauges: list[Gauge]
     processes: list[Process]
+    losses: list[Loss] = []
+    """The collections with files of which no node has just shown a copy."""
 
 
 class CreateToken(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):

@@ -162,6 +162,12 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     """It takes the IDs of other files."""
     overtaken: bool = False
     """Another import has taken some of its IDs, so it may write no more."""
+    lost_rows: bool = False
+    """Some that it wrote are lost, so it is finished only by an importer that has begun it again."""
+
+    @property
+    def least_format(self) -> int:
+        return 5 if self.lost_rows else 1
 
 
 class _FileOfFormat3(File, frozen=True):
@@ -195,7 +201,7 @@ UNTIMED_RECEIPTS = Table("untimed-receipts/", Receipt, InBackup.SAVED_APART, by_
 SCHEMAS = Table("schemas/", Schema, InBackup.SAVED, by_uid=True, field="schemas")  # uid/digest
 SNAPSHOTS = Table("snapshots/", SnapshotRecord, InBackup.SAVED, by_uid=True, field="snapshots")  # uid/name
 RETIRED = Table("retired-snapshots/", str, InBackup.SAVED, by_uid=True, field="retired")  # uid/name
-RETIRED_BY_PURGE = "$purge"  # in place of the name
+RETIRED_BY_PURGE, RETIRED_BY_LOSS = "$purge", "$loss"  # in place of the name
 PINS = Table("pins/", str, InBackup.REBUILT)  # uid/snapshot/job while it runs, or uid/snapshot/job/kept
 # uid/snapshot; its revision tells expiry of a job that it has not seen
 LAST_JOBS = Table("last-jobs/", str, InBackup.DROPPED, by_uid=True)

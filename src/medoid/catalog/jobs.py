@@ -31,6 +31,7 @@ MAX_JOBS = 2_000
 _END_OF_TIME = 10**13  # milliseconds
 REQUEST, REASON = "request", "reason"  # among a job's files: a long request, and why it was refused
 ERASED = Failure("the job's result was erased by a purge, as its snapshot held purged rows", NotFound.status)
+LOST = Failure("the job's files were lost, and given up by `medoid collection accept-loss`", NotFound.status)
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -168,11 +169,23 @@ def erasing(job: JobRecord | Outline) -> list[Op]:
     ]
 
 
-def erased(job: JobRecord) -> JobRecord:
-    """The record of a job that has lost its result to a purge."""
+def erased(job: JobRecord, failure: Failure = ERASED) -> JobRecord:
+    """The record of a job that has lost its result, by default to a purge."""
     seconds = max(0, time.time() - job.info.submitted)  # so that its reason stays for a while
-    info = msgspec.structs.replace(job.info, state="refused", failure=ERASED, kept=False, seconds=seconds)
+    info = msgspec.structs.replace(job.info, state="refused", failure=failure, kept=False, seconds=seconds)
     return msgspec.structs.replace(job, info=info, request_in_file=False)
+
+
+def refusing(old: JobRecord, failure: Failure) -> list[Op]:
+    """Makes the job a refused one with no files."""
+    job, new = old.info.job, erased(old, failure)
+    gone = [f"{_RUNNING}{job}", f"{_DRIVERS}{job}", *(_KEPT + key for key in _listing_keys(new.info))]
+    return [
+        JOBS.put(job, new),
+        *map(etcd.delete, gone),
+        *map(PINS.delete, (f"{old.snapshot_key}/{job}", _kept_pin(old))),
+        BLOBS.delete_under(job_blob(old.info, "")),
+    ]
 
 
 def unrepeatable(job: JobRecord) -> JobRecord:
@@ -245,19 +258,12 @@ class JobCatalog:
     async def erase(self, jobs: Sequence[str], kept: bool, when: Sequence[Compare] = ()) -> None:
         """Make each job a refused one with no files, if its snapshot is gone and it is `kept` or not."""
 
-        def refusing(stored: Stored[JobRecord]) -> Op:
-            old, job, new = stored.record, stored.key, erased(stored.record)
-            gone = [f"{_RUNNING}{job}", f"{_DRIVERS}{job}", *(_KEPT + key for key in _listing_keys(new.info))]
-            ops = [
-                JOBS.put(job, new),
-                *map(etcd.delete, gone),
-                *map(PINS.delete, (f"{old.snapshot_key}/{job}", _kept_pin(old))),
-                BLOBS.delete_under(job_blob(old.info, "")),
-            ]
-            return etcd.only_if([JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key)], ops)
+        def refuse(stored: Stored[JobRecord]) -> Op:
+            still = [JOBS.unchanged(stored), SNAPSHOTS.absent(stored.record.snapshot_key)]
+            return etcd.only_if(still, refusing(stored.record, ERASED))
 
         found = await JOBS.get_many(self._etcd, jobs)
-        await self._etcd.in_batches((refusing(each) for each in found if each.record.info.kept == kept), when)
+        await self._etcd.in_batches((refuse(each) for each in found if each.record.info.kept == kept), when)
 
     async def mark_unrepeatable(self, job: str, when: Sequence[Compare], also: Sequence[Op]) -> None:
         if stored := await JOBS.get(self._etcd, job):

@@ -9,6 +9,7 @@ from medoid.api.operations import some_of
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.cli import options
 from medoid.cli.display import clock, counted, print_json, print_table
+from medoid.cli.losses import loss_lines
 from medoid.client.client import Client
 from medoid.rows.describe import AttributeSummary
 
@@ -20,7 +21,7 @@ _SHOWN_LENGTH = 30
 
 @click.group()
 def collection() -> None:
-    """List, copy or drop collections."""
+    """List, copy or drop collections, or accept a loss."""
 
 
 @collection.command("list")
@@ -45,6 +46,17 @@ def drop(name: str) -> None:
     """Delete a collection with all its snapshots."""
     Client().drop_collection(name)
     click.echo(f"dropped {name}")
+
+
+@collection.command("accept-loss")
+@_COLLECTION
+@options.as_json
+def accept_loss(name: str, as_json: bool) -> None:
+    """Give up the files with no copy on any node that is not removed. For admins; it cannot be undone."""
+    went = Client().collection(name).accept_loss()
+    if as_json:
+        return print_json(went)
+    click.echo("\n".join(loss_lines(went)))
 
 
 @collection.command()

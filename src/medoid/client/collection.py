@@ -27,6 +27,7 @@ from medoid.api.collections import (
 )
 from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS
 from medoid.api.jobs import ARROW, JobInfo, Submit
+from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
 from medoid.client.job import Job
 from medoid.client.options import (
@@ -42,7 +43,7 @@ from medoid.client.options import (
 from medoid.client.result import Result
 from medoid.client.streams import download, in_pieces
 from medoid.client.transport import Transport, path_of
-from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers import read_ids
 from medoid.rows.attributes import attributes_of, merge_attributes
@@ -225,7 +226,12 @@ class Collection:
         message = CreateSnapshot(
             name=None if name is None else checked_name(name), partial=partial, request_id=new_id()
         )
-        return self._call("POST", "snapshots", reply=SnapshotInfo, message=message)
+        try:
+            return self._call("POST", "snapshots", reply=SnapshotInfo, message=message)
+        except Forbidden:
+            if name is not None:
+                raise
+        return self._call("GET", "fresh-snapshot", reply=SnapshotInfo, query={"partial": partial or None})
 
     def snapshots(self) -> list[SnapshotInfo]:
         """Oldest first."""
@@ -277,6 +283,10 @@ class Collection:
     def drop(self) -> None:
         """Delete the collection with all its snapshots."""
         self._call("DELETE", query={"uid": self.info.uid})
+
+    def accept_loss(self) -> AcceptedLoss:
+        """Give up the files with no copy on any node that is not removed, and say what went. For admins."""
+        return self._call("POST", "accept-loss", reply=AcceptedLoss)
 
     def select(
         self, k: int, *, progress: Callable[[JobInfo], None] | None = None, **options: Unpack[JobOptions]

@@ -48,7 +48,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, IS_DISPLACED, members.is_displaced)
         serve(app, PROGRESS, jobs.progress)
         routes = [
-            *collection_routes(data, executor.frame, steward.purger.dry_run),
+            *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
             *JobRoutes(data, executor, jobs).routes(),
         ]
         api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])

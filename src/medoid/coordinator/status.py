@@ -71,6 +71,7 @@ class Prober:
             notes=[line for part in parts for line in part.notes],
             gauges=[gauge for part in parts for gauge in part.gauges],
             processes=processes,
+            losses=[loss for part in parts for loss in part.losses],
         )
 
     async def _processes(self) -> tuple[list[Process], Health]:

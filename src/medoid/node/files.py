@@ -18,6 +18,7 @@ from medoid.net.server import serve
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
+from medoid.node.recounts import Recounts
 from medoid.node.segments import Segments, can_hold
 from medoid.node.shares import Shares
 from medoid.node.shelf import Shelf
@@ -70,6 +71,7 @@ class Files:
         serve(app, calls.COMPACT_SPAN, segments.compact)
         serve(app, calls.ROWS, self._shares.rows)
         serve(app, calls.COUNT, self._shares.count)
+        Recounts(self._shelf).add_routes(app)
 
     async def background(self) -> None:
         await all_of([self._stay_in_place(), self._scrub(), every(_RECHECK_REST, self._recheck)])

@@ -12,9 +12,12 @@ from medoid.rows.batches import from_ipc, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
-from medoid.rows.schema import ID, VECTOR, AttributeType, Origin, Schema
+from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
 from medoid.storage.batch import BatchKind, is_bulk, pack_batch
 from medoid.storage.container import Packed
+from medoid.storage.recounting import fingerprints
+
+_MOST_PRINTS = {"rows": 32_768, "delete": 100_000}
 
 Check = Callable[[Schema], pa.Table]
 """Gives a request's rows, checked against a schema."""
@@ -64,6 +67,8 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     adds_rows: bool = False
     kind: BatchKind | None = None
     """What its file states."""
+    fingerprints: bytes | None = None
+    """Of its IDs, unless there are too many for the catalog."""
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
@@ -88,5 +93,6 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         splits=shape.splits,
         adds_rows=kind == "rows",
         kind=kind if shape.states_kind else None,
+        fingerprints=fingerprints(arranged[HASH].to_numpy()) if len(arranged) <= _MOST_PRINTS[kind] else None,
     )
     return prepared, pack_batch(arranged, offsets if prepared.bulk else None, prepared.kind)

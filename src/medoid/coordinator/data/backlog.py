@@ -20,6 +20,7 @@ _EPOCHS_BEHIND = 3
 _SEAL_AFTER = 5
 _ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
 _LONGEST_WAIT = 3.0
+_ALWAYS_NOTED = 4 << 10
 
 
 def _fullness(partitions: int, count: int, small: int, bulk: int) -> float:
@@ -78,6 +79,10 @@ class Backlog:
             now - oldest >= _SEAL_AFTER
             or _fullness(self._partitions(collection), *self._totals[collection.uid]) >= 0.5
         )
+
+    def may_note(self, collection: Collection, size: int) -> bool:
+        """Whether so many bytes about a new batch may go into the catalog, which a backlog must not fill."""
+        return size <= _ALWAYS_NOTED or sum(self._totals.get(collection.uid, (0, 0, 0))[1:]) < _SMALL_BYTES
 
     async def wait_for_room(self, collection: Collection, size: int, is_part: bool = False) -> None:
         """An import would only send its part again, so that waits longer."""

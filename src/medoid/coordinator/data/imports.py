@@ -61,10 +61,16 @@ def other_rows(import_id: str, part: int | None) -> Conflict:
     )
 
 
+def _rows_lost(import_id: str) -> Conflict:
+    return Conflict(f"rows that import {import_id} had written are lost: run the import again")
+
+
 async def still_writing(store: Etcd, collection: Collection, import_id: str) -> Stored[Import]:
     """Each of the import's writes is made only if this record is unchanged."""
     if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
         raise no_such_import(collection, import_id)
+    if stored.record.overtaken and stored.record.lost_rows:
+        raise _rows_lost(import_id)
     if stored.record.overtaken:
         raise Conflict(
             f"another import has taken IDs of import {import_id} for other files of the same names, so "
@@ -134,6 +140,10 @@ class Imports:
             outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
             if known and not (taking.are_taken or known.record.overtaken):
+                if known.record.lost_rows:  # this importer will learn which parts are missing
+                    resumed = IMPORTS.put(known.key, msgspec.structs.replace(known.record, lost_rows=False))
+                    await self._etcd.txn([IMPORTS.unchanged(known)], [resumed])
+                    continue
                 parts = await PARTS.scan(self._etcd, known.key + "/")
                 info = _progress(collection, known.record, parts, with_names=True)
                 return msgspec.structs.replace(info, outdated=outdated)
@@ -202,6 +212,8 @@ class Imports:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
         key = _key(collection, import_id)
         while stored := await IMPORTS.get(self._etcd, key):
+            if stored.record.lost_rows:
+                raise _rows_lost(import_id)
             parts = await PARTS.scan(self._etcd, key + "/")
             head = (await self._sealer.seal(collection)).record
             done = msgspec.structs.replace(

@@ -24,6 +24,7 @@ from medoid.catalog.data import (
     Receipt,
 )
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.losses import BLOCKED, CONTENTS, ROWS_GONE, Contents
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
@@ -206,7 +207,7 @@ class Intake:
         """The receipt that now stands for the write, if one does, and the collection."""
         collection = stored.record
         keys = [once.key, once.by_name] if once.by_name else [once.key]
-        when, also = once.along
+        (when, also), under = once.along, collection.uid + "/"
         if once.table is PARTS:
             await let_purges_start(self._etcd, collection.uid)
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
@@ -220,6 +221,10 @@ class Intake:
                 kind=prepared.kind,
             )
             ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
+            if is_known_finished(self._context):
+                ops.append(
+                    CONTENTS.put(f"{collection.uid}/{file.name}", self._contents(collection, once, prepared))
+                )
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
             if schema != collection.schema:
@@ -232,14 +237,31 @@ class Intake:
                 once.guard,
                 floor_allows(stamp),
                 COLLECTIONS.unchanged(stored),
+                BLOCKED.absent(under),
                 *when,
             ],
             ops,
-            [COLLECTIONS.read(collection.name), *map(once.table.read, keys)],
+            [
+                BLOCKED.read(under),
+                ROWS_GONE.read(under),
+                COLLECTIONS.read(collection.name),
+                *map(once.table.read, keys),
+            ],
         )
         if outcome.succeeded:
             return receipt, stored
-        now, own, *by_name = outcome.reads
+        blocked, rows_gone, now, own, *by_name = outcome.reads
+        why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
+        # An import learns of a loss when it ends.
+        if own and (
+            why or (rows_gone and own[0].created < rows_gone[0].revision and once.table is not PARTS)
+        ):
+            raise Conflict(
+                "rows have been lost since an earlier attempt at this write, so it is no longer known "
+                f"whether that is among them; this one did not take effect. {why or 'Use a new request ID.'}"
+            )
+        if why:
+            raise Conflict(f"the write was not made, as it could never be sealed: {why}")
         if any(by_name) and not own:
             raise Conflict(
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "
@@ -247,6 +269,12 @@ class Intake:
             )
         earlier = once.table.one(own)
         return earlier.record if earlier else None, COLLECTIONS.one(now)
+
+    def _contents(self, collection: Collection, once: _Once, prepared: Prepared) -> Contents:
+        """An import sends a lost part again. A purge lists its IDs itself, and must leave no sign here."""
+        prints = None if once.origin or once.along[1] else prepared.fingerprints
+        prints = prints if prints and self._backlog.may_note(collection, len(prints)) else None
+        return Contents(rows=prepared.rows, deletes=not prepared.adds_rows, fingerprints=prints)
 
     async def _once(self, collection: Collection, write: Write, by_name: bool) -> _Once:
         uid, now = collection.uid, await self._clock.now()

@@ -8,8 +8,8 @@ import msgspec
 from medoid.catalog import records
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
-from medoid.catalog.data import BLOBS, HEADS, Collection, Head
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.data import BLOBS, HEADS, Collection, File, Head
+from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.layout import Layout, Manifest, empty_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
@@ -52,6 +52,19 @@ class Layouts:
     def forget_all_but(self, uids: set[str]) -> None:
         self._latest = {uid: latest for uid, latest in self._latest.items() if uid in uids}
 
+    async def staged(
+        self, uid: str, old: Head, head: Head, layout: Layout, stamp: int
+    ) -> tuple[File, list[Op]]:
+        """Write the layout's file, and give what a transaction needs to put `head` in place of `old`."""
+        contents: dict[str, object] = {"layout": layout}
+        if head.epoch > old.epoch:
+            contents["manifest"] = Manifest.of(layout)
+        file, *manifest = await all_of(
+            self._replicas.write(kind, records.encode(record), stamp) for kind, record in contents.items()
+        )
+        ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
+        return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
+
     async def update(self, collection: Collection, change: Change, stamp: int) -> bool:
         """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
 
@@ -65,14 +78,7 @@ class Layouts:
             if changed is None:
                 return False
             head, layout = changed
-            contents: dict[str, object] = {"layout": layout}
-            if head.epoch > old.record.epoch:
-                contents["manifest"] = Manifest.of(layout)
-            file, *manifest = await all_of(
-                self._replicas.write(kind, records.encode(record), stamp) for kind, record in contents.items()
-            )
-            ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
-            ops += [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
+            file, ops = await self.staged(uid, old.record, head, layout, stamp)
             outcome = await self._etcd.txn(
                 [HEADS.unchanged(old), floor_allows(stamp), unrestored],
                 ops,

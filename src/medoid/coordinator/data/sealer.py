@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from medoid.catalog import etcd
 from medoid.catalog.backups import is_being_restored
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.losses import BLOCKED, CONTENTS
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -57,10 +59,20 @@ class Sealer:
         while head.record.sealed_through < last:
             try:
                 await asyncio.shield(self._start(collection))
-            except Unavailable:
+            except Unavailable as error:
+                if blocked := await BLOCKED.get(self._etcd, collection.uid + "/"):
+                    raise Unavailable(f"{blocked.record.why} The seal failed: {error}") from None
                 if (failures := failures + 1) == _ATTEMPTS:
                     raise
             head = await self._head(collection)
+        return head
+
+    async def seal_before(self, collection: Collection, revision: int) -> Stored[Head]:
+        """A head that holds the writes which were committed before that revision. It seals no later one."""
+        batches = await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")
+        last = max((batch.created for batch in batches if batch.created < revision), default=0)
+        while (head := await self._head(collection)).record.sealed_through < last:
+            await asyncio.create_task(self._seal_epoch(collection, last))  # no write of a fenced request
         return head
 
     async def _head(self, collection: Collection) -> Stored[Head]:
@@ -120,10 +132,11 @@ class Sealer:
         finally:
             await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
 
-    async def _seal_epoch(self, collection: Collection) -> None:
+    async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
         uid = collection.uid
         head = await self._head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
+        batches = [batch for batch in batches if batch.created <= through]
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
         memory = min((node.memory for node in self._context.members.nodes.values() if node.memory), default=0)
         if waiting := next_epoch(collection, batches[len(sealed) :], memory):
@@ -159,9 +172,12 @@ class Sealer:
 
     async def _retire(self, sealed: Sequence[Stored[Batch]]) -> None:
         """Drop sealed batches. Their receipts keep them from being committed again."""
-        chunks = (sealed[start : start + etcd.MAX_OPS] for start in range(0, len(sealed), etcd.MAX_OPS))
+        ops = [table.delete(batch.key) for batch in sealed for table in (CONTENTS, BATCHES)]
         await asyncio.gather(
-            *(self._etcd.txn((), [BATCHES.delete(b.key) for b in chunk]) for chunk in chunks)
+            *(
+                self._etcd.txn((), ops[start : start + etcd.MAX_OPS])
+                for start in range(0, len(ops), etcd.MAX_OPS)
+            )
         )
         by_node = defaultdict(list)
         for batch in sealed:

@@ -19,6 +19,7 @@ from medoid.catalog.data import (
     LAST_JOBS,
     PINS,
     RETIRED,
+    RETIRED_BY_LOSS,
     RETIRED_BY_PURGE,
     SCHEMAS,
     SNAPSHOTS,
@@ -48,6 +49,10 @@ from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
+_RETIRED_SINCE = {
+    RETIRED_BY_PURGE: "held purged rows, and was retired",
+    RETIRED_BY_LOSS: "lacks rows that were lost, and was retired by `medoid collection accept-loss`",
+}
 
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
@@ -111,17 +116,20 @@ class Snapshots:
             raise NotFound(f"the collection {info.collection!r} was dropped")
         stored = await SNAPSHOTS.get(self._etcd, f"{job.collection_uid}/{info.snapshot}")
         if stored is None:
-            raise _missing(info.collection, info.snapshot)
+            raise await self._gone(info.collection, job.collection_uid, info.snapshot)
         return await self.open(found.record, stored.record)
 
     async def get(self, collection: Collection, name: str) -> SnapshotRecord:
         stored = await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
         if stored is None or stored.record.deleted:
-            retired = await RETIRED.get(self._etcd, f"{collection.uid}/{name}")
-            if retired and retired.record == RETIRED_BY_PURGE:
-                raise NotFound(f"snapshot {name!r} of {collection.name!r} held purged rows, and was retired")
-            raise _missing(collection.name, name)
+            raise await self._gone(collection.name, collection.uid, name)
         return stored.record
+
+    async def _gone(self, collection: str, uid: str, name: str) -> NotFound:
+        retired = await RETIRED.get(self._etcd, f"{uid}/{name}")
+        if retired and (cause := _RETIRED_SINCE.get(retired.record)):
+            return NotFound(f"snapshot {name!r} of {collection!r} {cause}")
+        return _missing(collection, name)
 
     async def stored(self, uid: str) -> list[Stored[SnapshotRecord]]:
         """A collection's records, those of deleted snapshots included."""
@@ -245,7 +253,7 @@ class Snapshots:
         reads = (await self._etcd.txn((), [HEADS.read(uid), SNAPSHOTS.read(f"{uid}/{snapshot.name}")])).reads
         head = HEADS.one(reads[0])
         if head is None or not reads[1]:
-            raise _missing(snapshot.collection, snapshot.name)
+            raise await self._gone(snapshot.collection, uid, snapshot.name)
 
         async def build() -> list[PartitionRef]:
             manifest = await self._manifest(uid, snapshot.epoch, count)
@@ -373,5 +381,9 @@ def _age(snapshot: Stored[SnapshotRecord]) -> tuple[int, int, float]:
 
 
 def _missing(collection: str, name: str) -> NotFound:
-    hint = " (automatic snapshots expire, and a purge retires them)" if name.startswith(AUTOMATIC) else ""
+    hint = (
+        " (automatic snapshots expire, and a purge or lost rows retire them)"
+        if name.startswith(AUTOMATIC)
+        else ""
+    )
     return NotFound(f"{collection!r} has no snapshot {name[:200]!r}{hint}")

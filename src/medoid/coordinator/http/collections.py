@@ -16,10 +16,12 @@ from medoid.api import collections as api
 from medoid.api.export import Stamp
 from medoid.api.headers import ID_COLUMNS
 from medoid.api.jobs import ARROW
+from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.results import as_json
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
 from medoid.catalog.tables import Stored
+from medoid.coordinator import members
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.plane import Data
@@ -52,10 +54,11 @@ _AUTOMATIC_NAMED = 100
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
 DryRun = Callable[[Collection, pa.Array], Awaitable[PurgeInfo]]
+Accept = Callable[[Collection], Awaitable[AcceptedLoss]]
 
 
-def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun) -> list[Route]:
-    on, every = _Handlers(data, prepare, dry_run), "/v1/collections"
+def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Accept) -> list[Route]:
+    on, every = _Handlers(data, prepare, dry_run, accept), "/v1/collections"
     one = every + "/{collection}"
     snapshots, imports = one + "/snapshots", one + "/imports"
 
@@ -66,6 +69,7 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun) -> list[Rou
         Route("GET", every, on.list_collections, "read", reply=list[api.CollectionInfo]),
         Route("GET", one, on.get_collection, "read", reply=api.CollectionInfo),
         Route("DELETE", one, on.drop_collection, "write", query=api.Drop),
+        Route("POST", one + "/accept-loss", on.accept_loss, "admin", reply=AcceptedLoss),
         Route(
             "POST",
             one + "/rows",
@@ -92,6 +96,9 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun) -> list[Rou
             "POST", snapshots, on.create_snapshot, "write", body=api.CreateSnapshot, reply=api.SnapshotInfo
         ),
         Route("GET", snapshots, on.list_snapshots, "read", query=api.Named, reply=list[api.SnapshotInfo]),
+        Route(
+            "GET", one + "/fresh-snapshot", on.fresh_snapshot, "read", query=api.Fresh, reply=api.SnapshotInfo
+        ),
         Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
         Route("GET", snapshots + "/{snapshot}/rows", on.stream_rows, "read", query=api.Export),
         Route("GET", snapshots + "/{snapshot}/export", on.export_snapshot, "read", query=api.Export),
@@ -103,7 +110,8 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun) -> list[Rou
 
 
 class _Handlers:
-    def __init__(self, data: Data, prepare: Prepare, dry_run: DryRun) -> None:
+    def __init__(self, data: Data, prepare: Prepare, dry_run: DryRun, accept: Accept) -> None:
+        self._accept = accept
         self._data = data
         self._prepare = prepare
         self._dry_run = dry_run
@@ -131,6 +139,11 @@ class _Handlers:
                 raise
             return
         await self._data.collections.drop(_owned(stored, call).record)
+
+    async def accept_loss(self, call: Call) -> AcceptedLoss:
+        """Give up the collection's files with no copy on any node that is not removed, and say what went."""
+        call.means(members.RECORDS)  # so that a late copy does not accept a later loss
+        return await self._accept(await self._find(call))
 
     async def insert_rows(self, call: Call) -> api.Written:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""
@@ -221,6 +234,14 @@ class _Handlers:
                 log.warning(
                     "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error
                 )
+        return await self._snapshot_info(collection, record)
+
+    async def fresh_snapshot(self, call: Call) -> api.SnapshotInfo:
+        """Take an automatic snapshot in order to read it, as a job does that names none."""
+        collection = await self._find(call)
+        record = await self._data.snapshots.create(
+            collection, None, call.query.partial, team=call.caller.team
+        )
         return await self._snapshot_info(collection, record)
 
     async def list_snapshots(self, call: Call) -> list[api.SnapshotInfo]:

@@ -1,6 +1,7 @@
 """The routes that take nodes out of service. A node is added just by starting it."""
 
 import asyncio
+import contextlib
 from functools import partial
 
 from medoid.api.operations import NodeNames, NodeState
@@ -10,9 +11,11 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.coordinator.upgrade import RELEASE_0_4, require_upgraded
-from medoid.errors import Conflict, NotFound
+from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.nodes import NodeInfo
+
+_LOOK_FOR = 8.0  # seconds; otherwise the steward's next round finds it
 
 
 def _carry_through(call: Call) -> None:
@@ -93,6 +96,9 @@ class NodeRoutes:
             if not await self._members.remove(node.name, as_of):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
             _carry_through(call)
+        if nodes:  # if they had a file's last copies, its collection takes no writes from now on
+            with contextlib.suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return [*(node.name for node in nodes), *dead]

@@ -12,6 +12,7 @@ from medoid.catalog import foreign
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.steward.held import Held
+from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
@@ -57,7 +58,11 @@ async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now:
 
 
 async def check_health(
-    store: Etcd, survey: Survey, now: int, explain: Callable[[list[str]], Awaitable[list[str]]]
+    store: Etcd,
+    survey: Survey,
+    losses: LossWatch,
+    now: int,
+    explain: Callable[[list[str]], Awaitable[list[str]]],
 ) -> Health:
     """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do.
 
@@ -88,6 +93,7 @@ async def check_health(
 
     others = await survey.other_catalogs(listing)
     health.problems += await explain(others)
+    await losses.check(listing, health)
     if lost:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:

@@ -24,6 +24,8 @@ from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.latecomers import Latecomers
 from medoid.coordinator.steward.ledger import Accountant
+from medoid.coordinator.steward.losses.accepting import Acceptor
+from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.old_segments import note_old_segments
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
@@ -62,6 +64,9 @@ class Steward:
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         survey = Survey(context, clock, layouts, blobs, held=None)
         self.purger = Purger(data, survey, held, self._stocktaker)
+        self._losses = LossWatch(data, self._survey)
+        self._health_losses = LossWatch(data, self._health_survey)
+        self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -84,7 +89,9 @@ class Steward:
     async def health(self) -> Health:
         async with self._health_lock:
             now = await self._clock.now()
-            health = await check_health(self._context.etcd, self._health_survey, now, self._lost_catalogs)
+            health = await check_health(
+                self._context.etcd, self._health_survey, self._health_losses, now, self._lost_catalogs
+            )
             await self._health_latecomers.check(health)
         health.notes += await self.purger.notes()
         return health
@@ -122,6 +129,7 @@ class Steward:
             if not self._survey.hears_enough:
                 return await self._resign()
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
+            await self._losses.tend(listing)
             busy = await self._repair.run(listing)
             await self._garbage.collect(listing, spared_nodes=await self._latecomers.look(listing))
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())

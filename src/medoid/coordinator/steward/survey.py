@@ -10,7 +10,7 @@ import msgspec
 
 from medoid.catalog import foreign
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File, Head
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
 from medoid.catalog.segment_names import (
@@ -50,6 +50,11 @@ class Listing:
     catalog: str
     abandoned: set[str]
     """Other catalogs whose files may be deleted."""
+    revision: int = 0
+    """The rest is no older than this."""
+    collections: dict[str, Collection] = field(default_factory=dict)
+    """By uid, as are their `heads`."""
+    heads: dict[str, Stored[Head]] = field(default_factory=dict)
     files: list[Listed] = field(default_factory=list)
     blobs: list[Listed] = field(default_factory=list)
     """Those of the files that have logical names."""
@@ -205,8 +210,8 @@ class Survey:
         store = self._context.etcd
         await self._clock.refresh()
         listing = Listing(self._clock.time.floor, self._clock.time.catalog, await foreign.abandoned(store))
-        batches = await BATCHES.scan(store)
-        heads = {head.key: head for head in await HEADS.scan(store)}
+        listing.revision, batches = store.revision, await BATCHES.scan(store)
+        listing.heads = heads = {head.key: head for head in await HEADS.scan(store)}
         for batch in batches:
             head = heads.get(batch.key.partition("/")[0])
             if head and batch.created > head.record.sealed_through:
@@ -214,7 +219,9 @@ class Survey:
                 listing.unsealed.append(batch.record)
         # Read after the heads, so that a head without its collection has been dropped.
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
-            if (head := heads.get(collection.uid)) and head.record.layout:
+            if head := heads.get(collection.uid):
+                listing.collections[collection.uid] = collection
+            if head and head.record.layout:
                 listing.files.append(Listed(head.record.layout, head))
                 try:
                     layout = await self._layouts.load(collection.uid, head.record)

@@ -1,0 +1,342 @@
+"""`collection accept-loss`: giving up a collection's lost files, so that it seals again.
+
+Each step compares the records that it changes, and adds what went to the report in the same transaction. So a
+request that is cut short, sent twice or late finds only what is left to do.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from medoid.api.collections import AUTOMATIC
+from medoid.api.losses import AcceptedLoss, LostWrite
+from medoid.api.operations import some_of
+from medoid.catalog import etcd
+from medoid.catalog.clock import floor_allows
+from medoid.catalog.data import (
+    BATCHES,
+    BLOBS,
+    HEADS,
+    IMPORTS,
+    LAST_JOBS,
+    PARTS,
+    RETIRED,
+    RETIRED_BY_LOSS,
+    SNAPSHOTS,
+    Batch,
+    Collection,
+    File,
+    Head,
+)
+from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.jobs import JOBS, LOST, job_blob, job_of_blob, refusing, unrepeatable
+from medoid.catalog.layout import Layout
+from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, RowsGone
+from medoid.catalog.purges import PURGES, ids_name
+from medoid.catalog.tables import Stored
+from medoid.catalog.turns import Turns
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.losses.finding import Missing
+from medoid.coordinator.steward.losses.relisting import bare_layout, relist
+from medoid.coordinator.steward.losses.segments import remainder
+from medoid.coordinator.steward.losses.survivors import Survivors
+from medoid.coordinator.steward.losses.watch import LossWatch
+from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.coordinator.upgrade import require_finished
+from medoid.errors import Conflict, Unavailable
+from medoid.net.loops import all_of
+from medoid.rows.ipc import decode_table
+from medoid.rows.placement import partition_of
+from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete, Shape, prepare
+from medoid.storage.recounting import least_hashes
+from medoid.storage.writes import PART_BITS
+
+_ROUNDS = 30
+_MOST_NAMED = 1000  # in each list of the report, which is one record
+_LAYOUT_GRACE = 3.0  # seconds in which a steward that has the layout in memory writes it again
+
+
+class _Overtaken(Exception):
+    """The catalog has changed since it was surveyed."""
+
+
+class Acceptor:
+    def __init__(self, data: Data, survey: Survey) -> None:
+        self._data = data
+        self._survey = survey
+        self._watch = LossWatch(data, survey)
+        self._lock = Turns()
+
+    async def accept(self, collection: Collection) -> AcceptedLoss:
+        await require_finished(self._data.context, "accepting a loss")
+        async with self._lock:
+            for _ in range(_ROUNDS):
+                try:
+                    if done := await self._round(collection):
+                        return done
+                except _Overtaken:
+                    await self._data.clock.refresh()
+        raise Unavailable(f"the files of {collection.name!r} keep changing: try again")
+
+    async def _round(self, collection: Collection) -> AcceptedLoss | None:
+        known = await ACCEPTED.get(self._data.context.etcd, collection.uid + "/")
+        steps, listing = _Steps(self._data, collection, known), await self._survey.take()
+        own = [each for each in await self._watch.look(listing) if each.collection.uid == collection.uid]
+        if silent := sorted({name for each in own if each.files for name in each.silent}):
+            raise Conflict(
+                f"{collection.name!r} lacks files that the silent {some_of(silent)} may have, so they are "
+                "not given up. Start them or, if they are gone for good, run `medoid nodes remove NAME`"
+            )
+        await self._data.layouts.head(collection)  # refuses if it has been dropped
+        if (missing := next((each for each in own if each.files), None)) is None:
+            for each in own:
+                await self._watch.remake(each)
+            return await steps.finish()
+        if missing.lacks_layout:
+            await steps.layout(missing, self._survey, listing)
+        elif missing.segments:
+            await steps.segments(missing)
+        else:
+            for blob in missing.purge_lists:
+                await steps.purge_list(blob)
+            for batch in sorted(missing.batches, key=lambda batch: batch.created):
+                await steps.batch(batch)
+            for blob in missing.job_files:
+                await steps.job_file(blob)
+        return None
+
+
+class _Steps:
+    def __init__(self, data: Data, collection: Collection, known: Stored[Accepted] | None) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self._collection = collection
+        self._under = collection.uid + "/"
+        self._known = known
+
+    async def finish(self) -> AcceptedLoss:
+        if self._known is None:
+            return self._so_far()
+        if self._known.record.finished:
+            return replace(self._known.record.last, earlier=True)
+        return (await self._write(replace(self._known.record, finished=True), [], [])).last
+
+    async def layout(self, missing: Missing, survey: Survey, listing: Listing) -> None:
+        data, collection, old = self._data, self._collection, missing.head
+        if found := await relist(data, survey, listing, collection, old.record):
+            head, (layout, whole), partitions = old.record, found, []
+            for purge in await PURGES.scan(self._etcd, self._under):
+                if purge.record.info.state != "erasing":  # it would miss a replaced file that is listed again
+                    await self._end_purge(purge.key, [HEADS.unchanged(old)], files=0)
+        else:
+            await asyncio.sleep(_LAYOUT_GRACE)
+            layout = await asyncio.to_thread(bare_layout, data, collection, head := _emptied(old.record))
+            whole, partitions = {0}, list(range(len(layout.partitions)))
+        async with data.clock.stamp() as stamp:
+            await self._publish(old, head, layout, whole.__contains__, stamp, files=1, partitions=partitions)
+
+    async def segments(self, missing: Missing) -> None:
+        data, collection, surveyed = self._data, self._collection, missing.layout
+        assert surveyed
+        purging = bool(await PURGES.scan(self._etcd, self._under))
+        async with data.clock.stamp() as stamp:
+            left = await remainder(
+                data, collection, missing.head.record, surveyed, missing.segments, purging, stamp
+            )
+            went = {"files": len(missing.segments), "partitions": left.partitions, "doubtful": left.doubtful}
+            # Repair is busy after a loss, and changes the layout faster than a large one is counted again.
+            for _ in range(_ROUNDS):
+                now = await data.layouts.head(collection)
+                if now.record.epoch != missing.head.record.epoch:
+                    break
+                layout = left.applied(surveyed, await data.layouts.load(collection.uid, now.record))
+                if layout is None:
+                    break
+                head = replace(left.head, sealed_through=now.record.sealed_through)
+                try:
+                    return await self._publish(now, head, layout, left.is_whole, stamp, **went)
+                except _Overtaken:
+                    if (await data.layouts.head(collection)).revision == now.revision:
+                        break
+        raise _Overtaken
+
+    async def _publish(
+        self,
+        old: Stored[Head],
+        head: Head,
+        layout: Layout,
+        is_whole: Callable[[int], bool],
+        stamp: int,
+        **went: Any,
+    ) -> None:
+        """Snapshots are retired before their rows go, so that none ever changes."""
+        as_of, same = self._etcd.revision, HEADS.unchanged(old)
+        await self._retire(is_whole, same)
+        when = [same, floor_allows(stamp), SNAPSHOTS.none_under(self._under, as_of)]
+        _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
+        if head.epoch > old.record.epoch:
+            for each in await IMPORTS.scan(self._etcd, self._under):
+                if not (each.record.lost_rows and each.record.overtaken):
+                    stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True, overtaken=True))
+                    await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=[_name(each)])
+            when.append(PURGES.none_under(self._under, self._etcd.revision))
+            ops.append(ROWS_GONE.put(self._under, RowsGone()))
+            for purge in await PURGES.scan(self._etcd, self._under):
+                if purge.record.bounded and not purge.record.is_sealed_by(old.record.epoch):
+                    # Its delete was to start the next epoch, and now starts the one after.
+                    ops.append(PURGES.put(purge.key, replace(purge.record, bounded=False)))
+        await self._commit(when, ops, rows=old.record.rows - head.rows, **went)
+
+    async def _retire(self, is_whole: Callable[[int], bool], same: Compare) -> None:
+        going = [
+            each
+            for each in await self._data.snapshots.stored(self._collection.uid)
+            if not is_whole(each.record.epoch)
+        ]
+        for start in range(0, len(going), step := etcd.MAX_OPS // 4):
+            some = going[start : start + step]
+            ops = [table.delete(each.key) for each in some for table in (SNAPSHOTS, LAST_JOBS)]
+            shown = [each for each in some if not each.record.deleted]
+            named = [each for each in shown if not each.record.name.startswith(AUTOMATIC)]
+            ops += [RETIRED.put(each.key, RETIRED_BY_LOSS) for each in named]
+            names = [each.record.name for each in named]
+            await self._commit([same], ops, snapshots=names, automatic_snapshots=len(shown) - len(named))
+
+    async def batch(self, batch: Stored[Batch]) -> None:
+        """A delete of the rows that it touched takes its place in the order of commits."""
+        data, collection = self._data, self._collection
+        head = await data.sealer.seal_before(collection, batch.created)
+        if head.record.sealed_through >= batch.created:
+            raise _Overtaken
+        contents = stored.record if (stored := await CONTENTS.get(self._etcd, batch.key)) else None
+        ids = await self._purged_by(batch)
+        if ids is None and contents and contents.fingerprints is not None:
+            ids = await self._touched(head.record, contents.fingerprints)
+        if (now := await data.layouts.head(collection)).record.epoch == head.record.epoch:
+            head = now  # only repair has changed it
+        when = [HEADS.unchanged(head), BATCHES.unchanged(batch)]
+        ops = [ROWS_GONE.put(self._under, RowsGone())]
+        passed_over = [
+            BATCHES.delete(batch.key),
+            CONTENTS.delete(batch.key),
+            HEADS.put(head.key, replace(head.record, sealed_through=batch.created)),
+        ]
+        rows, (number, part) = (
+            contents.rows if contents else None,
+            divmod(batch.record.origin, 1 << PART_BITS),
+        )
+        for each in await IMPORTS.scan(self._etcd, self._under):
+            if each.record.number == number:
+                ops += [
+                    PARTS.delete(f"{each.key}/{part}"),
+                    IMPORTS.put(each.key, replace(each.record, lost_rows=True)),
+                ]
+                write = LostWrite(kind="part", rows=rows, dropped=None)
+                when.append(IMPORTS.unchanged(each))
+                return await self._commit(
+                    when, ops + passed_over, files=1, writes=[write], imports=[_name(each)]
+                )
+        kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
+        write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))
+        if not ids:
+            return await self._commit(when, ops + passed_over, undone=ids is None, files=1, writes=[write])
+        shape = Shape(
+            head.record.schema, collection.partitions, head.record.splits, collection.placement_key, True
+        )
+        prepared, packed = await asyncio.to_thread(prepare, IdsToDelete(ids), shape)
+        assert packed
+        async with data.clock.stamp() as stamp:
+            file = await data.replicas.write_batch(collection.uid, packed, stamp)
+            delete = Batch(
+                file=file,
+                bulk=prepared.bulk,
+                splits=prepared.splits,
+                origin=0,
+                stamp=stamp,
+                kind=prepared.kind,
+            )
+            ops.append(BATCHES.put(batch.key, delete))
+            await self._commit([*when, floor_allows(stamp)], ops, files=1, writes=[write])
+
+    async def _purged_by(self, batch: Stored[Batch]) -> pa.ChunkedArray | None:
+        """The IDs of the purge that was committed with it, unless their list is lost too."""
+        for purge in await PURGES.scan(self._etcd, self._under):
+            if purge.created == batch.created and (blob := await BLOBS.get(self._etcd, ids_name(purge.key))):
+                return decode_table(await self._data.replicas.read(blob.record))[ID]
+        return None
+
+    async def _touched(self, head: Head, fingerprints: bytes) -> pa.ChunkedArray:
+        layout = await self._data.layouts.load(self._collection.uid, head, self._collection.partitions)
+        survivors, least = Survivors(self._data, layout), least_hashes(fingerprints)
+        # A partition may end among the hashes that have one fingerprint.
+        ends = np.concatenate([least, least | np.uint64((1 << 32) - 1)])
+        indexes = np.unique(partition_of(ends, len(layout.partitions))).tolist()
+        found = await all_of(
+            survivors.live_ids(at, head.epoch + 1, fingerprints)
+            for at in indexes
+            if layout.partitions[at].segments
+        )
+        return pa.chunked_array(
+            [chunk for each in found for chunk in each[ID].chunks], head.schema.arrow().field(ID).type
+        )
+
+    async def purge_list(self, blob: Stored[File]) -> None:
+        await self._end_purge(blob.key.removeprefix(ids_name("")), [BLOBS.unchanged(blob)], files=1)
+
+    async def _end_purge(self, key: str, when: list[Compare], files: int) -> None:
+        ops = [BLOBS.delete(ids_name(key)), PURGES.delete(key)]
+        await self._commit(when, ops, files=files, purges=[key.partition("/")[2]])
+
+    async def job_file(self, blob: Stored[File]) -> None:
+        """A job keeps its result if only another file is lost."""
+        job = await JOBS.get(self._etcd, job_of_blob(blob.key) or "")
+        if job is None or not await BLOBS.get(self._etcd, blob.key):
+            return
+        record, ops = job.record, [BLOBS.delete(blob.key)]
+        if record.info.state == "running" or blob.key == job_blob(record.info, "result"):
+            ops = refusing(record, LOST)
+        elif record.info.state == "done":
+            ops.append(JOBS.put(job.key, unrepeatable(record)))
+        await self._commit([JOBS.unchanged(job), BLOBS.unchanged(blob)], ops, files=1, jobs=[job.key])
+
+    def _so_far(self) -> AcceptedLoss:
+        if self._known and not self._known.record.finished:
+            return self._known.record.last
+        return AcceptedLoss(collection=self._collection.name, uid=self._collection.uid)
+
+    async def _commit(self, when: Sequence[Compare], ops: Sequence[Op], undone: int = 0, **went: Any) -> None:
+        """`went` is added to the report."""
+        last, totals = self._so_far(), {}
+        for name, more in went.items():
+            total = getattr(last, name) + more
+            if isinstance(total, list):
+                total = (total if name == "writes" else list(dict.fromkeys(total)))[:_MOST_NAMED]
+            totals[name] = total
+        undone += self._known.record.undone if self._known else 0
+        await self._write(Accepted(last=replace(last, **totals), undone=undone), when, ops)
+
+    async def _write(self, new: Accepted, when: Sequence[Compare], ops: Sequence[Op]) -> Accepted:
+        same = ACCEPTED.unchanged(self._known) if self._known else ACCEPTED.absent(self._under)
+        outcome = await self._etcd.txn(
+            [same, HEADS.exists(self._collection.uid), *when], [ACCEPTED.put(self._under, new), *ops]
+        )
+        if not outcome.succeeded:
+            raise _Overtaken
+        self._known = Stored(self._under, new, outcome.revision, 0)
+        return new
+
+
+def _emptied(head: Head) -> Head:
+    weights = head.weights and replace(head.weights, live=0, died=head.weights.died + head.weights.live)
+    return replace(
+        head, epoch=head.epoch + 1, rows=0, checksum=0, died=head.died + head.rows, weights=weights
+    )
+
+
+def _name(unfinished: Stored) -> str:
+    return unfinished.key.partition("/")[2]

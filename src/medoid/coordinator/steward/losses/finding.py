@@ -1,0 +1,163 @@
+"""Telling which files no node shows, whose they are, and whether that may pass."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from medoid.api.losses import Loss
+from medoid.api.operations import some_of
+from medoid.catalog.data import HEADS, Batch, Collection, File, Head
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.jobs import OUTLINES, job_of_blob
+from medoid.catalog.layout import Layout
+from medoid.catalog.losses import CONTENTS
+from medoid.catalog.purges import PURGES
+from medoid.catalog.tables import Stored
+from medoid.coordinator.steward.survey import Listed, Listing, Survey
+from medoid.net.loops import breathing
+
+
+@dataclass
+class Missing:
+    """Those of one collection's files that no node shows, and that are all lost or all out of reach."""
+
+    collection: Collection
+    head: Stored[Head]
+    layout: Layout | None
+    """None if it cannot be read."""
+    is_lost: bool
+    silent: set[str] = field(default_factory=set)
+    """The nodes that may yet have a copy."""
+    has_layout_file: bool = False
+    segments: set[str] = field(default_factory=set)
+    batches: list[Stored[Batch]] = field(default_factory=list)
+    job_files: list[Stored[File]] = field(default_factory=list)
+    purge_lists: list[Stored[File]] = field(default_factory=list)
+    derived: list[Stored[File]] = field(default_factory=list)
+    """Manifests and frames, which follow from the rows."""
+
+    @property
+    def lacks_layout(self) -> bool:
+        return self.has_layout_file and self.layout is None
+
+    @property
+    def stops_seals(self) -> bool:
+        return bool(self.lacks_layout or self.segments or self.batches)
+
+    @property
+    def files(self) -> int:
+        """Those that cannot be made again."""
+        lists = self.segments, self.batches, self.job_files, self.purge_lists
+        return self.lacks_layout + sum(map(len, lists))
+
+    @property
+    def rows(self) -> int:
+        """At most so many sealed rows are in the files, or may have been deleted or replaced by them."""
+        if self.layout is None:
+            return self.head.record.rows * self.has_layout_file
+        total = 0
+        for partition in self.layout.partitions:
+            at = [n for n, each in enumerate(partition.segments) if each.file.name in self.segments]
+            if at:
+                total += min(partition.rows, sum(each.versions for each in partition.segments[: at[-1] + 1]))
+        return total
+
+
+async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Missing]:
+    """A file may have left the catalog since it was listed, so whoever acts on this compares its record."""
+    unseen = [
+        listed
+        async for listed in breathing(listing.files)
+        if not survey.copies(listed.file) and not any(survey.has(name, listed.file) for name in survey.nodes)
+    ]
+    if not unseen:
+        return []
+    silent = {name for name, held in survey.holdings.items() if not held.answers}
+    layouts = {collection.uid: layout for collection, layout in listing.layouts}
+    found: dict[tuple[str, bool], Missing] = {}
+    by_uid = await _by_collection(store, unseen)
+    for head in await HEADS.get_many(store, list(by_uid.keys() & listing.collections.keys())):
+        for listed in by_uid[uid := head.key]:
+            match listed.record:
+                case Stored(record=Batch(), created=created) if created <= head.record.sealed_through:
+                    continue  # it was sealed, and its copies deleted, while the nodes were being asked
+            awaited = silent.intersection(listed.file.holders)
+            new = Missing(listing.collections[uid], listing.heads[uid], layouts.get(uid), not awaited)
+            missing = found.setdefault((uid, not awaited), new)
+            # A node that was silent for long has been struck off as a holder, and still has its copies.
+            missing.silent |= awaited or silent
+            _add(missing, listed)
+    return sorted(found.values(), key=lambda each: (not each.is_lost, each.collection.name))
+
+
+async def _by_collection(store: Etcd, files: list[Listed]) -> dict[str, list[Listed]]:
+    by_uid, by_job = defaultdict[str, list[Listed]](list), defaultdict[str, list[Listed]](list)
+    asked_in = {each.key: each.record.part_of for each in await PURGES.scan(store) if each.record.part_of}
+    for listed in files:
+        match listed.record:
+            case Collection(uid=uid):
+                by_uid[uid].append(listed)
+            case Stored(key=key, record=Batch() | Head()):
+                by_uid[key.partition("/")[0]].append(listed)
+            case Stored(key=key) if job := job_of_blob(key):
+                by_job[job].append(listed)
+            case Stored(key=key) if "/" in key:  # KIND/uid/..., or else no collection's
+                key = key.partition("/")[2]
+                by_uid[asked_in.get(key, key).partition("/")[0]].append(listed)
+    for outline in await OUTLINES.get_many(store, list(by_job)) if by_job else ():
+        by_uid[outline.record.collection_uid] += by_job[outline.key]
+    return by_uid
+
+
+def _add(missing: Missing, listed: Listed) -> None:
+    match listed.record:
+        case Stored(record=Head()):
+            missing.has_layout_file = True
+        case Stored(record=Batch()) as batch:
+            missing.batches.append(batch)
+        case Stored(key=key) as blob:
+            kinds = {"jobs": missing.job_files, "purges": missing.purge_lists}
+            kinds.get(key.partition("/")[0], missing.derived).append(blob)
+        case _:
+            missing.segments.add(listed.file.name)
+
+
+async def report(store: Etcd, missing: Missing) -> Loss:
+    contents = (
+        await CONTENTS.get_many(store, [each.key for each in missing.batches]) if missing.batches else []
+    )
+    return Loss(
+        collection=missing.collection.name,
+        uid=missing.collection.uid,
+        state="lost" if missing.is_lost else "out-of-reach",
+        files=missing.files,
+        rows=missing.rows,
+        of_rows=missing.head.record.rows,
+        writes=len(missing.batches),
+        written_rows=sum(each.record.rows for each in contents),
+        jobs=sorted({job_of_blob(each.key) or "" for each in missing.job_files}),
+        silent=sorted(missing.silent),
+    )
+
+
+def explain(loss: Loss) -> str:
+    """The cause and the step, for `status` and for a refused write."""
+    size = f" of {loss.written_rows:,} rows" * bool(loss.written_rows)
+    parts = {
+        f"up to {loss.rows:,} of its {loss.of_rows:,} rows": loss.rows,
+        f"{loss.writes:,} unsealed writes{size}": loss.writes,
+        f"the jobs {some_of(loss.jobs, 3)}": loss.jobs,
+    }
+    held = ", and ".join(text for text, applies in parts.items() if applies)
+    files = f"{loss.files:,} files of collection {loss.collection!r}" + f" ({held})" * bool(held)
+    remove = "`medoid nodes remove NAME`"
+    if loss.state == "out-of-reach":
+        return (
+            f"{files} are out of reach until {some_of(loss.silent)} answer. If gone for good, run {remove}."
+        )
+    accept = f"give them up with `medoid collection accept-loss {loss.collection}`"
+    if loss.silent:
+        return (
+            f"{files} are lost, unless the silent {some_of(loss.silent)} have a copy. Start those or run "
+            f"{remove}, then bring a disk with the files back, or {accept}."
+        )
+    return f"{files} are lost: no node that is not removed has a copy. Bring such a disk back, or {accept}."

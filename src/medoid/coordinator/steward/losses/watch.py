@@ -1,0 +1,107 @@
+"""What follows from missing files without anyone's say: writes are refused, and derived files made again."""
+
+import logging
+
+import numpy as np
+
+from medoid.api.losses import Loss
+from medoid.api.operations import Health, some_of
+from medoid.catalog import etcd, records
+from medoid.catalog.backups import is_being_restored
+from medoid.catalog.clock import floor_allows
+from medoid.catalog.data import BATCHES, BLOBS, HEADS, Head, SnapshotRecord
+from medoid.catalog.layout import Manifest, manifest_name
+from medoid.catalog.losses import ACCEPTED, BLOCKED, Blocked
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.losses.finding import Missing, explain, find_missing, report
+from medoid.coordinator.steward.losses.survivors import Survivors
+from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.coordinator.upgrade import is_finished
+from medoid.errors import Error
+
+log = logging.getLogger(__name__)
+
+_MOST_EXPLAINED = 8
+
+
+class LossWatch:
+    def __init__(self, data: Data, survey: Survey) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self._survey = survey
+
+    async def look(self, listing: Listing) -> list[Missing]:
+        """Block the collections that have lost what a seal needs, and no others."""
+        found = await find_missing(self._etcd, self._survey, listing)
+        lost = {f"{each.collection.uid}/": each for each in found if each.is_lost and each.stops_seals}
+        known = {each.key: each for each in await BLOCKED.scan(self._etcd)}
+        if not (lost or known) or await is_being_restored(self._etcd):
+            return found
+        ops = [
+            etcd.only_if([BLOCKED.not_written_after(key, listing.revision)], [BLOCKED.delete(key)])
+            for key in known.keys() - lost.keys()
+        ]
+        for key, missing in lost.items() if await is_finished(self._data.context) else ():
+            blocked = Blocked(explain(await report(self._etcd, missing)))
+            if key not in known or known[key].record != blocked:
+                still = [HEADS.unchanged(missing.head), *map(BATCHES.unchanged, missing.batches[:1])]
+                ops.append(etcd.only_if(still, [BLOCKED.put(key, blocked)]))
+        await self._etcd.in_batches(ops)
+        return found
+
+    async def tend(self, listing: Listing) -> None:
+        """The steward's part."""
+        for missing in await self.look(listing):
+            try:
+                await self.remake(missing)
+            except Error as error:
+                log.warning("files of %s cannot be made again yet: %s", missing.collection.name, error)
+
+    async def remake(self, missing: Missing) -> None:
+        """A layout that is still in memory is written again at once, before this process can end."""
+        if missing.has_layout_file and missing.layout:
+            async with self._data.clock.stamp() as stamp:
+                await self._data.layouts.update(missing.collection, lambda *same: same, stamp)
+        if missing.is_lost and missing.derived and not missing.stops_seals:
+            await self._remake_derived(missing)
+
+    async def _remake_derived(self, missing: Missing) -> None:
+        """Manifests are counted again. A frame is only dropped, since the next job makes it."""
+        data, uid = self._data, missing.collection.uid
+        named: dict[int, Head | SnapshotRecord] = {
+            each.record.epoch: each.record for each in await data.snapshots.stored(uid)
+        }
+        head, blobs = missing.head.record, {each.key: each for each in missing.derived}
+        named[head.epoch] = head
+        wanted = {epoch: named[epoch] for epoch in sorted(named) if manifest_name(uid, epoch) in blobs}
+        if wanted and missing.layout:
+            totals = await Survivors(data, missing.layout).recount(list(wanted))
+            for at, (epoch, record) in enumerate(wanted.items()):
+                blob, count = blobs[manifest_name(uid, epoch)], missing.collection.partitions_of(record)
+                rows = np.reshape([each.rows[at] for each in totals], (count, -1)).sum(axis=1).tolist()
+                if sum(rows) == record.rows:  # or else the snapshot has just gone, and its rows with it
+                    async with data.clock.stamp() as stamp:
+                        content = records.encode(Manifest(tuple(rows), (epoch,) * count))
+                        file = await data.replicas.write("manifest", content, stamp)
+                        when = [BLOBS.unchanged(blob), floor_allows(stamp)]
+                        await self._etcd.txn(when, [BLOBS.put(blob.key, file)])
+        await self._etcd.in_batches(
+            etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(key)])
+            for key, blob in blobs.items()
+            if not key.startswith("epochs/")
+        )
+
+    async def check(self, listing: Listing, health: Health) -> None:
+        """For `status`. Once that names a loss, the collection takes no writes."""
+        found = await self.look(listing)
+        losses: list[Loss] = [await report(self._etcd, each) for each in found if each.files]
+        health.losses += losses
+        health.problems += map(explain, losses[:_MOST_EXPLAINED])
+        if others := sorted({each.collection for each in losses[_MOST_EXPLAINED:]}):
+            health.problems.append(f"Files of {some_of(others)} are missing too: see `medoid status --json`.")
+        accepted = [each.record for each in await ACCEPTED.scan(self._etcd)]
+        if names := sorted(each.last.collection for each in accepted if each.undone):
+            health.notes.append(
+                f"writes with unknown IDs were given up in {some_of(names)}, so rows that they deleted or "
+                "replaced may be there as they were before"
+            )

@@ -1,0 +1,47 @@
+"""What can be told from segments' keys alone, once other files are lost."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from medoid.rows.schema import HASH, ID
+from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, WIDTH, group_by_id
+
+_FINGERPRINT = np.dtype("<u4")
+
+
+def fingerprints(hashes: np.ndarray) -> bytes:
+    """The top 32 bits of each hash, which also tell its partition."""
+    return _tops(hashes).tobytes()
+
+
+def least_hashes(prints: bytes | memoryview) -> np.ndarray:
+    """The least hash with each of the fingerprints."""
+    return np.frombuffer(prints, _FINGERPRINT).astype(np.uint64) << np.uint64(32)
+
+
+def _tops(hashes: np.ndarray) -> np.ndarray:
+    return (hashes >> np.uint64(32)).astype(_FINGERPRINT)
+
+
+def totals(versions: pa.Table, epochs: Sequence[int]) -> list[list[int]]:
+    """The number, total checksum and total width of the live rows, each at all of the sorted epochs."""
+    order, followed = group_by_id(versions)
+    live = ~versions[DELETED].to_numpy()[order]
+    first_seen = np.searchsorted(epochs, versions[EPOCH].to_numpy()[order])
+    found = []
+    for values in np.ones(len(order)), versions[CHECKSUM].to_numpy(), versions[WIDTH].to_numpy():
+        added, changes = values[order].astype(np.uint64) * live, np.zeros(len(epochs) + 1, np.uint64)
+        np.add.at(changes, first_seen, added - np.roll(added * followed, 1))  # modulo 2**64
+        found.append(np.cumsum(changes[:-1]).tolist())
+    return found
+
+
+def live_ids(versions: pa.Table, before: int, prints: bytes | None) -> pa.Table:
+    """The sorted IDs and hashes of the live rows from before that epoch, that have one of any `prints`."""
+    order, followed = group_by_id(versions)
+    wanted = ~versions[DELETED].to_numpy() & (versions[EPOCH].to_numpy() < before)
+    if prints is not None:
+        wanted &= np.isin(_tops(versions[HASH].to_numpy()), np.frombuffer(prints, _FINGERPRINT))
+    return versions.select([ID, HASH]).take(order[~followed & wanted[order]])

@@ -1,0 +1,539 @@
+"""Each kind of file is lost in turn. The steward is stepped, so batches stay unsealed."""
+
+import asyncio
+
+import numpy as np
+import pyarrow as pa
+import pytest
+import urllib3
+
+from medoid.api.collections import BeginImport
+from medoid.catalog.data import BATCHES, BLOBS, HEADS
+from medoid.catalog.losses import CONTENTS
+from medoid.catalog.usage import LEDGER
+from medoid.coordinator.steward import compaction
+from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_status
+from medoid.rows.placement import hash_ids, partition_of
+from tests.data.helpers import Tracked, copies, shares_files
+from tests.support.backups import lose_catalog
+from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
+
+LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
+
+
+@pytest.fixture
+def make(cluster, steward):
+    made = []
+
+    def collection(rows=LARGE, **options):
+        made.append(tracked := Tracked(cluster, **{"partitions": 2} | options))
+        if rows:
+            tracked.insert(range(rows))
+            tracked.snapshot("first")
+        return tracked
+
+    yield collection
+    for tracked in made:
+        for job in cluster.client().jobs(kept=True):
+            cluster.client().job(job.job).delete()
+        tracked.call("DELETE")
+
+
+def scan(tracked, table, under=""):
+    async def read():
+        async with tracked.cluster.etcd() as store:
+            return sorted(await table.scan(store, under), key=lambda each: each.created)
+
+    return asyncio.run(read())
+
+
+def waiting(tracked):
+    return [each.record.file for each in scan(tracked, BATCHES, tracked.info["uid"])]
+
+
+def blobs(tracked, under):
+    return [each.record for each in scan(tracked, BLOBS, under)]
+
+
+def layout_file(tracked):
+    return scan(tracked, HEADS, tracked.info["uid"])[0].record.layout
+
+
+def losses(tracked):
+    return [each for each in tracked.cluster.client().status().losses if each.collection == tracked.name]
+
+
+def lose(tracked, *files):
+    """Delete every copy, and wait until the nodes have noticed."""
+    cluster = tracked.cluster
+
+    def unreachable():
+        return next(
+            each.value for each in cluster.client().status().gauges if each.name == "unreachable_files"
+        )
+
+    before, names = unreachable(), {file.name for file in files}
+    for path in copies(cluster):
+        if path.name.partition(".")[0] in names:
+            path.unlink()
+    eventually(lambda: unreachable() >= before + len(names))
+
+
+def lose_layout(tracked, *others):
+    """No coordinator has it in memory any more."""
+    file = layout_file(tracked)
+    tracked.cluster.kill("coordinator", "node")
+    for path in copies(tracked.cluster):
+        if path.name.partition(".")[0] in {each.name for each in (file, *others)}:
+            path.unlink()
+    tracked.cluster.up()
+
+
+def accept(tracked):
+    return tracked.cluster.client().collection(tracked.name).accept_loss()
+
+
+def in_partition(tracked, index, ids, partitions=2):
+    places = partition_of(hash_ids(pa.array(list(ids)), tracked.info["placement_key"]), partitions)
+    return np.array(list(ids))[places == index].tolist()
+
+
+def forget(tracked, ids, *snapshots):
+    for one in ids:
+        tracked.rows.pop(one, None)
+    for name in snapshots:
+        del tracked.snapshots[name]
+
+
+def check(tracked):
+    """Its rows are the model's, and its digest is that of a collection which was given only those."""
+    assert not losses(tracked)
+    tracked.check()
+    points = tracked.cluster.client().collection(tracked.name)
+    twin = Tracked(tracked.cluster, partitions=points.refresh().partitions)
+    if tracked.rows:
+        twin.send(list(tracked.rows), np.frombuffer(b"".join(tracked.rows.values()), "f4").reshape(-1, 8))
+    assert twin.call("POST", "/snapshots", {})["digest"] == points.snapshot().digest
+    twin.call("DELETE")
+
+
+def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
+    tracked = make()
+    points = cluster.client().collection(tracked.name)
+    before = points.select(3)
+    gone = in_partition(tracked, 1, range(LARGE))
+    tracked.insert([LARGE], request_id="early")
+    lose(tracked, tracked.layout().partitions[1].segments[0].file)
+
+    (loss,) = [each for each in cluster.status()["losses"] if each["collection"] == tracked.name]
+    assert (loss["state"], loss["rows"], loss["of_rows"]) == ("lost", len(gone), LARGE)
+    step = f"medoid collection accept-loss {tracked.name}"
+    assert f"{len(gone):,} of its {LARGE:,} rows" in (text := cluster.run("status", code=3).stdout)
+    assert step in text
+    for write in (
+        lambda: tracked.insert([-1]),
+        lambda: tracked.delete([0]),
+        lambda: points.delete([0], purge=True),
+    ):
+        with pytest.raises(Conflict, match=step):
+            write()
+    writer = cluster.transport().call("POST", "/v1/tokens", message={"team": "t", "role": "write"})["token"]
+    with pytest.raises(Forbidden):
+        cluster.client(writer).collection(tracked.name).accept_loss()
+
+    said = cluster.run("collection", "accept-loss", tracked.name).stdout
+    assert f"lost {len(gone):,} rows, in 1 partition: 1" in said
+    assert "lacked rows: first" in said
+    forget(tracked, gone, "first")
+    check(tracked)
+    with pytest.raises(NotFound, match="lacks rows that were lost"):
+        tracked.export("first")
+    with pytest.raises(NotFound, match="lacks rows that were lost"):
+        points.select(3, snapshot="first")
+    after = points.select(3)
+    assert after.snapshot_digest != before.snapshot_digest
+    assert not set(after.ids) & set(gone)
+
+    again = accept(tracked)
+    assert (again.earlier, again.rows, again.uid) == (True, len(gone), tracked.info["uid"])
+    tracked.insert(gone)
+    check(tracked)
+
+
+def test_a_repeated_write_is_not_acknowledged_from_a_receipt_that_is_older_than_a_loss(make):
+    tracked = make(rows=0)
+    vectors = tracked.vectors(3)
+    tracked.send([1, 2, 3], vectors, request_id="shard-7")
+    lose(tracked, *waiting(tracked))
+    for _ in "before", "after":
+        with pytest.raises(Conflict, match="no longer known"):
+            tracked.send([1, 2, 3], vectors, request_id="shard-7")
+        accept(tracked)
+    check(tracked)
+
+
+def test_a_lost_segment_that_only_added_rows_takes_no_others(make):
+    tracked = make()
+    new = in_partition(tracked, 0, range(LARGE, LARGE + 40))
+    tracked.insert(new)
+    tracked.snapshot("second")
+    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    went = accept(tracked)
+    assert (went.rows, went.doubtful, went.snapshots) == (len(new), 0, ["second"])
+    forget(tracked, new, "second")
+    check(tracked)
+
+
+@pytest.mark.parametrize("change", ["delete", "insert"])
+def test_rows_under_a_lost_segment_that_outdated_some_are_dropped(make, steward, change, monkeypatch):
+    tracked = make()
+    older = in_partition(tracked, 0, range(LARGE))
+    getattr(tracked, change)(older[:1000])
+    tracked.snapshot("second")
+    tracked.insert(newer := older[990:1010])
+    tracked.snapshot("third")
+    _, middle, _ = tracked.layout().partitions[0].segments
+    lose(tracked, middle.file)
+    went = accept(tracked)
+    assert (went.doubtful, went.snapshots) == (len(older) - len(newer), ["second", "third"])
+    forget(tracked, set(older) - set(newer), "second", "third")
+    check(tracked)  # and the first snapshot is whole
+
+    tracked.call("DELETE", "/snapshots/first")
+    forget(tracked, (), "first")
+    monkeypatch.setattr(compaction, "_QUIET_AFTER", -1)
+    steward.do("expire", "compact", "expire")
+    assert tracked.layout().partitions[0].dead == 0
+    check(tracked)
+    stored = sum(each.file.size for each, _ in tracked.layout().stored())
+    assert 3 * stored <= scan(tracked, LEDGER)[0].record.held["rows"][tracked.info["owner"]] < 3.3 * stored
+
+
+def test_rows_above_a_lost_old_segment_stay(make):
+    tracked = make()
+    older = in_partition(tracked, 0, range(LARGE))
+    tracked.insert(older[:10])
+    tracked.delete(older[10:20])
+    tracked.snapshot("second")
+    lose(tracked, tracked.layout().partitions[0].segments[0].file)
+    went = accept(tracked)
+    assert (went.rows, went.doubtful) == (len(older) - 20, 0)
+    forget(tracked, older[10:], "first", "second")
+    check(tracked)
+
+
+@pytest.mark.parametrize("which", [0, 1])
+def test_a_lost_segment_that_partitions_share(make, steward, which):
+    tracked = make(partitions=2, split_at=3010)
+    tracked.insert(range(LARGE, LARGE + 100))
+    tracked.snapshot("second")
+    layout = tracked.layout()
+    assert shares_files(layout)
+    assert len(layout.partitions) == 4
+    lose(tracked, layout.partitions[0].segments[which].file)
+    gone = in_partition(tracked, 0, [range(LARGE), range(LARGE, LARGE + 100)][which])
+    went = accept(tracked)
+    assert (went.files, went.rows, went.partitions) == (1, len(gone), [0, 1])
+    forget(tracked, gone, *["first", "second"][which:])
+    check(tracked)
+    steward.do("compact")
+    assert not shares_files(tracked.layout())
+    tracked.insert(range(2 * LARGE + 200))
+    check(tracked)
+    assert len(tracked.layout().partitions) == 8
+
+
+def test_lost_batches_take_only_the_rows_that_they_touched_in_their_order(make):
+    tracked = make()
+    tracked.insert([-1, -2])
+    tracked.delete([-1, 5, 6, 7])
+    tracked.insert([6])
+    tracked.insert([8, 9, -3])
+    tracked.insert([-4])
+    tracked.insert([9])
+    _, delete, _, insert, harmless, _ = waiting(tracked)
+    lose(tracked, delete, insert, harmless)
+    (loss,) = losses(tracked)
+    assert (loss.writes, loss.written_rows, loss.rows) == (3, 8, 0)
+    with pytest.raises(Unavailable, match="accept-loss"):
+        tracked.call("POST", "/snapshots", {}, patience=0)
+
+    went = accept(tracked)
+    told = [(each.kind, each.rows, each.dropped) for each in went.writes]
+    assert told == [("delete", 4, 4), ("insert", 3, 2), ("insert", 1, 0)]
+    forget(tracked, [8, -3, -4])
+    check(tracked)
+    assert not scan(tracked, CONTENTS, tracked.info["uid"])
+
+
+def test_a_lost_bulk_batch_that_a_node_prepared(make):
+    tracked = make()
+    tracked.insert(ids := range(LARGE - 100, LARGE + 30_000))
+    lose(tracked, *waiting(tracked))
+    assert accept(tracked).writes[0].dropped == 100
+    forget(tracked, ids)
+    check(tracked)
+
+
+def test_a_lost_write_of_unknown_ids_is_named_for_good(cluster, make):
+    tracked = make()
+    before = dict(tracked.rows)
+    tracked.insert(range(40_000))
+    lose(tracked, *waiting(tracked))
+    said = cluster.run("collection", "accept-loss", tracked.name).stdout
+    assert "lost an insert of 40,000 rows, whose IDs are not known" in said
+    assert any(tracked.name in note and "deleted or replaced" in note for note in cluster.status()["notes"])
+    tracked.rows = before
+    check(tracked)
+
+
+def start_purge(tracked, ids):
+    tracked.call("POST", "/deletes", {"ids": ids, "purge": True})
+    forget(tracked, ids)
+
+
+def has_bytes(cluster, vector):
+    return any(vector in path.read_bytes() for path in copies(cluster))
+
+
+def test_a_purge_goes_on_although_its_delete_is_lost(cluster, make, steward):
+    tracked = make(seed=1)
+    vector = tracked.rows[5]
+    start_purge(tracked, [5])
+    assert scan(tracked, CONTENTS, tracked.info["uid"])[0].record.fingerprints is None
+    lose(tracked, *waiting(tracked))
+    assert accept(tracked).writes[0].dropped == 1
+    steward.until("done")
+    forget(tracked, (), "first")
+    check(tracked)
+    assert not has_bytes(cluster, vector)
+
+
+def test_a_purge_that_waited_for_a_lost_segment_leaves_nothing(cluster, make, steward):
+    tracked = make(seed=2)
+    zero, one = (in_partition(tracked, index, range(LARGE)) for index in (0, 1))
+    tracked.delete(zero[:5])
+    tracked.snapshot("second")
+    picked = cluster.client().collection(tracked.name).submit_score([zero[7]], snapshot="second")
+    picked.wait()
+    vectors = [tracked.rows[zero[7]], tracked.rows[one[7]]]
+    start_purge(tracked, [zero[7], one[7]])
+    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    with pytest.raises(Unavailable):  # this binds the purge to an epoch
+        tracked.call("POST", "/snapshots", {}, patience=0)
+    accept(tracked)
+    steward.until("done")
+    forget(tracked, zero, "first", "second")
+    check(tracked)
+    assert not any(has_bytes(cluster, vector) for vector in vectors)
+    assert sum(each.dead for each in tracked.layout().partitions) == 0
+    with pytest.raises(NotFound, match="purge"):
+        picked.wait()
+
+
+def test_a_purge_that_has_lost_its_list_is_named(make, steward):
+    tracked = make()
+    start_purge(tracked, [5])
+    lose(tracked, *blobs(tracked, f"purges/{tracked.info['uid']}"))
+    assert len(accept(tracked).purges) == 1
+    start_purge(tracked, [5])
+    steward.until("done")
+    forget(tracked, (), "first")
+    check(tracked)
+
+
+@pytest.mark.parametrize("sealed", [False, True])
+def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(cluster, make, sealed):
+    tracked = make(rows=0)
+    points, begin = cluster.client().collection(tracked.name), BeginImport(fingerprint="f", source="s")
+    parts = {part: (list(range(100 * part, 100 * part + 100)), tracked.vectors(100)) for part in range(3)}
+
+    def run():
+        info = points.begin_import(begin)
+        for part in sorted(parts.keys() - info.parts):
+            tracked.send(*parts[part], import_id=info.import_id, part=part)
+        return info
+
+    first = run().import_id
+    if sealed:
+        points.snapshot(partial=True)
+    lose(tracked, tracked.layout().partitions[0].segments[0].file if sealed else waiting(tracked)[1])
+    assert accept(tracked).imports == [first]
+    with pytest.raises(Conflict, match="run the import again"):
+        points.finish_import(first)
+    second = run()
+    assert second.parts == ([] if sealed else [0, 2])
+    assert points.finish_import(second.import_id).rows == 300
+    tracked.rows = {one: bytes(vector) for part in parts.values() for one, vector in zip(*part, strict=True)}
+    check(tracked)
+
+
+def test_a_lost_layout_that_is_in_memory_is_written_again(make, steward):
+    tracked = make()
+
+    async def run():
+        async with steward.steward() as (_, acting):
+            await acting._mend()
+            await asyncio.to_thread(lambda: lose(tracked, layout_file(tracked)))
+            await acting._mend()
+
+    asyncio.run(run())
+    tracked.cluster.kill("coordinator")
+    tracked.cluster.up()
+    check(tracked)
+
+
+def test_a_lost_layout_is_found_again_among_the_segments(make, steward):
+    tracked = make(split_at=3010)
+    for step in range(3):  # seals fold the earlier small segments, which stay on the disks
+        tracked.insert(range(LARGE - 5 + 15 * step, LARGE + 15 + 15 * step))
+        tracked.delete([step])
+        tracked.snapshot()
+    tracked.insert([-1])
+    lose_layout(tracked)
+    assert losses(tracked)[0].rows == len(tracked.rows) - 1
+    with pytest.raises(Conflict, match="accept-loss"):
+        tracked.insert([-2])
+    went = accept(tracked)
+    assert (went.files, went.rows, went.snapshots, went.automatic_snapshots) == (1, 0, [], 0)
+    check(tracked)
+    steward.do("compact")
+    assert not shares_files(tracked.layout())
+    check(tracked)
+
+
+def test_a_lost_layout_whose_rows_cannot_be_proven_takes_them_all(make):
+    tracked = make()
+    tracked.delete(in_partition(tracked, 0, range(10)))
+    tracked.snapshot("second")
+    sealed = list(tracked.rows)
+    tracked.insert([-1])
+    lose_layout(tracked, tracked.layout().partitions[0].segments[1].file)
+    assert accept(tracked).rows == len(sealed)
+    forget(tracked, sealed, "first", "second")
+    check(tracked)
+
+
+def test_lost_manifests_and_frames_are_made_again_unasked(cluster, make, steward):
+    tracked = make(split_at=3010)
+    points = cluster.client().collection(tracked.name)
+    picks = points.select(3, snapshot="first").ids
+    tracked.insert(range(LARGE, LARGE + 100))
+    tracked.snapshot("second")
+    uid = tracked.info["uid"]
+    lose(tracked, *blobs(tracked, f"epochs/{uid}"), *blobs(tracked, f"shared-frames/{uid}"))
+    tracked.insert([-1])
+    steward.do("mend")
+    cluster.kill("coordinator")
+    cluster.up()
+    check(tracked)
+    assert list(points.select(3, snapshot="first", recompute=True).ids) == list(picks)
+    assert cluster.client().status().healthy
+
+
+def test_a_job_that_has_lost_its_result_says_so_and_one_that_has_lost_a_list_keeps_it(cluster, make):
+    tracked = make(rows=50)
+    points = cluster.client().collection(tracked.name)
+    jobs = [points.submit(3), points.submit(3, exclude=[1, 2])]
+    results = [job.wait() for job in jobs]
+    jobs[0].keep()
+    files = {each.key.partition("-")[2]: each.record for each in scan(tracked, BLOBS, "jobs/")}
+    lose(tracked, files[f"{jobs[0].id}/result"], files[f"{jobs[1].id}/exclude"])
+    assert losses(tracked)[0].jobs == sorted(job.id for job in jobs)
+    tracked.insert([-1])  # no seal needs them
+    assert sorted(accept(tracked).jobs) == sorted(job.id for job in jobs)
+    with pytest.raises(NotFound, match="files were lost"):
+        cluster.client().job(jobs[0].id).wait()
+    assert list(cluster.client().job(jobs[1].id).wait().ids) == list(results[1].ids)
+    assert list(points.select(3, snapshot="first").ids) == list(results[0].ids)
+    check(tracked)
+
+
+def test_a_late_request_does_not_accept_a_later_loss(cluster, make):
+    tracked = make()
+    now = tracked.http.request("GET", tracked.path).headers["Medoid-Now"]
+    file = tracked.layout().partitions[0].segments[0].file
+    cluster.kill(file.holders[0])
+    cluster.up()
+    lose(tracked, file)
+    with pytest.raises(Conflict, match="not carried out"):
+        post_once(tracked, {"Medoid-Request": f"{now}.late"})
+    with pytest.raises(NotFound, match="another"):
+        post_once(tracked, {"Medoid-Collection": "0" * 16})
+    assert losses(tracked)
+
+
+def post_once(tracked, headers):
+    reply = urllib3.request(
+        "POST",
+        f"{tracked.cluster.urls[0]}{tracked.path}/accept-loss",
+        headers={"Authorization": f"Bearer {tracked.cluster.token}", **headers},
+    )
+    if reply.status != 200:
+        raise from_status(reply.status, reply.data.decode())
+
+
+def test_silent_nodes_keep_their_files_and_a_removed_disk_that_returns_changes_nothing(start_cluster):
+    cluster = start_cluster(nodes=6, machines=6)
+    steward = Stepper(cluster).take_over()
+    tracked = Tracked(cluster, partitions=2)
+    tracked.insert(range(LARGE))
+    tracked.snapshot("first")
+    gone = in_partition(tracked, 0, range(LARGE))
+    layout = tracked.layout()
+    holders = layout.partitions[0].segments[0].file.holders
+    if set(holders) == set(layout.partitions[1].segments[0].file.holders):
+        gone = list(range(LARGE))
+
+    def remove(name):  # the command would delete a local node's folder too
+        tracked.http.call("POST", "/v1/nodes/remove", message={"names": [name]})
+
+    async def outage():
+        async with steward.steward() as (_, acting):
+            await acting._mend()
+            await asyncio.to_thread(cluster.kill, *holders)
+            await acting._mend()
+
+    asyncio.run(outage())
+    for name in holders[:2]:
+        remove(name)
+        (loss,) = losses(tracked)
+        assert (loss.state, loss.rows) == ("out-of-reach", len(gone))
+        tracked.insert([-1])
+        with pytest.raises(Conflict, match=f"silent .*{holders[2]}"):
+            accept(tracked)
+
+    remove(holders[2])
+    with pytest.raises(Conflict, match="accept-loss"):
+        tracked.insert([-2])
+    cluster.start(holders[2])
+    eventually(lambda: not losses(tracked))
+    tracked.insert([-2])
+
+    cluster.kill(holders[2])
+    remove(holders[2])
+    assert accept(tracked).rows == len(gone)
+    forget(tracked, gone, "first")
+    check(tracked)
+    cluster.up()
+    steward.do("mend", "expire", "mend", "mend")
+    check(tracked)
+    with pytest.raises(NotFound, match="lacks rows that were lost"):
+        tracked.export("first")
+
+
+def test_a_backup_after_a_loss_restores_what_was_left(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3)
+    tracked = Tracked(cluster, partitions=2)
+    tracked.insert(range(LARGE))
+    tracked.snapshot("first")
+    lose(tracked, tracked.layout().partitions[0].segments[0].file)
+    accept(tracked)
+    forget(tracked, in_partition(tracked, 0, range(LARGE)), "first")
+    cluster.run("catalog", "backup", tmp_path / "backup")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup")
+    check(tracked)
+    with pytest.raises(NotFound, match="lacks rows that were lost"):
+        tracked.export("first")
