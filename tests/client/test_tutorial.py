@@ -68,6 +68,8 @@ def test_the_tutorial(tmp_path):
     assert (leaks := near(leaky, evaluation.index)) and f"{leaks} of the 100 picks are near" in ran.stderr
     training = rows.index[:6000].difference(evaluation.index)
     assert near(training, distinct) == len(training) > len(distinct) + 300
+    dropped = (tmp_path / "drop.txt").read_text().split()
+    assert set(dropped) == set(training) - set(distinct)
     handed = np.load(tmp_path / "training.npz")
     assert np.array_equal(handed["x"], vectors[rows.row[picks.id]]) and list(handed["y"]) == list(picks.label)
     page = (tmp_path / "january.html").read_text()

@@ -140,6 +140,8 @@ class Result(msgspec.Struct, kw_only=True):
     """Groups with neither a pick nor a given point."""
     crowded: bool = False
     """Most picks are near copies of another pick, while some points are far from all."""
+    cut_short: bool = False
+    """With a least gain: k ended the list, or a group's part of it, while more picks might gain enough."""
     near_copies: int | None = None
     """With a target: the picks that have a cosine of 0.95 or more to one of its rows."""
     rounds: int

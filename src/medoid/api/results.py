@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest, Error
-from medoid.jobs.request import PARAMETERS, allotted_by, filters, has_target, with_default_parameter
+from medoid.jobs.request import MAX_K, PARAMETERS, allotted_by, filters, has_target, with_default_parameter
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import Column, as_list
@@ -27,6 +27,7 @@ R = TypeVar("R", bound=Result)
 Sliced = TypeVar("Sliced", pa.Table, pa.Array, pa.ChunkedArray)
 
 _SLICE_BYTES = 128 << 10
+_TELLS_CUTS_FROM = 5  # the algorithm. Of an earlier one's result, only the length can tell
 
 
 def result_table(
@@ -113,6 +114,8 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
     own = len(RESULT_COLUMNS)
     result.ids, result.gains, result.represents = (as_list(column) for column in table.columns[:own])
     result.columns = {name: _values(table[name]) for name in table.column_names[own:]}
+    if result.algorithm < _TELLS_CUTS_FROM and result.request.min_gain:
+        result.cut_short = len(result.ids) == result.request.k
     result.warnings = list(_warnings(result))
     return result
 
@@ -126,6 +129,8 @@ def _warnings(result: Result) -> Iterator[str]:
             yield f"--{option.replace('_', '-')} matched only {rows:,} of its {listed:,} IDs"
     if not request.k:
         return
+    if result.cut_short:
+        yield _cut_short(result)
     if result.groups_left_out:
         yield (
             f"{result.groups_left_out:,} of the groups of {allotted_by(request)!r} got no pick: "
@@ -150,6 +155,16 @@ def _warnings(result: Result) -> Iterator[str]:
             "most picks are near copies of another pick, while other rows have none near them. To give each "
             "pile of copies one pick, use --objective coverage --threshold auto"
         )
+
+
+def _cut_short(result: Result) -> str:
+    request, column = result.request, allotted_by(result.request)
+    ended = f"the list for some groups of {column!r}" if column else "the list"
+    left = f"rows that would gain {request.min_gain:g} or more may be missing from it"
+    if request.objective == "coverage" and not request.weight:
+        left += f", and {result.points - round(result.value):,} of the {result.points:,} points have no pick near them"
+    advice = "Raise k" if request.k < MAX_K else "k is at its limit: run it again with these picks as --given"
+    return f"k = {request.k:,} ended {ended} before --min-gain did: {left}. {advice}"
 
 
 def with_public_names(table: pa.Table) -> pa.Table:

@@ -13,7 +13,7 @@ from collections.abc import Iterable
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import lookup, parameter, strata
+from medoid.jobs import cut_short, lookup, parameter, strata
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.sweep import piece_rows, share_bytes
@@ -64,7 +64,8 @@ def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Tabl
             gains[name] += found.gains[len(centres) - len(gains[name]) :]
     best = relisting.winner(gains, request.min_gain)
     parts = {UNTHINNED: next(iter(finalists.values()))} if parameter.is_default(request) else {}
-    return parts | {best: finalists[best].filter(gains[best] >= request.min_gain * (1 - _ROUNDING))}
+    picks, stays = finalists[best], gains[best] >= request.min_gain * (1 - _ROUNDING)
+    return parts | {best: picks.filter(stays), cut_short.SPENT: cut_short.spent(job, picks, stays)}
 
 
 def reported(job: Job, gains: np.ndarray) -> np.ndarray:

@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs import (
+    cut_short,
     eligible,
     estimates,
     examples,
@@ -173,6 +174,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     keep = eligible.counted(job, inputs)
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
     given, finalists = _subsets(inputs.pulled)
+    spent = finalists.pop(cut_short.SPENT, None)
     reply = estimates.sample_share(
         points, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
     )
@@ -187,6 +189,8 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         whole = strata.cover(objective, points, chosen, weights, inputs.threads)
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
+        if job.request.min_gain:
+            reply[f"sums.$left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
@@ -246,6 +250,7 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs.pulled[:-1])
+    finalists.pop(cut_short.SPENT, None)
     drawn = estimates.Sample.of(replies)
     if job.kind == "select":
         rescaling.check_range(job, drawn.vectors)
@@ -268,11 +273,13 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     winner = relisting.winner({name: each[1:] for name, each in gains.items()}, request.min_gain or 0)
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
     if not round.thinned and not (enough := gains[winner][1:] >= (request.min_gain or 0)).all():
+        spent = cut_short.spent(job, picks, enough)
         picks = least_gain.refilled(job, picks.filter(enough), replies[f"missed.{winner}"], inputs.threads)
         again = msgspec.structs.replace(
             round, picks=len(picks), finalists=1, number=round.number + 1, thinned=True, is_second=True
         )
-        return Output(pack({winner: picks}), msgspec.msgpack.encode(_Verdict(again)))
+        parts = {winner: picks, cut_short.SPENT: spent[: int(len(picks) < request.k)]}
+        return Output(pack(parts), msgspec.msgpack.encode(_Verdict(again)))
 
     added = least_gain.reported(job, gains[winner][1:])
     table = pa.table([picks[ID], added, sums["represents"][1:]], names=list(RESULT_COLUMNS))
@@ -302,6 +309,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
+        cut_short=bool(request.min_gain) and cut_short.is_cut(job, replies[f"sums.$left.{winner}"]),
         near_copies=None if copies is None else int(np.count_nonzero(copies["shares"])),
         value=value,
         given_value=given_value,

@@ -46,6 +46,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """The same for the lists of candidates and of the target."""
     groups_left_out: int = 0
     crowded: bool = False
+    cut_short: bool = False
     near_copies: int | None = None
     value: float
     given_value: float = 0.0

@@ -108,7 +108,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
             )
             parts = least_gain.thinned(job, inputs, parts, map(as_table, points))
         round = msgspec.structs.replace(
-            self.round, picks=min(problem.k, len(candidates)), finalists=len(parts)
+            self.round, picks=min(problem.k, len(candidates)), finalists=len(parts) - self.round.thinned
         )
         return Output(pack(parts), msgspec.msgpack.encode(round))
 

@@ -1,0 +1,79 @@
+"""A list that k ended before the least gain did says so."""
+
+import json
+
+import numpy as np
+import pytest
+import urllib3
+
+import medoid
+from medoid.api.results import reissued
+from tests.client.helpers import cli, clusters
+
+DISTINCT = np.random.default_rng(0).standard_normal((400, 64), "f4")
+ROWS = np.r_[DISTINCT, DISTINCT[:120]]
+SIDE = (np.arange(len(ROWS)) % 400 < 50) * 1  # groups of 350 and of 50 distinct rows
+NO_COPIES = {"objective": "coverage", "threshold": 0.95, "min_gain": 1}
+SAID = "before --min-gain did"
+
+
+def is_cut(result):
+    assert result.cut_short == any(SAID in warning for warning in result.warnings)
+    return result.cut_short
+
+
+@pytest.mark.parametrize(
+    ("options", "too_few", "enough"),
+    [
+        ({}, 399, 400),
+        ({}, 300, 500),
+        ({"merge_capacity": 700}, 100, 500),
+        ({"given": range(100)}, 299, 300),
+        ({"balance": "side"}, 420, 450),
+        ({"stratify": "side"}, 420, 450),
+        ({"candidates": "true"}, 399, 400),
+        ({"candidates": "id < 200"}, 199, 200),
+        ({"avoid": "id < 10", "avoid_threshold": 0.95}, 389, 391),
+        ({"min_gain": 2}, 119, 121),
+    ],
+)
+def test_a_list_is_cut_short_just_if_it_lacks_a_row(options, too_few, enough):
+    points = medoid.Points(ROWS, attributes={"side": SIDE}, partitions=3)
+    short, whole = (points.select(k, **NO_COPIES | options) for k in (too_few, enough))
+    assert len(short.ids) < len(whole.ids) == len(points.select(len(ROWS), **NO_COPIES | options).ids)
+    assert (is_cut(short), is_cut(whole)) == (True, False)
+
+
+@pytest.mark.parametrize("objective", [{}, {"objective": "rbf", "gamma": 1.0}])
+@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"candidates": "true"}])
+def test_one_group_that_k_cut_is_told_under_any_objective(objective, options):
+    vectors, topic = clusters([40] * 12)
+    points = medoid.Points(vectors, attributes={"side": topic < 2}, partitions=2)
+    short, whole = (points.select(k, min_gain=5, **objective, **options) for k in (8, 22))
+    assert (len(short.ids), len(whole.ids)) == (6 if "balance" in options else 8, 12)
+    assert (is_cut(short), is_cut(whole)) == (True, False)
+
+
+def test_a_list_with_no_least_gain_is_never_cut_short():
+    assert not is_cut(medoid.select(ROWS, 300, objective="coverage", threshold=0.95))
+
+
+def test_a_full_list_of_an_earlier_release_says_so_too():
+    table = reissued(medoid.select(ROWS, 300, **NO_COPIES).to_arrow(), algorithm=4, cut_short=False)
+    assert is_cut(medoid.Result.from_arrow(table))
+
+
+def test_every_client_is_told(cluster, client, name):
+    rows = client.create_collection(name, dim=64, partitions=3)
+    rows.insert(range(len(ROWS)), ROWS, side=SIDE)
+    result = rows.select(420, balance="side", **NO_COPIES)
+    assert len(result.ids) < 420 and is_cut(result)
+    (warning,) = result.warnings
+    assert f"{len(ROWS) - result.value:.0f} of the 520 points" in warning
+
+    options = ["--balance", "side", "--objective", "coverage", "--threshold", 0.95, "--min-gain", 1]
+    assert warning in cli("select", name, "-k", 420, *options, "--columns", "side").err
+    url, token = f"{cluster.urls[0]}/v1/jobs/{result.job}", {"Authorization": f"Bearer {cluster.token}"}
+    reply = json.loads(urllib3.request("GET", f"{url}/result", headers=token).data)
+    assert (reply["cut_short"], reply["warnings"]) == (True, [warning])
+    assert SAID in urllib3.request("GET", f"{url}/report", headers=token).data.decode()
