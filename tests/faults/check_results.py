@@ -201,6 +201,11 @@ def _check_figures(rows, op, eligible, given, picks):
     related = group[eligible, None] == group[chosen[first]]
     nearness[~related] = -np.inf
     weights = _weights(rows, request)[eligible]
+    if "auto" in op["request"].values() and (own := dict(op["used"].get("group_parameters", ()))):
+        name = "gamma" if request["objective"] == "rbf" else "threshold"
+        by_source = request.get("balance", request.get("stratify")) == "source"
+        labels = model.SOURCES[group] if by_source else group.astype(str)
+        request[name] = np.array([own.get(label, request[name]) for label in labels[eligible]])[:, None]
     running = weights @ _scores(np.maximum.accumulate(nearness, axis=1), request)
     gains = np.zeros(len(chosen))
     gains[first] = np.diff(running, prepend=0.0)

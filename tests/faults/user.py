@@ -266,6 +266,7 @@ def _record_result(reply, job, progress=None):
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
     reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
+    reply["used"]["group_parameters"] = getattr(result.request, "group_parameters", ()) or ()
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
     reply["routes"] = routes_of(result.trace)
 

@@ -13,10 +13,22 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest, Error
-from medoid.jobs.request import MAX_K, PARAMETERS, allotted_by, filters, has_target, with_default_parameter
+from medoid.jobs.request import (
+    AUTO,
+    MAX_K,
+    PARAMETERS,
+    Numbers,
+    allotted_by,
+    filters,
+    has_target,
+    with_default_parameter,
+    with_numbers,
+)
 from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import Column, as_list
@@ -26,6 +38,7 @@ from medoid.rows.schema import to_matrix
 R = TypeVar("R", bound=Result)
 Sliced = TypeVar("Sliced", pa.Table, pa.Array, pa.ChunkedArray)
 
+_NUMBERS_KEY = b"medoid.numbers"
 _SLICE_BYTES = 128 << 10
 _TELLS_CUTS_FROM = 5  # the algorithm. Of an earlier one's result, only the length can tell
 
@@ -67,23 +80,44 @@ def result_table(
         trace=list(trace),
         **msgspec.structs.asdict(summary),
     )
-    return with_public_names(picks).replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+    return with_public_names(picks).replace_schema_metadata(_metadata(result))
+
+
+def _metadata(result: Result) -> dict[bytes, bytes]:
+    """Release 0.4.0 refuses a request with `group_parameters`, and reads results during an upgrade.
+
+    So they are stored apart, and it sees `auto`, which no one mistakes for the number of every group.
+    """
+    request = result.request
+    if not request.group_parameters:
+        return {RESULT_KEY: msgspec.json.encode(result)}
+    name = PARAMETERS[request.objective]
+    bare = replace(result, request=replace(request, **{name: AUTO}, group_parameters=UNSET))
+    numbers = getattr(request, name), request.group_parameters
+    return {RESULT_KEY: msgspec.json.encode(bare), _NUMBERS_KEY: msgspec.json.encode(numbers)}
+
+
+def _decoded(table: pa.Table, kind: type[R]) -> R:
+    result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
+    if numbers := table.schema.metadata.get(_NUMBERS_KEY):
+        result.request = with_numbers(result.request, *msgspec.json.decode(numbers, type=Numbers))
+    return result
 
 
 def outline_of(table: pa.Table) -> Result:
     """The Result in a result table, without its lists."""
-    return msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=Result)
+    return _decoded(table, Result)
 
 
 def reissued(table: pa.Table, **fields: Any) -> pa.Table:
     """A result table as the answer to a later job."""
-    result = msgspec.structs.replace(outline_of(table), **fields)
-    return table.replace_schema_metadata({RESULT_KEY: msgspec.json.encode(result)})
+    return table.replace_schema_metadata(_metadata(replace(outline_of(table), **fields)))
 
 
 def picks_alone(table: pa.Table) -> pa.Table:
     """A result table that says nothing of any row but its picks, for when a purge retires its snapshot."""
     copy = table.take(pa.array(range(table.num_rows), pa.int64()))  # a slice is padded with other rows' bytes
+    copy = copy.replace_schema_metadata({RESULT_KEY: table.schema.metadata[RESULT_KEY]})  # no groups' names
     return reissued(copy, repeatable=False, map=MapPoints(), examples=Examples(), groups={})
 
 
@@ -97,7 +131,7 @@ def rescored(table: pa.Table, scored: Output) -> pa.Table:
         pa.table(
             table.columns[:own] + named.columns[own:], named.column_names, metadata=table.schema.metadata
         ),
-        request=msgspec.structs.replace(outline_of(table).request, columns=tuple(columns)),
+        request=replace(outline_of(table).request, columns=tuple(columns)),
         groups=summary.groups,
         examples=summary.examples,
     )
@@ -110,7 +144,7 @@ def to_json(value: object) -> bytes:
 
 def read_result(table: pa.Table, kind: type[R]) -> R:
     """The Result in a result table, with its lists filled in."""
-    result = msgspec.json.decode(table.schema.metadata[RESULT_KEY], type=kind)
+    result = _decoded(table, kind)
     own = len(RESULT_COLUMNS)
     result.ids, result.gains, result.represents = (as_list(column) for column in table.columns[:own])
     result.columns = {name: _values(table[name]) for name in table.column_names[own:]}
@@ -162,7 +196,8 @@ def _cut_short(result: Result) -> str:
     ended = f"the list for some groups of {column!r}" if column else "the list"
     left = f"rows that would gain {request.min_gain:g} or more may be missing from it"
     if request.objective == "coverage" and not request.weight:
-        left += f", and {result.points - round(result.value):,} of the {result.points:,} points have no pick near them"
+        uncovered = result.points - round(result.value)
+        left += f", and {uncovered:,} of the {result.points:,} points have no pick near them"
     advice = "Raise k" if request.k < MAX_K else "k is at its limit: run it again with these picks as --given"
     return f"k = {request.k:,} ended {ended} before --min-gain did: {left}. {advice}"
 

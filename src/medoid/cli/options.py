@@ -1,5 +1,6 @@
 """Options that several commands share."""
 
+import json
 from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -106,6 +107,9 @@ request = together(
     ),
     click.option("--allow-unmatched-exclude", is_flag=True, help="Go ahead if --exclude names no point."),
     click.option("--allow-missing-given", is_flag=True, help="Go ahead if some --given points are gone."),
+    click.option(
+        "--group-parameters", type=json.loads, metavar="JSON", help="As in a result of `auto` with groups."
+    ),
     click.option("--min-gain", type=float, metavar="G", help="Leave out picks that gain less."),
     click.option("--columns", metavar="A,B", callback=names, help="Attributes to return, or `vector`."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),

@@ -107,6 +107,8 @@ def _summary(result: Result) -> str:
     given = f", of which {result.given_value:,.6f} from the given points" if result.given_value else ""
     name = PARAMETERS.get(result.request.objective)
     used = f", with {name} {getattr(result.request, name)!r}" if name else ""
+    if own := result.request.group_parameters:
+        used += f", and another for each of {counted(len(own), 'group')}"
     return (
         f"{counted(len(result.ids), 'pick')} for {counted(result.points, 'point')} of "
         f"{harmless(result.collection)}@{result.snapshot}{used}\n"

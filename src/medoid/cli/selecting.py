@@ -136,7 +136,9 @@ def _run_here(
         run = points.select if "k" in request else points.score
         result = run(**request, progress=progress.show_stages)
     same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout")}
-    same |= {"gamma": result.request.gamma, "threshold": result.request.threshold}  # in place of "auto"
+    # In place of "auto".
+    same |= {name: getattr(result.request, name) or None for name in ("gamma", "group_parameters")}
+    same["threshold"] = result.request.threshold
     destinations.deliver(result, lambda: [points.assignments(result, **same)], listed_as, near=paths)
 
 

@@ -62,6 +62,7 @@ class Options(TypedDict, total=False):
     stratify: str | None
     avoid: str | None
     avoid_threshold: float | None
+    group_parameters: Sequence[tuple[str | None, float]] | None
 
 
 class JobOptions(Options, total=False):

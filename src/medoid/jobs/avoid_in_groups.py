@@ -5,11 +5,11 @@ from collections.abc import Callable
 import numpy as np
 import pyarrow as pa
 
+from medoid.jobs import group_objectives
+from medoid.jobs.request import Request
 from medoid.jobs.strata import ranks
-from medoid.kernels.exact import Cover, cover
-from medoid.rows.schema import VECTOR, to_matrix
+from medoid.kernels.exact import Cover
 from medoid.tree import apportion
-from medoid.tree.problem import Problem
 from medoid.tree.screen import Screen
 
 _SPARE = 8  # rows of each group that a share finds beyond twice its part of the allotment
@@ -41,20 +41,19 @@ def check_for_allotments(screen: Screen, number: np.ndarray, claims: np.ndarray 
         times *= 4
 
 
-def passing_picks(problem: Problem, screen: Screen, rows: pa.Table, pick: Picker) -> np.ndarray:
+def passing_picks(request: Request, screen: Screen, rows: pa.Table, pick: Picker, threads: int) -> np.ndarray:
     """Groups first pick among all their rows. If a pick fails, they pick again among those near it that pass.
 
     If that loses much, all their rows are checked.
     """
-    vectors, number, weight = to_matrix(rows[VECTOR]), rows["number"].to_numpy(), rows["weight"].to_numpy()
+    number, weight = rows["number"].to_numpy(), rows["weight"].to_numpy()
     failed = ~screen.passes(first := pick(np.arange(len(rows)), screen.is_open))
     if not len(own := np.flatnonzero(np.isin(number, number[first[failed]]))):
         return first
 
     def served(picks: np.ndarray) -> tuple[Cover, np.ndarray]:
         """And the value in each group."""
-        groups = number[own], number[picks]
-        found = cover(problem.objective, vectors[own], vectors[picks], weight[own], problem.threads, groups)
+        found = group_objectives.cover(request, rows.take(own), rows.take(picks), weight[own], threads)
         return found, np.bincount(number[picks], found.gains)
 
     def again(picks: np.ndarray, groups: np.ndarray) -> np.ndarray:

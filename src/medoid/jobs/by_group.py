@@ -23,6 +23,7 @@ from medoid.jobs import (
     avoid,
     census,
     eligible,
+    group_objectives,
     idle_picks,
     least_gain,
     lookup,
@@ -273,7 +274,8 @@ def _avoiding(
 
     if not avoid.is_dear(job, inputs, int(inputs.pulled[1][0]["rows"].to_numpy().sum())):
         return _picks(job, inputs, allowing(screen.passes(np.arange(len(whole)))), buckets, own)
-    rows = passing_picks(problem_of(job, inputs), screen, whole, pick)
+    labelled = whole.append_column(GROUP, inputs.pulled[1][0][GROUP].take(number))
+    rows = passing_picks(job.request, screen, labelled, pick, inputs.threads)
     sampled, of_sampled = _picks(job, inputs, whole[:0], buckets, np.setdiff1d(own, number))
     picks = pa.concat_tables([Candidates.of(whole.take(rows)).to_table(), sampled])
     return picks, np.append(number[rows], of_sampled)
@@ -370,7 +372,9 @@ def _in_one_call(
         raise Error("a group has fewer candidates than the census took it to have")
     counts = (each[sizes > 0] for each in (sizes, candidates, groups["picks"].to_numpy()))
     found = few.picks(problem, few.Groups(vectors, weight, loss, order, *counts), has_target(job.request))
-    return found[found >= 0]
+    # The one call has one objective.
+    is_usual = group_objectives.places(job.request, groups) == len(job.request.group_parameters or ())
+    return (found := found[found >= 0])[is_usual[number[found]]]
 
 
 def _given_numbers(job: Job, inputs: Inputs, groups: pa.Table) -> np.ndarray:
@@ -380,14 +384,15 @@ def _given_numbers(job: Job, inputs: Inputs, groups: pa.Table) -> np.ndarray:
 def _groups(
     job: Job, inputs: Inputs, groups: pa.Table, numbers: np.ndarray
 ) -> Iterator[tuple[int, Group, Problem]]:
-    """Each of these groups, with a problem that has its allotment and its given points."""
+    """Each of these groups, with a problem that has its objective, its allotment and its given points."""
     problem, some = problem_of(job, inputs), groups.take(numbers)
     given: Sequence[np.ndarray | None] = [None] * len(some)
     if problem.given is not None:
         given = [problem.given[rows] for rows in strata.members(_given_numbers(job, inputs, some), len(some))]
     listed = map(Group, *(some[name].to_pylist() for name in Group._fields))
-    for number, group, own in zip(numbers.tolist(), listed, given, strict=True):
-        yield number, group, replace(problem, k=group.picks, given=own)
+    objectives, places = group_objectives.listed(job.request), group_objectives.places(job.request, some)
+    for number, group, own, place in zip(numbers.tolist(), listed, given, places, strict=True):
+        yield number, group, replace(problem, objective=objectives[place], k=group.picks, given=own)
 
 
 def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray) -> Candidates:

@@ -9,8 +9,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.jobs import eligible, estimates, strata
-from medoid.jobs.request import allotted_by, objective_of
+from medoid.jobs import eligible, group_objectives, strata
+from medoid.jobs.request import allotted_by
 from medoid.jobs.tasks import Inputs, Job
 from medoid.kernels.codes import total
 from medoid.kernels.exact import Cover
@@ -32,12 +32,13 @@ def spent(job: Job, picks: pa.Table, stays: np.ndarray) -> pa.Table:
 def of_share(job: Job, inputs: Inputs, chosen: pa.Table, covered: Cover, ended: pa.Table | None) -> pa.Table:
     """Sums for `is_cut`. `covered` is of the rows that count, by the `chosen`. `ended` is the part SPENT."""
     share, request = inputs.share, job.request
-    assert share is not None
+    assert share is not None and request.min_gain
     counted, is_open = eligible.counted(job, inputs), np.full(len(share), not ended)
     if ended and allotted_by(request):
         is_open = ~pc.is_in(share[strata.GROUP], ended[strata.GROUP].combine_chunks()).to_numpy()
     weights, left = eligible.weights(job, share, counted), np.zeros(len(share))
-    left[counted] = (1 - estimates.scores(objective_of(request), covered)) * (1 if weights is None else weights)
+    scores = group_objectives.scores(request, strata.columns(share, ID).filter(counted), covered)
+    left[counted] = (1 - scores) * (1 if weights is None else weights)
     is_spare = eligible.allowed(job, inputs) & ~eligible.given(inputs) & ~eligible.has_id(share, chosen[ID])
     is_sure = request.objective == "coverage" and not request.avoid
     sums = {

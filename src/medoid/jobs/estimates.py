@@ -6,12 +6,12 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import strata
+from medoid.jobs import group_objectives, strata
+from medoid.jobs.group_objectives import scores_under
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import Request, allotted_by, has_target, objective_of
 from medoid.kernels.codes import scramble, spread
-from medoid.kernels.exact import Cover, cover, gains_over
-from medoid.kernels.objectives import Coverage, Objective
+from medoid.kernels.exact import cover, gains_over
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
 PROBES = 4096
@@ -100,7 +100,7 @@ def _earned(
     objective, size = objective_of(request), len(drawn.vectors)
     picks, earned, at_stake = min(picks, size), 0.0, 0.0
     each = min(size - picks, PROBES // _draws(picks))
-    before = scores(objective, cover(objective, drawn.vectors, given, None, threads))
+    before = scores_under(objective, cover(objective, drawn.vectors, given, None, threads))
     for turn in range(_turns(picks) if size else 0):
         subsets, probes = np.split(_subsets(size, picks + each, _draws(picks), turn), [picks], axis=1)
         groups = np.arange(len(probes)).repeat(each), np.arange(len(probes)).repeat(picks)
@@ -108,7 +108,9 @@ def _earned(
         found = cover(objective, drawn.vectors[probes], drawn.vectors[subsets], None, threads, groups)
         weights, times = drawn.weights[probes], (drawn.candidates - picks) / max(each, 1)
         own = _total(drawn.weights[subsets] * (1 - before[subsets]))  # the picks cover themselves
-        earned += own + times * _total(weights * np.maximum(scores(objective, found) - before[probes], 0))
+        earned += own + times * _total(
+            weights * np.maximum(scores_under(objective, found) - before[probes], 0)
+        )
         at_stake += own + times * _total(weights * (1 - before[probes]))
     return earned, at_stake
 
@@ -134,7 +136,7 @@ def _earned_apart(
     if not len(probes := probes[: 2 * PROBES]):
         return 0.0, 0.0
     objective, picks, weights = objective_of(request), min(picks, len(pool)), probes["weight"].to_numpy()
-    before = scores(objective, strata.cover(objective, probes, given, None, threads))
+    before = group_objectives.scores(request, probes, strata.cover(objective, probes, given, None, threads))
     of_probes, of_pool, count = np.zeros(len(probes), int), np.zeros(len(pool), int), 1
     if strata.GROUP in probes.column_names:
         values = pa.chunked_array([pool[strata.GROUP].unique()])
@@ -155,9 +157,8 @@ def _earned_apart(
         )
         numbers = np.unique(np.concatenate(groups), return_inverse=True)[1]
         vectors = to_matrix(probes[VECTOR])[rows], to_matrix(pool[VECTOR])[subsets]
-        after = scores(
-            objective, cover(objective, *vectors, None, threads, (numbers[:PROBES], numbers[PROBES:]))
-        )
+        found = cover(objective, *vectors, None, threads, (numbers[:PROBES], numbers[PROBES:]))
+        after = group_objectives.scores(request, strata.columns(probes, HASH).take(rows), found)
         earned += _total(weights[rows] * np.maximum(after - before[rows], 0))
         at_stake += _total(weights[rows] * (1 - before[rows]))
     return earned, at_stake
@@ -167,11 +168,6 @@ def _subsets(size: int, length: int, count: int, turn: int) -> np.ndarray:
     """So many rows of distinct numbers below `size`, each with a start and a stride of its own."""
     start, stride = (scramble(np.arange(2 * count), turn) % max(size, 1)).astype(np.int64).reshape(2, -1, 1)
     return (start + np.where(np.gcd(stride, size) == 1, stride, 1) * np.arange(length)) % max(size, 1)
-
-
-def scores(objective: Objective, found: Cover) -> np.ndarray:
-    each = found.similarity >= objective.threshold if isinstance(objective, Coverage) else found.similarity
-    return np.where(found.nearest < 0, 0.0, each).clip(0, 1)
 
 
 def certified_share(

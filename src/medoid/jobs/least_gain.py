@@ -13,7 +13,7 @@ from collections.abc import Iterable
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import cut_short, lookup, parameter, strata
+from medoid.jobs import cut_short, group_objectives, lookup, parameter, strata
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.sweep import piece_rows, share_bytes
@@ -58,8 +58,8 @@ def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Tabl
     gains = {name: np.zeros(len(picks)) for name, picks in finalists.items()}
     for piece in points:
         for name, centres in chosen.items():
-            found = strata.cover(
-                objective_of(request), piece, centres, piece["weight"].to_numpy(), inputs.threads
+            found = group_objectives.cover(
+                request, piece, centres, piece["weight"].to_numpy(), inputs.threads
             )
             gains[name] += found.gains[len(centres) - len(gains[name]) :]
     best = relisting.winner(gains, request.min_gain)

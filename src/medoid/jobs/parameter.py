@@ -2,12 +2,13 @@
 
 Both follow from a job's *spacing*: the median distance from a point that counts to the nearest of as many
 random picks of its group as the job has picks and given points there. With a target, a random pick is the
-candidate nearest to a random point. The "spacing" job measures it on a sample, and reports `auto`'s number.
+candidate nearest to a random point. It is measured on a sample, for `auto` by the job in `spacing`.
 """
 
 import math
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,18 +18,25 @@ import pyarrow.compute as pc
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import AUTO, DEFAULTS, PARAMETERS, Request, allotted_by, has_target, objective_of
-from medoid.jobs.sweep import Sweep, piece_rows, pieces, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.request import (
+    AUTO,
+    DEFAULTS,
+    PARAMETERS,
+    Numbers,
+    Request,
+    allotted_by,
+    has_target,
+    objective_of,
+    with_numbers,
+)
+from medoid.jobs.sweep import share_bytes
+from medoid.jobs.tasks import Inputs, Job, Task
 from medoid.kernels.codes import scramble, total
-from medoid.kernels.exact import Cover, Groups, cover, cover_bytes
+from medoid.kernels.exact import Cover, Groups, cover
 from medoid.kernels.objectives import Cosine, Objective, Rbf
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
 from medoid.tree.costs import TASK_MEMORY
-
-FURTHER = "sample"
-"""The stage before the sweep, if one task has no room for all the random picks."""
 
 _PROBES = 1024
 _LEAST_SAMPLE = 9 * _PROBES
@@ -50,12 +58,18 @@ _GAP = 4
 """So many times more points lie beyond it than in it."""
 _PICKS_FOR_A_ROW = 16  # fewer points beyond it than one for so many picks are outliers, and not the data
 _CROWDED = 8  # times nearer to each other than the worst served row is to any
-_CENTRES = 256  # of a share's piles
-_TIMES, _IS_EXTRA = "$times", "$extra"
+CENTRES = 256  # of a share's piles
+TIMES, IS_EXTRA = "$times", "$extra"
 
 _ALONE = 0.1
 """Picks cover only themselves if each covers less than this much of another point."""
 _EVERYTHING = 0.99
+
+
+class Spacing(NamedTuple):
+    distance: float
+    probes: np.ndarray
+    """The distances of which it is the median. None are listed if it is not one."""
 
 
 def is_auto(request: Request) -> bool:
@@ -70,25 +84,29 @@ def with_number(request: Request, report: bytes | None) -> Request:
     """The request with the number that its "spacing" job reported. Without one, the default."""
     if not is_auto(request):
         return request
-    name = PARAMETERS[request.objective]
-    number = msgspec.msgpack.decode(report) if report else None
-    return msgspec.structs.replace(request, **{name: DEFAULTS[name] if number is None else number})
+    default = DEFAULTS[PARAMETERS[request.objective]], ()
+    return with_numbers(request, *(msgspec.msgpack.decode(report, type=Numbers) if report else default))
 
 
 def sample_size(job: Job) -> int:
     """Points, and as many candidates. If that is not all that is wanted, the rest is read in pieces."""
-    most = _SAMPLE_BYTES // share_bytes(job, 1 + has_target(job.request))
-    return max(min(_wanted(job), most), _LEAST_SAMPLE)
+    most = _SAMPLE_BYTES // share_bytes(job, _samples(job))
+    return max(min(wanted(job), most), _LEAST_SAMPLE)
 
 
-def _wanted(job: Job) -> int:
+def _samples(job: Job) -> int:
+    """Of points, and with a target of candidates. Groups are sampled a second time."""
+    return (1 + has_target(job.request)) * (1 + bool(allotted_by(job.request)))
+
+
+def wanted(job: Job) -> int:
     """The probes, and a random pick for each pick and given point."""
     chosen = job.attachments.get("ids", job.request.k) + job.attachments.get("given", 0)
     chosen *= 4 if allotted_by(job.request) else 1  # a group may have less of the sample than of the picks
     return chosen + _PROBES
 
 
-def _part(job: Job, rows: int, size: int) -> int:
+def part_of(job: Job, rows: int, size: int) -> int:
     """Of a sample of that size, for a share of so many rows."""
     return -(-size * rows // max(sum(job.rows), 1))
 
@@ -96,48 +114,7 @@ def _part(job: Job, rows: int, size: int) -> int:
 def memory(job: Job) -> int:
     """Of the task that takes the sample, unless it is large and piles of copies add to it."""
     large, least = (min(sum(job.rows), size + len(job.rows)) for size in (sample_size(job), _LEAST_SAMPLE))
-    return _HELD * share_bytes(job, max(large * (1 + has_target(job.request)), 4 * least))
-
-
-def next_stage(job: Job, reports: Reports) -> Stage | None:
-    lists = eligible.id_lists(job)
-    list_bytes = 64 * sum(job.attachments.values())
-
-    def scan_task(partition: int) -> Task:
-        rows = job.rows[partition]
-        memory = 2 * share_bytes(job, rows) + cover_bytes(rows, _CENTRES, job.schema.dim) + list_bytes
-        return Task(
-            index=partition, partition=partition, attachments=lists, memory=memory, seconds=rows * 5e-8
-        )
-
-    is_cut = sample_size(job) < min(_wanted(job), sum(job.rows))
-    if is_cut and FURTHER not in reports:
-        return Stage(name=FURTHER, round=0, tasks=tuple(map(scan_task, range(len(job.rows)))))
-    last_task = Task(
-        index=0,
-        pulls=tuple(
-            Pull(FURTHER, (0, len(job.rows)), (b, b + 1), True) for b in range(2 * _buckets(job) * is_cut)
-        ),
-        attachments=("ids",) if "ids" in job.attachments else (),
-        memory=memory(job) + list_bytes,
-        seconds=0.05,
-    )
-    return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
-
-
-def _buckets(job: Job) -> int:
-    """Of a share's further rows, so that none has more than a piece."""
-    return _part(job, max(job.rows), min(_wanted(job), sum(job.rows))) // max(piece_rows(job), 1) + 1
-
-
-def further_rows(job: Job, inputs: Inputs) -> Output:
-    """A share's points that come after its part of the sample, and then its candidates that do."""
-    assert inputs.share is not None
-    first, stop = (_part(job, len(inputs.share), size) for size in (sample_size(job), _wanted(job)))
-    marks = eligible.weighty(job, inputs), eligible.allowed(job, inputs) & has_target(job.request)
-    buckets = [b for each in marks for b in np.array_split(np.flatnonzero(each)[first:stop], _buckets(job))]
-    table = strata.columns(inputs.share, HASH, VECTOR).take(np.concatenate(buckets))
-    return Output(table, offsets=np.cumsum([0, *map(len, buckets)]))
+    return _HELD * share_bytes(job, max(large * _samples(job), 4 * least))
 
 
 def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
@@ -146,7 +123,7 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
     points, allowed = eligible.weighty(job, inputs), eligible.allowed(job, inputs)
 
     def part(size: int) -> int:
-        return _part(job, len(share), size)
+        return part_of(job, len(share), size)
 
     def first(marks: np.ndarray) -> pa.Table:
         # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
@@ -157,7 +134,7 @@ def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
         places = np.flatnonzero(~is_extra | (strata.ranks(band) < each[band]))
         table, band = strata.columns(share, HASH, VECTOR).take(rows[places]), band[places]
         times = sizes[band] / np.bincount(band)[band] * (len(rows) / max(len(is_extra), 1))
-        return table.append_column(_TIMES, [times]).append_column(_IS_EXTRA, [is_extra[places]])
+        return table.append_column(TIMES, [times]).append_column(IS_EXTRA, [is_extra[places]])
 
     counts = pa.table({"allowed": [allowed.sum()], "given": [eligible.given(inputs).sum()]})
     return {
@@ -174,7 +151,7 @@ def _bands(
 
     If there is no sign of one, only the first `count` are numbered.
     """
-    size = min(len(rows) // 4, _CENTRES)
+    size = min(len(rows) // 4, CENTRES)
     if len(rows) > count and size:
         first = to_matrix(vectors.take(rows[: 4 * size]))
         trial = _distances(objective, first[size:], first[:size], threads)
@@ -182,18 +159,6 @@ def _bands(
             distance = _distances(objective, to_matrix(vectors), first[:size], threads)[rows]
             return np.frexp(np.maximum(distance, np.sort(trial)[len(trial) // 2]))[1] // 3 + 1024
     return np.zeros(min(len(rows), count), int)
-
-
-def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
-    ids = inputs.attachments.get("ids")
-    k = job.request.k if ids is None else len(ids.column(0).unique())
-    largest = _part(job, max(job.rows), _wanted(job)) // _buckets(job) + 1
-
-    def further(name: str) -> Iterator[pa.Table]:
-        for pull in inputs.pulled[:-1][_buckets(job) * (name == "candidates") :][: _buckets(job)]:
-            yield from filter(len, pieces(job, pull, largest))
-
-    return Output(pa.table({}), msgspec.msgpack.encode(_auto(job.request, k, replies, inputs, further)))
 
 
 def covered_points(request: Request, result: Cover) -> float:
@@ -230,10 +195,10 @@ def check_default(
     else:
         return
     name = PARAMETERS[request.objective]
-    if (number := _auto(request, request.k, sample, inputs)) is not None:
+    if spacing := measure(request, request.k, sample, inputs):
         raise BadRequest(
             f"the default {name} of {DEFAULTS[name]:g} does not suit these vectors: {fault}. "
-            f"Use --{name} auto, which here is {number!r}, or name a number"
+            f"Use --{name} auto, which here is {number_for(request, spacing.distance)!r}, or name a number"
         )
 
 
@@ -251,21 +216,18 @@ def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
     return bool(np.mean(apart < near) > 0.5)
 
 
-def _auto(
+def measure(
     request: Request,
     k: int,
     sample: Parts,
     inputs: Inputs,
     further: Callable[[str], Iterable[pa.Table]] = lambda _: (),
-) -> float | None:
-    """With k random picks, half of the points would be covered, or would score 1/e or more.
-
-    None if there is no distance to measure.
-    """
+) -> Spacing | None:
+    """For k random picks. None if there is no distance to measure."""
     objective, threads = _metric(request), inputs.threads
     inputs.require(min(_HELD * (sample["points"].nbytes + sample["candidates"].nbytes), TASK_MEMORY))
     points, candidates = (
-        sample[name].sort_by([(_IS_EXTRA, "ascending"), (HASH, "ascending")])
+        sample[name].sort_by([(IS_EXTRA, "ascending"), (HASH, "ascending")])
         for name in ("points", "candidates")
     )
     allowed, given = (sum(column.to_pylist()) for column in sample["spacing"].columns)
@@ -298,14 +260,16 @@ def _auto(
     picks, rows = picks_for(points)
     if len(rows) < 2:
         return None
-    own, pool = (groups(each.filter(~each[_IS_EXTRA].to_numpy())) for each in (points, candidates or points))
+    own, pool = (groups(each.filter(~each[IS_EXTRA].to_numpy())) for each in (points, candidates or points))
     seen = np.bincount(own, minlength=groups(points).max() + 1)
     room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
     allotment = np.maximum(apportion.allotments(k + given, seen > 0 if request.balance else seen, room), 1)
     points = points.take(rows)
-    distance = _spacing(objective, points, picks, groups(points), allotment, threads, further_picks)
-    if distance is None:
-        return None
+    return _spacing(objective, points, picks, groups(points), allotment, threads, further_picks)
+
+
+def number_for(request: Request, distance: float) -> float:
+    """With it, points at that distance are just covered, or score 1/e."""
     return (
         float(f"{1 / distance:.3g}")
         if request.objective == "rbf"
@@ -358,12 +322,12 @@ def _spacing(
     allotment: np.ndarray,
     threads: int,
     further: Callable[[], Iterable[tuple[np.ndarray, np.ndarray, np.ndarray]]],
-) -> float | None:
+) -> Spacing | None:
     """`picks` has a random pick for each point. Near copies of one make way for the extra rows.
 
     `further` reads more points, picks and groups, for the allotments that those cannot fill.
     """
-    vectors, times = to_matrix(points[VECTOR]), points[_TIMES].to_numpy()
+    vectors, times = to_matrix(points[VECTOR]), points[TIMES].to_numpy()
 
     def distances(rows: np.ndarray, centres: np.ndarray, groups: Groups | None = None) -> np.ndarray:
         return _distances(objective, vectors[rows], centres, threads, groups)
@@ -389,12 +353,13 @@ def _spacing(
             found = np.minimum(found, distances(rows, more_picks[kept], (group[rows], own_group[kept])))
         return found, count - lacking[:-1]
 
-    def apart_from_copies() -> float | None:
+    def apart_from_copies() -> Spacing | None:
         """If, but for copies, half of the points can be picked, the job should just tell them apart."""
         usual = _quantile(distances(np.arange(len(points)), vectors[:1]), 0.5)
-        return max(least, usual / _NEAR_COPIES[0][1]) or None
+        distance = max(least, usual / _NEAR_COPIES[0][1])
+        return Spacing(distance, np.empty(0)) if distance else None
 
-    rows, drawn = np.arange(len(points)), np.flatnonzero(~points[_IS_EXTRA].to_numpy())
+    rows, drawn = np.arange(len(points)), np.flatnonzero(~points[IS_EXTRA].to_numpy())
     least, widest = 0.0, _widest_pile(objective, vectors)
     piles: list[tuple[np.ndarray, float]] = []
     while True:
@@ -437,7 +402,9 @@ def _spacing(
     drawn_too = probes[: int(len(probes) * _chance(allotment.sum() / total(times[rows])))]
     own = distances(drawn_too, picks[drawn_too], (np.arange(len(drawn_too)),) * 2)
     found[: len(own)] = np.where(own > near, own, found[: len(own)])
-    return max(_quantile(found[found > near], 0.5), least)  # one pick should cover its copies
+    median = _quantile(found := found[found > near], 0.5)
+    # One pick should cover its copies.
+    return Spacing(median, found) if median >= least else Spacing(least, np.empty(0))
 
 
 def _chance(draws: float) -> float:
@@ -449,6 +416,3 @@ def _quantile(values: np.ndarray, share: float) -> float:
     """Of those above 0, if any."""
     positive = np.sort(values[values > 0])
     return float(positive[int(share * len(positive))]) if len(positive) else 0.0
-
-
-SWEEP = Sweep("spacing", sample_share, _finish)

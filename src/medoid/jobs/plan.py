@@ -26,9 +26,9 @@ from medoid.jobs import (
     eligible,
     framing,
     lookup,
-    parameter,
     rescaling,
     score,
+    spacing,
     strata,
 )
 from medoid.jobs.request import allotted_by, has_target
@@ -36,7 +36,7 @@ from medoid.jobs.select import common, route
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
-ALGORITHM_VERSION = 4
+ALGORITHM_VERSION = 5
 """Raised by any change that alters some task's output."""
 
 CHECKPOINTS = frozenset(each.OUTPUT.stage for each in (rescaling, lookup, avoid, common))
@@ -47,7 +47,7 @@ _SWEEPS = {
     for sweep in (
         score.AGAIN,
         census.AGAIN,
-        *(each.SWEEP for each in (rescaling, lookup, avoid, score, describe, census, parameter)),
+        *(each.SWEEP for each in (rescaling, lookup, avoid, score, describe, census, spacing)),
     )
 }
 
@@ -77,8 +77,8 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         inputs = replace(inputs, pulled=inputs.pulled[:-1], avoided=inputs.pulled[-1])
     if stage_name == "assign":
         return score.assign(job, inputs)
-    if stage_name == parameter.FURTHER:
-        return parameter.further_rows(job, inputs)
+    if stage_name == spacing.FURTHER:
+        return spacing.further_rows(job, inputs)
     if (sweep := _SWEEPS.get(stage_name.partition(".")[0])) is not None:
         return sweep.run_task(job, stage_name, task, inputs)
     return picker_of(job).run_task(job, stage_name, task, inputs)
@@ -90,7 +90,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
     if job.kind == "describe":
         return describe.next_stage(job, reports)
     if job.kind == "spacing":
-        return parameter.next_stage(job, reports)
+        return spacing.next_stage(job, reports)
     if job.kind == "select":
         return rescaling.next_stage(job, reports, _select) if rescaling.is_due(job) else _select(job, reports)
     if "ids" not in job.attachments:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs.groups import can_group
+from medoid.jobs.groups import MAX_GROUPS, can_group
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter
 from medoid.rows.schema import Schema
@@ -17,6 +17,9 @@ from medoid.rows.schema import Schema
 Kind = Literal["frame", "frame-input", "spacing", "select", "score", "assign", "describe"]
 ObjectiveName = Literal["cosine", "rbf", "coverage"]
 Routing = Literal["hash", "region"]
+GroupParameters = tuple[tuple[str | None, float], ...]
+Numbers = tuple[float, GroupParameters]
+"""What `auto` comes to: the job's gamma or threshold, and those of the groups that it does not suit."""
 
 MAX_K = 200_000
 AUTO: Final = "auto"
@@ -71,18 +74,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """A filter: no pick is near one of these rows, whatever `where` says."""
     avoid_threshold: float | UnsetType | None = UNSET
     """The least cosine that is near."""
-
-
-def later_options(request: Request, schema: Schema, lists: Collection[str]) -> list[str]:
-    """Those of a job that the last release does not know."""
-    uses = {name: name in lists for name in ID_LISTS[2:]}
-    uses |= {REST: request.candidates == REST, "its vectors": wants_vectors(request, schema)}
-    uses["avoid"] = bool(request.avoid)
-    return [name for name, is_used in uses.items() if is_used]
-
-
-def wants_vectors(request: Request, schema: Schema) -> bool:
-    return VECTOR_COLUMN in request.columns and VECTOR_COLUMN not in schema.attributes
+    group_parameters: GroupParameters | UnsetType | None = UNSET
+    """Groups that have a gamma or threshold of their own: each one's value as text, and its number."""
 
 
 def attribute_columns(request: Request, schema: Schema) -> list[str]:
@@ -143,7 +136,7 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
                 f"the weight column {request.weight!r} must hold numbers, but its type is {found}"
             )
     _check_parameters(request)
-    request = _resolve_avoid(request)
+    request = _resolve_group_parameters(_resolve_avoid(request))
     request = msgspec.structs.replace(
         request,
         columns=tuple(dict.fromkeys(request.columns)),
@@ -162,6 +155,15 @@ def with_default_parameter(request: Request) -> Request:
     if name is None or getattr(request, name) is not None:
         return request
     return msgspec.structs.replace(request, **{name: DEFAULTS[name]})
+
+
+def with_numbers(request: Request, number: float, own: GroupParameters) -> Request:
+    name = PARAMETERS[request.objective]
+    return msgspec.structs.replace(request, **{name: number}, group_parameters=_in_order(own))
+
+
+def _in_order(own: GroupParameters) -> GroupParameters | UnsetType:
+    return tuple(sorted(own, key=lambda each: (each[0] is None, each[0] or ""))) or UNSET
 
 
 def objective_of(request: Request) -> Objective:
@@ -224,6 +226,23 @@ def _check_parameters(request: Request) -> None:
         raise BadRequest(f"gamma must be a finite number above 0, not {request.gamma}")
     if isinstance(request.threshold, float) and not -1 <= request.threshold <= 1:
         raise BadRequest(f"threshold is a cosine, so it must be from -1 to 1, not {request.threshold}")
+
+
+def _resolve_group_parameters(request: Request) -> Request:
+    if own := request.group_parameters or ():
+        name = PARAMETERS.get(request.objective)
+        if not (name and allotted_by(request) and isinstance(getattr(request, name), float)):
+            raise BadRequest(
+                "--group-parameters needs --balance or --stratify, and a number for the other groups as "
+                "--gamma or --threshold"
+            )
+        if len(own) > MAX_GROUPS:
+            raise TooLarge(f"at most {MAX_GROUPS:,} groups can have a {name} of their own, not {len(own):,}")
+        if len(dict(own)) < len(own):
+            raise BadRequest("--group-parameters names a group more than once")
+        for _, number in own:
+            _check_parameters(msgspec.structs.replace(request, **{name: number}))
+    return msgspec.structs.replace(request, group_parameters=_in_order(own))
 
 
 def _resolve_avoid(request: Request) -> Request:

@@ -67,7 +67,10 @@ def run_task(
     inputs = replace(
         inputs, share=share, pulled=inputs.pulled[:count], attachments={**inputs.attachments, **frame}
     )
-    request = msgspec.structs.replace(job.request, gamma=math.ldexp(_gamma(job), -2 * power))
+    own = tuple((name, math.ldexp(gamma, -2 * power)) for name, gamma in job.request.group_parameters or ())
+    request = msgspec.structs.replace(
+        job.request, gamma=math.ldexp(_gamma(job), -2 * power), group_parameters=own
+    )
     job = msgspec.structs.replace(job, request=request, kind="frame" if stage_name in _FRAMING else job.kind)
     output = usual(job, stage_name, msgspec.structs.replace(task, pulls=task.pulls[:count]), inputs)
     for column in request.columns if stage_name.endswith("score.end") else ():

@@ -19,6 +19,7 @@ from medoid.jobs import (
     eligible,
     estimates,
     examples,
+    group_objectives,
     groups,
     least_gain,
     lookup,
@@ -137,7 +138,7 @@ def assign(job: Job, inputs: Inputs) -> Output:
     points = eligible.points(inputs.share, eligible.counted(job, inputs))
     given, finalists = _subsets(inputs.pulled)
     centres = _after(given, finalists["ids"])
-    result = strata.cover(objective_of(job.request), points, centres, None, inputs.threads)
+    result = group_objectives.cover(job.request, points, centres, None, inputs.threads)
     alone = result.nearest < 0
     columns = {
         ID: points[ID],
@@ -182,11 +183,11 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
         reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
     reply["sums.$lists"] = pa.table({name: [eligible.listed(inputs, name).sum()] for name in ID_LISTS[1:]})
-    objective, columns = objective_of(job.request), attribute_columns(job.request, job.schema)
+    columns = attribute_columns(job.request, job.schema)
 
     for place, (name, picks) in enumerate(finalists.items()):
         chosen = _after(given, picks)
-        whole = strata.cover(objective, points, chosen, weights, inputs.threads)
+        whole = group_objectives.cover(job.request, points, chosen, weights, inputs.threads)
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:

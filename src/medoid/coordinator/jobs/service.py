@@ -30,12 +30,12 @@ from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
+from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
 from medoid.jobs.needs import largest_sure_stage
-from medoid.jobs.parameter import is_auto, with_number
+from medoid.jobs.parameter import with_number
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import ID_LISTS, Request, accept, later_options
+from medoid.jobs.request import ID_LISTS, Request, accept
 from medoid.jobs.tasks import Job, Kind
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
@@ -243,11 +243,8 @@ class Jobs:
         fields["where"] = all_of(asked.where)
         lists = await asyncio.to_thread(_lists, asked, snapshot)
         request = accept(Request(**fields), kind, snapshot.schema, lists)
-        if options := later_options(request, snapshot.schema, lists):
-            await require_upgraded(self._context, f"a job with {options[0]}", RELEASE_0_3)
-        if is_auto(request) and await not_upgraded(self._context, RELEASE_0_3):
-            # Such a one could not adopt the job, but the client will now ask it instead.
-            raise Unavailable("until all coordinators are upgraded, only the others take a job with auto")
+        if request.group_parameters:  # release 0.4.0 could not read the job's record
+            await require_finished(self._context, "a job with --group-parameters")
         outline, long_request = set_aside(request)
         info = JobInfo(
             job=job,

@@ -1,0 +1,9 @@
+# A list that k cut short said nothing
+
+- **Showed** as 1,500 of 2,000 distinct rows kept by the tutorial's recipe, with no warning.
+- **Cause.** Nothing told a list that the least gain had ended from one that k had.
+- **Fix.** The scoring sums what is left to earn in each list, or group, whose last pick still gained enough (`jobs/cut_short.py`). The recipe drops only rows that have a near pick.
+- **Rejected.** "The list has k picks" is wrong both ways. A group is cut while the whole list is short (370 picks for k = 420), and a k that is just enough misses nothing.
+  "Nine tenths of k" would warn of 20 clusters under k = 22. Results of earlier releases have only their length, so the first rule serves for them.
+- **Limit.** Under `cosine` and `rbf` nearly always something is left to earn, so a k that is just enough warns too. The warning says "may".
+- **Test.** `tests/client/test_cut_short.py`.

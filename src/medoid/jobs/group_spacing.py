@@ -1,0 +1,111 @@
+"""`auto` with groups: one that the job's number does not suit gets the number that it would get alone.
+
+Groups differ in width, and each is a selection of its own. Under one threshold a narrow group's first pick
+would cover all of it, and a wide group's picks only themselves. See journal/auto-for-each-group.md.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible, group_objectives, parameter, strata
+from medoid.jobs.groups import MAX_GROUPS
+from medoid.jobs.parameter import IS_EXTRA, TIMES, Spacing
+from medoid.jobs.parts import Parts
+from medoid.jobs.request import GroupParameters, Request, has_target
+from medoid.jobs.sweep import share_bytes
+from medoid.jobs.tasks import Inputs, Job, Task
+from medoid.kernels.codes import scramble
+from medoid.rows.schema import HASH, VECTOR
+from medoid.tree import apportion
+
+_SAMPLE_BYTES = 32 << 20
+_LEAST_PROBES = 16
+_LEAST_ROWS = 12  # of a group in the sample
+_FAR_OFF = 2  # times the distance, or that part of it
+_OFF_HALF = 0.3  # in the share of a group's points that random picks cover
+_CHANCE = 1.5  # three times that share's standard error, for one probe
+
+
+def sample_size(job: Job) -> int:
+    """For all groups together. Each has at most the usual sample."""
+    return max(parameter.sample_size(job), _SAMPLE_BYTES // share_bytes(job, 1 + has_target(job.request)))
+
+
+def sample_share(job: Job, task: Task, inputs: Inputs) -> Parts:
+    """A second sample, shared out much as the picks are. A uniform one would miss the small groups."""
+    share = inputs.share
+    assert share is not None and task.partition is not None
+    number = strata.numbers(share, pa.chunked_array([share[strata.GROUP].unique()]))
+    lots = scramble(np.arange(number.max(initial=0) + 1), task.partition)
+    sizes = parameter.sample_size(job), sample_size(job)
+    each, in_all = (parameter.part_of(job, len(share), size) for size in sizes)
+
+    def first(marks: np.ndarray) -> pa.Table:
+        group = number[rows := np.flatnonzero(marks)]
+        sizes = np.bincount(group)
+        claims = sizes[group] * len(sizes) + len(rows) if job.request.stratify else 1
+        rank = strata.ranks(group)
+        places = np.lexsort([lots[group], rank / claims])
+        places = np.sort(places[rank[places] < each][:in_all])
+        table, group = strata.columns(share, HASH, VECTOR).take(rows[places]), group[places]
+        table = table.append_column(TIMES, [sizes[group] / np.bincount(group)[group]])
+        return table.append_column(IS_EXTRA, [np.zeros(len(table), bool)])
+
+    return {
+        "groups.points": first(eligible.weighty(job, inputs)),
+        "groups.candidates": first(eligible.allowed(job, inputs) & has_target(job.request)),
+    }
+
+
+def memory(job: Job) -> int:
+    """What a sample that is larger than the usual one adds."""
+    rows = min(sample_size(job), sum(job.rows)) - parameter.sample_size(job)
+    return 3 * share_bytes(job, max(rows, 0) * (1 + has_target(job.request)))
+
+
+def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: Inputs) -> GroupParameters:
+    """For the groups that the `usual` distance does not suit. Those with the most picks are measured."""
+    points, candidates = (sample[f"groups.{name}"].combine_chunks() for name in ("points", "candidates"))
+    values = pa.chunked_array([points[strata.GROUP].unique()])
+    pool = candidates if has_target(request) else points
+    sizes, room = (
+        np.bincount(strata.numbers(each, values), each[TIMES].to_numpy(), len(values) + 1)[:-1]
+        .round()
+        .astype(int)
+        for each in (points, pool)
+    )
+    given = sum(sample["spacing"]["given"].to_pylist())
+    allotments = np.maximum(apportion.allotments(k + given, sizes > 0 if request.balance else sizes, room), 1)
+    members = [
+        list(strata.members(strata.numbers(each, values), len(values))) for each in (points, candidates)
+    ]
+    alone, names = (
+        msgspec.structs.replace(request, balance=None, stratify=None),
+        group_objectives.names(values),
+    )
+
+    found = []
+    for group in np.argsort(-allotments, kind="stable")[:MAX_GROUPS].tolist():
+        rows, offered, picks = members[0][group], members[1][group], int(allotments[group])
+        if len(rows) < _LEAST_ROWS or not room[group]:
+            continue
+        counts = pa.table({"allowed": [room[group]], "given": [0]})
+        own = {"points": points.take(rows), "candidates": candidates.take(offered), "spacing": counts}
+        spacing = parameter.measure(alone, picks, own, inputs)
+        if spacing and not _suits(request, usual, spacing, has_picks=len(rows) > picks):
+            found.append((names[group].as_py(), parameter.number_for(request, spacing.distance)))
+    return tuple(found)
+
+
+def _suits(request: Request, usual: float, own: Spacing, has_picks: bool) -> bool:
+    """In many dimensions a fifth more distance can be the step from covering nothing to covering all.
+
+    So a threshold is judged by what it covers, if the sample has as many random picks as the group gets.
+    """
+    if request.objective == "coverage" and has_picks and len(own.probes) >= _LEAST_PROBES:
+        off_half = abs(int(np.count_nonzero(own.probes <= usual)) / len(own.probes) - 0.5)
+        return off_half <= max(_OFF_HALF, _CHANCE / math.sqrt(len(own.probes)))
+    return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF

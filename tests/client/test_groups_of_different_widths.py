@@ -1,0 +1,155 @@
+"""`auto` gives a group the gamma or threshold that suits it, and the result records them all."""
+
+import datetime
+import json
+
+import msgspec
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+import urllib3
+from msgspec.structs import replace
+
+import medoid
+from medoid.api.jobs import RESULT_KEY
+from medoid.api.results import picks_alone
+from tests.client.helpers import cli_json, refusal, write_parquet
+from tests.support import plain
+
+COVERAGE, RBF = {"objective": "coverage", "threshold": "auto"}, {"objective": "rbf", "gamma": "auto"}
+
+
+def groups_of(widths, sizes):
+    """Ten topics in each group: the vectors, and each row's group and topic."""
+    random, group = np.random.default_rng(1), np.repeat(np.arange(len(sizes)), sizes)
+    topic = 10 * group + np.arange(len(group)) % 10
+    centres, topics, noise = (random.normal(size=(n, 32)) for n in (len(sizes), 10 * len(sizes), len(group)))
+    vectors = centres[group] + np.array(widths)[group, None] * (topics[topic] + 0.2 * noise)
+    return vectors.astype(np.float32), group, topic
+
+
+VECTORS, GROUP, TOPIC = groups_of([1, 0.05], [2000, 2000])
+
+
+def points_of(labels=GROUP, vectors=VECTORS):
+    return medoid.Points(vectors, attributes={"g": labels}, partitions=3)
+
+
+def recomputed(result, counts=slice(None)):
+    """The gains, from nothing but the result's request and IDs."""
+    request, ids, gains = result.request, np.array(result.ids), np.zeros(len(result.ids))
+    name = "gamma" if request.objective == "rbf" else "threshold"
+    for group in (0, 1):
+        number = dict(request.group_parameters).get(str(group), getattr(request, name))
+        points, own = VECTORS[counts][GROUP[counts] == group], GROUP[ids] == group
+        gains[own] = plain.gains(replace(request, **{name: number}), points, VECTORS[ids[own]])
+    return gains
+
+
+@pytest.mark.parametrize("auto", [COVERAGE, RBF])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"balance": "g"},
+        {"stratify": "g"},
+        {"balance": "g", "merge_capacity": 300},
+        {"balance": "g", "min_gain": 5},
+        {"balance": "g", "avoid": "id = 7", "avoid_threshold": 0.99999},
+        {"balance": "g", "represent": "id >= 1000 and id < 3000", "candidates": "@rest"},
+    ],
+)
+def test_every_topic_gets_a_pick_that_gains_a_fair_part_of_it(auto, options):
+    result = points_of().select(20, **auto, **options)
+    counts = slice(1000, 3000) if "represent" in options else slice(None)
+    assert len(set(TOPIC[result.ids])) == 20
+    topic = len(VECTORS[counts]) / 20
+    assert 0.2 * topic < min(result.gains) <= max(result.gains) < 1.3 * topic
+    assert result.gains == pytest.approx(recomputed(result, counts), rel=1e-9)
+    assert 0.3 * result.value < result.random_value_estimate < 0.9 * result.value
+
+
+@pytest.mark.parametrize("widths", [[1, 0.05], [0.05, 1], [1, 0.3, 0.1, 0.03]])
+def test_a_group_too_small_for_a_uniform_sample_is_measured(widths):
+    vectors, group, topic = groups_of(widths, [200_000] + [200] * (len(widths) - 1))
+    result = points_of(group, vectors).select(10 * len(widths), balance="g", **COVERAGE)
+    assert len(set(topic[result.ids])) == 10 * len(widths) and not result.warnings
+
+
+@pytest.mark.parametrize("auto", [COVERAGE, RBF])
+def test_groups_that_are_alike_share_one_number(auto):
+    vectors, group, _ = groups_of([1] * 4, [1000] * 4)
+    assert not points_of(group, vectors).select(40, balance="g", **auto).request.group_parameters
+
+
+@pytest.mark.parametrize(
+    "labels", [("a", None), (None, "null"), (True, False), (0.5, -0.0), (datetime.date(2020, 1, 2), None)]
+)
+def test_the_recorded_numbers_repeat_the_job_whatever_the_labels(labels):
+    points = points_of([labels[each] for each in GROUP])
+    result = points.select(20, balance="g", **COVERAGE)
+    numbers = {"threshold": result.request.threshold, "group_parameters": result.request.group_parameters}
+    again = points.select(20, balance="g", objective="coverage", **numbers)
+    assert (again.ids, again.gains) == (result.ids, result.gains) and all(result.gains)
+
+
+def test_a_gamma_that_needs_rescaling_is_rescaled_for_every_group():
+    usual, tiny = (
+        points_of(vectors=VECTORS * scale).select(20, balance="g", **RBF) for scale in (1, 2.0**-60)
+    )
+    assert tiny.value == pytest.approx(usual.value, rel=0.02)
+
+
+def test_the_last_release_can_read_the_result_and_a_purge_leaves_no_label():
+    table = points_of(np.array(["wide", "narrow"])[GROUP]).select(20, balance="g", **COVERAGE).to_arrow()
+    stored = json.loads(table.schema.metadata[RESULT_KEY])["request"]
+    assert stored["threshold"] == "auto" and "group_parameters" not in stored
+    left = b"".join(picks_alone(table).schema.metadata.values())
+    assert b"wide" not in left and b"narrow" not in left
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (["--threshold", 0.9, "--group-parameters", '[["0", 0.5]]'], "needs --balance or --stratify"),
+        (["--balance", "g", "--threshold", "auto", "--group-parameters", '[["0", 0.5]]'], "a number for"),
+        (["--balance", "g", "--threshold", 0.9, "--group-parameters", '[["0", 2]]'], "from -1 to 1"),
+        (
+            ["--balance", "g", "--threshold", 0.9, "--group-parameters", '[["0", 1], ["0", 0]]'],
+            "more than once",
+        ),
+        (
+            ["--balance", "g", "--threshold", 0.9, "--group-parameters", '{"0": 1}'],
+            "group_parameters cannot be",
+        ),
+        (["--balance", "g", "--threshold", 0.9, "--group-parameters", "0=1"], "--group-parameters"),
+    ],
+)
+def test_numbers_that_cannot_be_used_are_refused(tmp_path, options, cause):
+    path = write_parquet(tmp_path / "rows.parquet", VECTORS[::100], g=GROUP[::100])
+    assert cause in refusal("select", "--from", path, "-k", 2, "--objective", "coverage", *options)
+
+
+def test_every_client_gets_the_numbers_and_can_repeat_the_job(cluster, client, name, tmp_path):
+    rows = client.create_collection(name, dim=32, vector_type="float32", partitions=3)
+    rows.insert(range(len(VECTORS)), VECTORS, g=GROUP)
+    result = rows.select(20, balance="g", **RBF)
+    assert result.gains == points_of().select(20, balance="g", **RBF).gains
+    wider = rows.select(20, balance="g", columns=["g"], **RBF)
+    assert (wider.gains, replace(wider.request, columns=())) == (result.gains, result.request)
+
+    def call(method, path, **body):
+        headers = {"Authorization": f"Bearer {cluster.token}"}
+        return urllib3.request(method, f"{cluster.urls[0]}/v1/jobs{path}", headers=headers, **body).json()
+
+    request = call("GET", f"/{result.job}/result")["request"]
+    assert request == json.loads(msgspec.json.encode(result.request))
+    assert (
+        client.job(call("POST", "", json=request | {"collection": name})["job"]).wait().gains == result.gains
+    )
+
+    numbers = ["--gamma", request["gamma"], "--group-parameters", json.dumps(request["group_parameters"])]
+    path, assigned = write_parquet(tmp_path / "rows.parquet", VECTORS, g=GROUP), tmp_path / "assigned.parquet"
+    for rows_and_numbers in [name, *numbers], ["--from", path, "--partitions", 3, "--gamma", "auto"]:
+        options = ["-k", 20, "--balance", "g", "--objective", "rbf", "--assignments", assigned]
+        assert cli_json("select", *rows_and_numbers, *options)["gains"] == result.gains
+        assert sum(pq.read_table(assigned)["similarity"].to_pylist()) == pytest.approx(result.value, rel=1e-9)
