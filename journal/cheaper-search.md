@@ -65,7 +65,7 @@ So ceilings now come from up to 12,500 picks, and at most a sixth of the share: 
 
 ## Central rows
 
-For a small k, a leaf could run greedy on only the rows nearest to the centres of some cells (`experiments/central_rows.patch`). Gain, and the leaves' CPU time, against today's:
+For a small k, a leaf could run greedy on only the rows nearest to the centres of some cells (`experiments/central_rows.patch`, at commit 1069480). Gain, and the leaves' CPU time, against today's:
 
 | cells, and the part kept | corpus, k = 100 | sentences, 100 | many topics, 300 | corpus, 1,000 | long tail 384, 4,000 | blobs, 10 |
 |---|---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 Two complaints had been met with mechanisms that nobody had timed: the slowest machines cost the main job 2 s, and small jobs waited
 a minute in a burst. This time each candidate got a switch, and ran on real machines: 8-core AMD EPYC virtual machines on shared hosts,
-with tunnelled traffic. `experiments/scheduling_switches.patch` has the switches and the simulation.
+with tunnelled traffic. `experiments/scheduling_switches.patch`, at commit 9057c10, has the switches and the simulation.
 
 ## It is the cores that differ
 

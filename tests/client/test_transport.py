@@ -16,7 +16,6 @@ import pytest
 import urllib3
 
 import medoid
-from medoid.api.operations import ALGORITHM_HEADER
 from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
 from medoid.rows.ipc import encode_table
@@ -127,40 +126,6 @@ def test_passes_over_a_coordinator_that_is_too_old_for_the_catalog(serve):
     transport = Transport([old.url, serve(ok).url], None)
     assert [transport.call("POST", "/v1/x", str) for _ in range(3)] == ["ok"] * 3
     assert old.seen
-
-
-@pytest.fixture
-def old_and_new(serve):
-    """A new client, which asks the coordinator of release 0.3.0 first."""
-
-    def start(script):
-        old, new = serve(script), serve(ok)
-        old.ping, new.ping = (200, {}), (200, {ALGORITHM_HEADER: "4"})
-        transport = Transport([new.url, old.url], None)
-        transport._turn = 0
-        return transport, old, new
-
-    return start
-
-
-@pytest.mark.parametrize("stream", [False, True])
-def test_work_that_a_coordinator_of_an_earlier_release_sits_on_goes_to_another(old_and_new, stream):
-    release = threading.Event()
-    transport, old, new = old_and_new(lambda _: release.wait(60))
-    try:
-        assert transport.request("GET", "/v1/assignments", stream=stream, limit=30).url == new.url
-    finally:
-        release.set()
-    assert eventually(lambda: old.seen)
-
-
-def test_a_field_that_an_earlier_release_lacks_goes_to_a_later_one_if_there_is_any(old_and_new):
-    transport, old, _ = old_and_new(
-        refuse(400, "the request is not valid: Object contains unknown field `rows`")
-    )
-    assert transport.call("POST", "/v1/imports", str) == "ok" and old.seen
-    with pytest.raises(medoid.BadRequest, match="unknown field"):
-        Transport([old.url], None).call("POST", "/v1/imports")
 
 
 def test_the_threads_of_a_burst_share_their_pings(serve):

@@ -2,38 +2,26 @@
 
 import asyncio
 import json
-import socket
 from unittest import mock
 
 import numpy as np
 import pytest
 from click.testing import CliRunner
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from medoid.api.jobs import JobInfo
 from medoid.api.operations import NodeState
-from medoid.catalog import coordinators, etcd, records
-from medoid.catalog.clock import TIME
+from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import JobCatalog, job_blob
-from medoid.catalog.least_release import EARLIER_STEWARD
 from medoid.cli import admin
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.coordinator.upgrade import RELEASE_0_3
-from medoid.errors import Conflict, Error, Unavailable
+from medoid.errors import Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.protocol.nodes import Join, NodeInfo
+from medoid.protocol.nodes import NodeInfo
 from tests.data.helpers import Tracked, coordinator
-from tests.support.cluster import eventually, until
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
-
-
-@pytest.fixture
-def deaf_url():
-    with socket.socket() as bound:
-        bound.bind(("127.0.0.1", 0))
-        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
 
 
 def in_catalog(cluster, step):
@@ -107,26 +95,13 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier"))
 
 
-def test_only_what_an_earlier_coordinator_could_not_follow_waits_for_it(cluster, deaf_url):
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, algorithm=RELEASE_0_3 - 1)
-    in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
+def test_a_split_is_stored_in_the_format_that_the_first_release_refuses(cluster):
     points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
     points.insert(range(300), VECTORS)
     assert points.snapshot("during").partitions > 1
-    job = points.submit(5, snapshot="during")
-    assert job.wait().algorithm == ALGORITHM_VERSION
-    assert job.keep().kept
-    for call in lambda: points.select(2, candidates_ids=[1, 2, 3]), lambda: points.delete([7], purge=True):
-        with pytest.raises(Conflict, match=r"until the upgrade is finished.* laggard"):
-            call()
-    assert points.describe().rows == 300
-    for table in "heads", "snapshots":  # which 0.1.0 must refuse after a split, and 0.2.0 must read
+    for table in "heads", "snapshots":
         found = in_catalog(cluster, lambda store, table=table: store.scan(f"{table}/{points.info.uid}"))
         assert {json.loads(entry.value)["format"] for entry in found} == {2}
-
-    cluster.run("nodes", "remove", "laggard")
-    points.delete([7], purge=True)
-    assert points.describe().rows == 299
 
 
 def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):
@@ -143,67 +118,24 @@ def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):
     cluster.wait_healthy()
 
 
-async def test_once_files_may_be_in_the_new_format_no_earlier_node_joins(start_cluster):
+async def test_a_node_that_a_coordinator_of_0_3_has_let_in_is_not_used(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1)
     rows = Tracked(cluster)
     rows.insert([1, 2])
-    rows.snapshot()
+    cluster.kill("node-0")
     async with coordinator(cluster) as data:
         members = data.context.members
-        fields = asdict(members.nodes["node-0"]) | {
-            "release": 4,
-            "as_of": data.context.etcd.revision,
-        }
-        with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
-            await members.join(Join(**fields), memoryview(b""))
-
-
-async def test_once_files_may_be_in_the_new_format_an_earlier_coordinator_can_do_nothing(start_cluster):
-    cluster = start_cluster(nodes=3, coordinators=1)
-    rows = Tracked(cluster)
-    rows.insert([1, 2])
-    rows.snapshot()
-    async with coordinator(cluster) as data:
-        store = data.context.etcd
-
-        async def is_fenced():
-            return json.loads((await store.get(TIME.prefix)).value)["format"] == 5
-
-        await until(is_fenced)
-        with mock.patch.object(records, "FORMAT", 4):
-            for step in data.clock.refresh, JobCatalog(store).running:  # for any file, and for any job
-                with pytest.raises(Error, match="format 5; this release reads up to 4"):
-                    await step()
-        assert (await store.get(EARLIER_STEWARD.prefix)).lease  # so it is never free
-
-        # It still lets a node of its own release in.
-        node = replace(data.context.members.nodes["node-0"], release=RELEASE_0_3)
-        await store.txn((), [NODES.put(node.name, node), etcd.put(CHANGED, b"")])
-
-        async def is_turned_away():
-            return not (await NODES.get(store, node.name)).record.url
-
-        await until(is_turned_away)
+        node = members.nodes["node-0"]
+        await data.context.etcd.txn(
+            (), [NODES.put(node.name, replace(node, release=3)), etcd.put(CHANGED, b"")]
+        )
+        await members.refresh()
+        assert not members.nodes["node-0"].url
+        assert await members.is_displaced(node)  # so one of this release joins again
     assert "last ran on node-0: upgrade it" in cluster.run("status", code=3).stdout
-    cluster.restart("node-0", "coordinator")
+    cluster.start("node-0")
     cluster.wait_healthy()
     rows.check()
-
-
-def test_no_drain_begins_or_ends_beside_an_earlier_coordinator(start_cluster, deaf_url):
-    cluster = start_cluster(nodes=4, coordinators=1)
-    earlier = coordinators.CoordinatorInfo("laggard", "gone", deaf_url, algorithm=RELEASE_0_3)
-
-    def dated():
-        return in_catalog(cluster, lambda store: NODES.get(store, "node-0")).record.draining_since is not None
-
-    cluster.transport().call("POST", "/v1/nodes/drain", list[str], {"names": ["node-0"]})
-    in_catalog(cluster, lambda store: coordinators.announce(store, earlier))
-    eventually(lambda: not dated(), what="the drain to be held up")
-    assert "still runs on laggard" in cluster.run("nodes", "drain", "node-0", code=2).stderr
-    assert not any(node.drained for node in cluster.transport().call("GET", "/v1/nodes", list[NodeState]))
-    cluster.run("nodes", "remove", "laggard")
-    eventually(dated, what="the drain to go on")
 
 
 def test_a_drain_does_not_end_on_an_earlier_coordinators_word():

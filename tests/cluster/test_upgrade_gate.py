@@ -107,6 +107,35 @@ async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
     assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
 
 
+async def as_release_3_left_it(context):
+    """The nodes' processes stand in for those of that release. Returns the node that has one."""
+    store, node = context.etcd, context.members.nodes["node-0"]
+    writes = [NODES.put(node.name, msgspec.structs.replace(node, release=3)), etcd.put(CHANGED, b"")]
+    await store.txn((), [*writes, LEAST_RELEASE.delete("")])
+    await store.txn((), setting(Time("abcdef")))
+    return node
+
+
+async def test_a_coordinator_does_not_start_beside_release_3(idle, context):
+    await as_release_3_left_it(context)
+    async with coordinator(idle) as data:
+        with pytest.raises(Conflict, match=r"before 0.4.0 still runs on node-0, .* Stop every process"):
+            await upgrade.watch(data.context)
+    assert await format_of(context.etcd, TIME) == 1  # so that release goes on
+
+
+async def test_release_3_is_shut_out_once_it_has_stopped_though_a_node_stays_away(idle, context):
+    node = await as_release_3_left_it(context)
+    gone = msgspec.structs.replace(node, release=3, url=node.origin)  # where no later node answers
+    await context.etcd.txn((), [NODES.put(node.name, gone), etcd.put(CHANGED, b"")])
+    async with coordinator(idle) as data:
+        with mock.patch.object(upgrade, "every", mock.AsyncMock()):
+            await upgrade.watch(data.context)
+        assert not await upgrade.is_finished(data.context)
+    assert await format_of(context.etcd, TIME) == 4
+    assert not (await context.etcd.get(EARLIER_STEWARD.prefix)).lease  # 0.4.0 may still be the steward
+
+
 async def test_a_node_that_goes_back_is_refused_and_counts_as_down(context):
     assert await upgrade.is_finished(context)
     fields = msgspec.structs.asdict(context.members.nodes["node-0"]) | {"release": 0, "algorithm": 4}

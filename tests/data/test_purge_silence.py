@@ -6,8 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
+from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data import builds
+from medoid.coordinator.steward.migration import MIGRATED
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_orders import Crowd
 from tests.data.test_purge_restores import stop_without
@@ -30,7 +32,8 @@ def seal_as_release_3_did(cluster, name):
     async def seal():
         async with coordinator(cluster) as data:
             await data.context.lease.renew()
-            await data.sealer.seal((await data.collections.get(name)).record)
+            await data.sealer.seal(collection := (await data.collections.get(name)).record)
+            await data.context.etcd.txn((), [OLD_SEGMENTS.delete(collection.uid), MIGRATED.delete("")])
 
     cluster.kill("coordinator")
     with patch.object(builds, "segment_kind", lambda _: "segment"):
@@ -48,7 +51,7 @@ def test_segments_of_release_3_do_not_stall_a_purge_for_anothers_layout(cluster,
     seal_as_release_3_did(cluster, broken.name)
     assert {path.name.count("-") for path in copies(cluster, "segment")} == {2}
     if is_noted:
-        steward.do("note_old_segments")
+        steward.do("migrate")
     bring_back = stop_without(cluster, lambda path: "-layout-" in path.name and path.name not in before)
     cluster.up()
     state = crowd.purge(crowd.names[:1])

@@ -19,6 +19,7 @@ from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import segment, writes
 from medoid.storage.container import Container
 from medoid.storage.drafts import Draft
+from tests.support.old_segments import pack_as_release_3_did
 
 SCHEMA = Schema(dim=3, id_type="string", vector_type="float16")
 KINDS = {
@@ -51,7 +52,9 @@ def history(shelf, random, ragged, rows=300):
                     columns[name] = pa.array(list(map(value, numbers)), kind, mask=mask)
         labelled = writes.label([(pa.table(columns), epoch, 0)])
         if versions := writes.apply(labelled, [each.full for each in segments], epoch).versions:
-            file = segment.pack_segment(segment.with_vectors(versions, SCHEMA), ragged)
+            file = (segment.pack_segment if ragged else pack_as_release_3_did)(
+                segment.with_vectors(versions, SCHEMA)
+            )
             shelf.disk.write(name := f"segment-{epoch}", 1, file.data)
             segments.append(read(file.data, file.digest))
             files.append(FileRef(name, len(file.data), file.digest, ()))
@@ -77,12 +80,12 @@ async def test_pieces_make_the_same_segment(shelf, tmp_path, seed, ragged):
     segments, files = history(shelf, np.random.default_rng(seed), ragged)
     merge = partial(segment.merge_and_prune, epochs=[2]) if seed % 2 else segment.merge
     span = Span.of(1, 3) if seed % 3 else Span()
-    whole = segment.pack_segment(merge(segment.within(segments, span)), ragged)
-    async with in_pieces(shelf, files, span, merge, ragged, 500 + 200 * seed) as (built, data):
+    whole = segment.pack_segment(merge(segment.within(segments, span)))
+    async with in_pieces(shelf, files, span, merge, 500 + 200 * seed) as (built, data):
         found, expected = read(data, built.digest), read(*whole)
     assert cells(found) == cells(expected)
     assert (built.versions, built.size, data[:8]) == (len(expected), len(data), whole.data[:8])
-    assert built.tombstones == ragged * np.count_nonzero(expected.full[segment.DELETED])
+    assert built.tombstones == np.count_nonzero(expected.full[segment.DELETED])
     found.full.validate(full=True)
     assert {column.num_chunks for column in found.full.columns} == {1}
     assert not list(tmp_path.glob("files/*.tmp"))
@@ -90,13 +93,13 @@ async def test_pieces_make_the_same_segment(shelf, tmp_path, seed, ragged):
 
 async def test_nothing_left_is_no_file(shelf):
     _, files = history(shelf, np.random.default_rng(0), True)
-    async with in_pieces(shelf, files, Span(), lambda own: own[0][:0], True, 1000) as (built, _):
+    async with in_pieces(shelf, files, Span(), lambda own: own[0][:0], 1000) as (built, _):
         assert not built.versions
 
 
 async def test_a_large_result_is_stored_without_another_copy(shelf):
     segments, files = history(shelf, np.random.default_rng(0), True, rows=30_000)
-    async with in_pieces(shelf, files, Span(), segment.merge, True, 100_000) as (built, draft):
+    async with in_pieces(shelf, files, Span(), segment.merge, 100_000) as (built, draft):
         await shelf.put(Put("merged", built.digest, 1), draft)
         assert isinstance(draft, Draft) and not draft.path.exists()
     assert len(segment.read_segment(shelf.disk.read("merged", built.digest))) == sum(map(len, segments))
@@ -117,7 +120,7 @@ async def test_a_bit_that_flips_on_the_way_fails_the_work(shelf, monkeypatch, dr
     monkeypatch.setattr(shelf.disk, "draft", lambda: drafts.append(make()) or drafts[-1])
     monkeypatch.setattr(Draft, "map", flip_and_map)
     with pytest.raises(Unavailable, match="changed since it was written"):
-        async with in_pieces(shelf, files, Span(), segment.merge, True, 1000):
+        async with in_pieces(shelf, files, Span(), segment.merge, 1000):
             pass
 
 
@@ -131,7 +134,7 @@ async def test_work_that_is_given_up_stops_at_the_next_piece(shelf):
         return segment.merge(own)
 
     async def run():
-        async with in_pieces(shelf, files, Span(), merge, True, 1000):
+        async with in_pieces(shelf, files, Span(), merge, 1000):
             pass
 
     task = asyncio.create_task(run())

@@ -11,6 +11,7 @@ from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
 from medoid.storage.container import Container
+from tests.support.old_segments import pack_as_release_3_did
 
 SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
 IDS = st.lists(st.integers(0, 11), min_size=1, max_size=8, unique=True)
@@ -33,7 +34,7 @@ def keys(segments):
 
 
 def stored(versions, ragged=True):
-    file = segment.pack_segment(segment.with_vectors(versions, SCHEMA), ragged)
+    file = (segment.pack_segment if ragged else pack_as_release_3_did)(segment.with_vectors(versions, SCHEMA))
     return segment.read_segment(Container.over(file.data, file.digest).sections())
 
 

@@ -8,7 +8,7 @@ import msgspec
 from medoid.api.losses import Loss
 
 ALGORITHM_HEADER = "Medoid-Algorithm"
-"""In the reply to /ping, from release 0.4.0 on: the version that the coordinator's jobs run."""
+"""In the reply to /ping: the version that the coordinator's jobs run. A client of 0.4.0 looks for it."""
 Role = Literal["read", "write", "admin"]
 Team = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 RequestId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")]

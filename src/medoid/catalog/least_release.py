@@ -12,22 +12,23 @@ from medoid.protocol.release import RELEASE
 
 LEAST_RELEASE = Table("least-release", int, InBackup.REBUILT)
 EARLIER_STEWARD = Table("steward", str, InBackup.REBUILT)
-"""No release up to 0.4.0 stands for steward while this is leased to another."""
+"""Release 0.3.0 does not stand for steward while this exists, nor 0.4.0 while it has a lease."""
 _NO_DRIVER = "drivers/"  # of no job; but all drivers are read before any job is adopted
 _FOR_EVER = 9_000_000_000  # seconds: the longest lease that etcd grants
-_OURS = records.encode(RELEASE, records.FORMAT)
+_OURS = records.encode(RELEASE, RELEASE)
 
 
-async def shut_out_earlier(store: Etcd, when: list[Compare], also: list[Op]) -> None:
-    """Make this release the least, in one step."""
-    why = records.encode("kept from earlier releases", records.FORMAT)
-    lease = int((await store.call("lease/grant", {"TTL": _FOR_EVER}))["ID"])
+async def shut_out_before(store: Etcd, release: int, when: list[Compare], also: list[Op]) -> None:
+    """Make that release the least, in one step. Its number is that of its format too."""
+    why, lease = records.encode("kept from earlier releases", release), 0
+    if release > 4:
+        lease = int((await store.call("lease/grant", {"TTL": _FOR_EVER}))["ID"])
     writes = [
-        etcd.put(LEAST_RELEASE.prefix, _OURS),
+        etcd.put(LEAST_RELEASE.prefix, records.encode(release, release)),
         etcd.put(_NO_DRIVER, why),
         etcd.put(EARLIER_STEWARD.prefix, why, lease),
     ]
-    if not (await store.txn(when, [*writes, *also])).succeeded:
+    if not (await store.txn(when, [*writes, *also])).succeeded and lease:
         await store.call("kv/lease/revoke", {"ID": str(lease)})
 
 

@@ -16,7 +16,7 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -27,7 +27,6 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError, ProtocolError
 
 from medoid.api.headers import LONG_AGO, NOW, REQUEST
-from medoid.api.operations import ALGORITHM_HEADER
 from medoid.errors import NEWER_RECORD, BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
 
 PATIENCE = 60.0  # seconds for which a request is tried again
@@ -53,10 +52,6 @@ def path_of(*parts: str) -> str:
         if part in ("", ".", ".."):
             raise BadRequest(f"{part!r} is not a valid name")
     return "/v1/" + "/".join(quote(part, safe="", errors="replace") for part in parts)
-
-
-class _Outdated(Unavailable):
-    """A coordinator has refused what one of a later release may understand."""
 
 
 @dataclass(frozen=True)
@@ -189,12 +184,10 @@ class Transport:
                 url, since = next(reversed(running.items()))
                 status = reply.status if (reply := self._ping(url)) else None
                 alive = status not in (None, Unavailable.status)
-                # One of an earlier release may have no node of its own left, and would wait for minutes.
-                is_outdated = request.method == "GET" and self._is_outdated(reply, untried)
                 if not outcomes.empty():
                     ask_another = False
                     continue
-                ask_another = not alive or is_outdated or time.monotonic() - since > expect
+                ask_another = not alive or time.monotonic() - since > expect
                 if ask_another:
                     self._shun(url)
                 # One that cannot serve still answers a call with a limit, such as `status`, and says why.
@@ -264,9 +257,6 @@ class Transport:
             self._now = outcome.headers.get(NOW, self._now)
             if outcome.status >= 300:
                 outcome = _refusal(url, outcome)
-                is_unknown = isinstance(outcome, BadRequest) and "unknown field" in str(outcome)
-                if is_unknown and self._is_outdated(self._ping(url), self.urls):
-                    outcome = _Outdated(f"{url} runs an earlier release: {outcome}")
             elif request.stream and (open_socket := getattr(outcome.connection, "sock", None)):
                 open_socket.settimeout(_STREAM_SILENCE)
         except Exception as error:
@@ -275,7 +265,7 @@ class Transport:
                 outcome = BadRequest(f"the certificate of {url} is not trusted: {error}")
         if not isinstance(outcome, NewConnectionError):
             self._contacted = True
-        if isinstance(outcome, NewConnectionError | BadRequest | Busy | _Outdated):
+        if isinstance(outcome, NewConnectionError | BadRequest | Busy):
             request.in_doubt.remove(copy)
         outcomes.put((url, outcome))
 
@@ -305,12 +295,6 @@ class Transport:
     def _is_alive(self, url: str) -> bool:
         """Any answer will do, even "not found", but for the coordinator's own word that it cannot serve."""
         return (reply := self._ping(url)) is not None and reply.status != Unavailable.status
-
-    def _is_outdated(self, ping: BaseHTTPResponse | None, others: Iterable[str]) -> bool:
-        """Whether that reply is from a release before 0.4.0, and one of the others serves a later one."""
-        if ping is None or ping.status != 200 or ALGORITHM_HEADER in ping.headers:
-            return False
-        return any(reply and ALGORITHM_HEADER in reply.headers for reply in map(self._ping, others))
 
     def _ping(self, url: str) -> BaseHTTPResponse | None:
         """Threads share one, or those of a burst would drown a coordinator in pings, and then in copies."""

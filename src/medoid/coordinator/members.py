@@ -9,7 +9,6 @@ from collections.abc import Callable, Collection, Iterable
 import msgspec
 from msgspec.structs import replace
 
-from medoid.api.operations import some_of
 from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
@@ -20,7 +19,7 @@ from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import WHO, Join, NodeInfo
-from medoid.protocol.release import RELEASE, WHICH_RELEASE
+from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
 KEEP_CONNECTIONS = 600.0
 NODES = Table("nodes/", NodeInfo, InBackup.REBUILT)
@@ -67,7 +66,7 @@ class Members:
             stored = await NODES.scan(self._etcd)
             if changed[0].revision > self._revision:
                 self._stored, self._revision = stored, changed[0].revision
-                self.nodes = {each.key: each.record for each in stored}
+                self.nodes = {each.key: self._as_used(each.record) for each in stored}
                 machines = defaultdict[str, list[str]](list)
                 for node in self.nodes.values():
                     machines[node.machine].append(node.url)
@@ -75,6 +74,10 @@ class Members:
         if through := ENROLLED.one(enrolled):
             self._enrolled = max(self._enrolled, through.record)
             self.newcomers = {each.key: each.record for each in self._stored if each.created > self._enrolled}
+
+    def _as_used(self, node: NodeInfo) -> NodeInfo:
+        """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""
+        return replace(node, url="") if node.release < max(self.least_release, LEAST_BESIDE) else node
 
     def as_read(self) -> etcd.Compare:
         """No node's record has changed since the last refresh."""
@@ -99,7 +102,7 @@ class Members:
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
         least = await LEAST_RELEASE.get(self._etcd, "")
-        if least and join.release < least.record:
+        if join.release < max(least.record if least else 0, LEAST_BESIDE):
             if stored and stored.record.has_address_of(join):  # or it would go on being sent work
                 gone_back = replace(stored.record, url="", release=join.release)
                 await self._etcd.txn(
@@ -125,7 +128,7 @@ class Members:
         await self.refresh()
         names = [
             node.name
-            for node in self.nodes.values()
+            for node in (each.record for each in self._stored)
             if node.machine == first.machine and node.name.endswith("-0") and node.has_address_of(first)
         ]
         return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
@@ -133,10 +136,9 @@ class Members:
     async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
         def seems_so() -> bool:
             known = self.nodes.get(node.name)
-            if not (known and known.url):
-                return False
-            # A coordinator of 0.3.0 drops the mount, which the node's next start will need.
-            return not known.has_address_of(node) or bool(node.mount and not known.mount)
+            if known and known.release < node.release:  # an earlier coordinator has recorded it
+                return True
+            return bool(known and known.url and not known.has_address_of(node))
 
         if seems_so():  # every node asks, so only a yes is worth a read
             await self.refresh()
@@ -196,36 +198,18 @@ class Members:
             await asyncio.gather(*map(learn, unsure))
             await self.refresh()
 
-    async def turn_away_earlier(self) -> None:
-        """A coordinator of 0.3.0 lets in a node of any release. It counts as down until it joins again."""
-        if out := [node for node in self.nodes.values() if node.url and node.release < self.least_release]:
-            writes = [NODES.put(node.name, replace(node, url="")) for node in out[: etcd.MAX_OPS]]
-            await self._etcd.txn([self.as_read()], [*writes, etcd.put(CHANGED, b"")])
-
     async def _another_answers(self, known: NodeInfo, process: str) -> bool | None:
         """None if that cannot be told."""
         try:
             return await self._peers.call(known.url, WHO, None) != process
         except Unreachable:
             return False if await self._peers.has_left(known.url) else None
-        except Error:  # an earlier release; but at a URL without a name, that may be any node
-            return bool(known.disk) and all(
-                other.url != known.url for other in self.nodes.values() if other.name != known.name
-            )
+        except Error:  # something does
+            return True
 
     async def doubts(self) -> list[str]:
         """About who is who, for `status`."""
-        sharing = defaultdict[str, list[str]](list)
-        for node in self.nodes.values():
-            sharing[node.url].append(node.name)
-        return [
-            *(stored.record for stored in await REFUSED.scan(self._etcd)),
-            *(
-                f"One process at {url} passes for {some_of(names)}: upgrade it, then remove the old names."
-                for url, names in sharing.items()
-                if url and len(names) > 1
-            ),
-        ][:_MOST_DOUBTS]
+        return [stored.record for stored in await REFUSED.scan(self._etcd)][:_MOST_DOUBTS]
 
     async def set_draining(
         self, names: Collection[str], draining: bool, begun: Callable[[], None] = lambda: None
@@ -252,20 +236,19 @@ class Members:
                 begun()
         await self.refresh()
 
-    async def date_drains(self, dated: bool) -> None:
+    async def date_drains(self) -> None:
         """Those that an earlier release or a restore has recorded. One with no date does not end."""
-        draining = [node for node in self.nodes.values() if node.draining]
-        if wrong := [node for node in draining if dated == (node.draining_since is None)]:
-            await self._mark(wrong[: etcd.MAX_OPS], True, dated)
+        if undated := [node for node in self.nodes.values() if node.draining and node.draining_since is None]:
+            await self._mark(undated[: etcd.MAX_OPS], True)
 
-    async def _mark(self, nodes: list[NodeInfo], draining: bool, dated: bool = True) -> bool:
+    async def _mark(self, nodes: list[NodeInfo], draining: bool) -> bool:
         """False if the members have changed since they were read, or the clock has just moved."""
         as_read = self.as_read()
         clock = await TIME.get(self._etcd, "")
         now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b"")]
         for node in nodes:
             since = now if node.draining_since is None else node.draining_since
-            marked = replace(node, draining=draining, draining_since=since if draining and dated else None)
+            marked = replace(node, draining=draining, draining_since=since if draining else None)
             writes.append(NODES.put(node.name, marked))
         when = [as_read, TIME.unchanged(clock) if clock else TIME.absent("")]
         return (await self._etcd.txn(when, writes)).succeeded

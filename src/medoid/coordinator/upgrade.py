@@ -1,12 +1,19 @@
 """The gate: nothing is stored in this release's format while a process could not read it."""
 
+import asyncio
+import contextlib
+
 from medoid.api.operations import some_of
 from medoid.catalog import coordinators, etcd, records
 from medoid.catalog.clock import TIME
-from medoid.catalog.least_release import LEAST_RELEASE, shut_out_earlier
+from medoid.catalog.etcd import Compare
+from medoid.catalog.least_release import LEAST_RELEASE, shut_out_before
 from medoid.coordinator.context import Context
-from medoid.errors import Conflict
-from medoid.protocol.release import RELEASE
+from medoid.coordinator.members import NODES
+from medoid.errors import Conflict, Error
+from medoid.net.loops import every
+from medoid.protocol.coordinators import is_running
+from medoid.protocol.release import LEAST_BESIDE, RELEASE
 
 RELEASE_0_3 = 3
 RELEASE_0_4 = 4
@@ -27,12 +34,43 @@ async def require_finished(context: Context, what: str) -> None:
     _refuse(what, await _finish(context))
 
 
+async def watch(context: Context) -> None:
+    """A coordinator's part in an upgrade. It raises if that is from too early a release to roll."""
+    while context.members.least_release < LEAST_BESIDE:
+        running = []
+        with contextlib.suppress(Error, OSError):  # the catalog may not be up yet
+            running = await _shut_out_the_earliest(context)
+        if running:
+            raise Conflict(
+                f"a release before 0.4.0 still runs on {some_of(running)}, and cannot run beside this one. "
+                "Stop every process of the cluster before you start any of this release"
+            )
+        await asyncio.sleep(0.1)
+    await every(1, lambda: is_finished(context))
+
+
+async def _shut_out_the_earliest(context: Context) -> list[str]:
+    """Only once they have stopped, so a cluster that is rolled by mistake goes on. Else it names them."""
+    store, peers = context.etcd, context.peers
+    if await is_finished(context) or context.members.least_release >= LEAST_BESIDE:
+        return []
+    others = [each for each in await coordinators.list_all(store) if each.url != context.config.url]
+    nodes = [stored.record for stored in await NODES.scan(store)]
+    asked = {
+        each.name: is_running(peers, each.name, each.url) for each in others if each.release < LEAST_BESIDE
+    }
+    asked |= {node.name: peers.probe(node.url) for node in nodes if node.url and node.release < LEAST_BESIDE}
+    answers = await asyncio.gather(*asked.values())
+    if not (running := [name for name, answer in zip(asked, answers, strict=True) if answer]):
+        await _raise_least(context, LEAST_BESIDE, [])
+    return running
+
+
 async def _finish(context: Context) -> list[str]:
     """Pass the gate, or name the processes that hold it shut. One that is down may come back."""
-    store, members = context.etcd, context.members
+    members = context.members
     while not is_known_finished(context):
-        outcome = await store.txn((), [LEAST_RELEASE.read(""), TIME.read(""), coordinators.read_all()])
-        least, time, known = outcome.reads
+        _, revision, (known,) = await context.etcd.txn((), [coordinators.read_all()])
         await members.refresh()
         if is_known_finished(context):
             break
@@ -41,17 +79,20 @@ async def _finish(context: Context) -> list[str]:
         await members.learn_releases()
         if earlier := [node.name for node in members.nodes.values() if node.release < RELEASE]:
             return earlier
-        when = [
-            members.as_read(),
-            coordinators.none_announced_after(outcome.revision),
-            etcd.at_revision(LEAST_RELEASE.prefix, least[0].revision if least else 0),
-            etcd.at_revision(TIME.prefix, time[0].revision if time else 0),
-        ]
-        clock = [
-            etcd.put(each.key, records.encode(TIME.decode(each).record, records.FORMAT)) for each in time
-        ]
-        await shut_out_earlier(store, when, clock)
+        await _raise_least(context, RELEASE, [members.as_read(), coordinators.none_announced_after(revision)])
     return []
+
+
+async def _raise_least(context: Context, release: int, when: list[Compare]) -> None:
+    """The clock changes its format in the same step. Nothing happens if either has just been written."""
+    least, time = (await context.etcd.txn((), [LEAST_RELEASE.read(""), TIME.read("")])).reads
+    if all(LEAST_RELEASE.decode(each).record < release for each in least):
+        unchanged = [
+            etcd.at_revision(table.prefix, found[0].revision if found else 0)
+            for table, found in ((LEAST_RELEASE, least), (TIME, time))
+        ]
+        clock = [etcd.put(each.key, records.encode(TIME.decode(each).record, release)) for each in time]
+        await shut_out_before(context.etcd, release, [*when, *unchanged], clock)
 
 
 def _refuse(what: str, earlier: list[str]) -> None:

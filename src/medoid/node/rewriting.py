@@ -20,7 +20,7 @@ Rewrite = Callable[[list[Ragged]], Ragged]
 
 @contextlib.asynccontextmanager
 async def in_pieces(
-    shelf: Shelf, files: Sequence[FileRef], span: Span, rewrite: Rewrite, ragged: bool, piece: int
+    shelf: Shelf, files: Sequence[FileRef], span: Span, rewrite: Rewrite, piece: int
 ) -> AsyncIterator[tuple[Built, memoryview | Draft]]:
     """The new file, for the length of the block. About `piece` bytes of the inputs are read at a time."""
     count = 1 + sum(file.size for file in files) // piece
@@ -36,11 +36,9 @@ async def in_pieces(
 
     def build(opened: list[Opened]) -> Built:
         inputs = [segment.read_segment(each.container.cut(each.mapped.data)) for each in opened]
-        may_be_ragged = ragged or any(map(segment.is_after_upgrade, inputs))
-        made = write_segment(pieces(opened, inputs), may_be_ragged, output, shelf.disk.draft)
+        made = write_segment(pieces(opened, inputs), output, shelf.disk.draft)
         verify_all([each.container for each in opened])
-        tombstones = made.tombstones if may_be_ragged else 0
-        return Built(versions=made.versions, tombstones=tombstones, size=len(output), digest=made.digest)
+        return Built(versions=made.versions, tombstones=made.tombstones, size=len(output), digest=made.digest)
 
     with await shelf.work(shelf.disk.draft) as output:
         async with contextlib.AsyncExitStack() as stack:

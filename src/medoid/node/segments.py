@@ -47,7 +47,7 @@ class Segments:
     async def compact(self, order: Compact, _: memoryview) -> Built:
         epochs = order.epochs
         merge = segment.merge if epochs is None else partial(segment.merge_and_prune, epochs=epochs)
-        return await self._rewrite(order, order.segments, order.span, merge, order.ragged)
+        return await self._rewrite(order, order.segments, order.span, merge)
 
     async def _seal(self, order: Seal, bulk: memoryview) -> Built:
         kept = len(order.segments) - order.fold
@@ -75,7 +75,7 @@ class Segments:
             versions = counts.pop("versions")
             if versions and newest:
                 versions = segment.merge([*newest, versions])
-            built, file = _pack(segment.with_vectors(versions, order.schema), order.ragged)
+            built, file = _pack(segment.with_vectors(versions, order.schema))
             return msgspec.structs.replace(built, **counts), file
 
         return await self._write(order, *await self._shelf.work(build))
@@ -92,14 +92,14 @@ class Segments:
         return [found[item.file] for item in order.batches]
 
     async def _rewrite(
-        self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite, ragged: bool
+        self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite
     ) -> Built:
         size = sum(file.size for file in files)
         if not can_hold(self._board, size):
             piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
             async with (
                 self._board.room(_COPIES_IN_MEMORY * piece, quick=False),
-                in_pieces(self._shelf, files, span, rewrite, ragged, piece) as made,
+                in_pieces(self._shelf, files, span, rewrite, piece) as made,
             ):
                 return await self._write(order, *made)
         async with self._board.room(_COPIES_IN_MEMORY * size, quick=False):
@@ -108,9 +108,7 @@ class Segments:
             def build() -> tuple[Built, memoryview]:
                 inputs = [segment.read_segment(of_file) for of_file in sections]
                 tables = segment.within(inputs, span)
-                made = _pack(
-                    rewrite(tables) if tables else None, ragged or any(map(segment.is_after_upgrade, inputs))
-                )
+                made = _pack(rewrite(tables) if tables else None)
                 verify_all(mapped)
                 return made
 
@@ -145,7 +143,7 @@ class Segments:
                 versions, segment.to_purge(versions.full, decode_table(bulk), order.through)
             )
 
-        return await self._rewrite(order, [order.segment], Span(), without, ragged=False)
+        return await self._rewrite(order, [order.segment], Span(), without)
 
     async def _keys(self, files: list[FileRef]) -> list[pa.Table]:
         return [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
@@ -159,11 +157,11 @@ class Segments:
         return msgspec.structs.replace(built, holders=tuple(holders))
 
 
-def _pack(versions: Ragged | None, ragged: bool) -> tuple[Built, memoryview]:
+def _pack(versions: Ragged | None) -> tuple[Built, memoryview]:
     if not versions:
         return Built(versions=0), _NO_FILE
-    file = segment.pack_segment(versions, ragged)
-    tombstones = int(np.count_nonzero(versions.full[segment.DELETED])) if ragged else 0
+    file = segment.pack_segment(versions)
+    tombstones = int(np.count_nonzero(versions.full[segment.DELETED]))
     return Built(
         versions=len(versions), tombstones=tombstones, size=len(file.data), digest=file.digest
     ), file.data

@@ -12,6 +12,6 @@ NAME = Rpc("coordinator-name", type(None), str)
 async def is_running(peers: Peers, name: str, url: str) -> bool:
     if not await peers.probe(url):
         return False
-    with contextlib.suppress(Error):  # release 0.3.0 does not say
+    with contextlib.suppress(Error):  # in doubt, it is
         return await peers.call(url, NAME, None, timeout=2) == name
     return True

@@ -181,8 +181,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     segments: list[FileRef]
     fold: int
     """How many of the newest segments the new one takes in."""
-    ragged: bool = False
-    """Every process reads file format 2."""
+    ragged: bool = True
+    """Without this, a node of release 0.4.0 writes a segment as 0.3.0 did."""
     name: str
     stamp: int
     targets: list[Target]
@@ -195,7 +195,8 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     span: Span = Span()
     epochs: list[int] | None
     """If the segments are the partition's oldest: the epochs at which it must stay readable."""
-    ragged: bool = False
+    ragged: bool = True
+    """As in `Seal`."""
     name: str
     stamp: int
     targets: list[Target]

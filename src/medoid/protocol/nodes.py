@@ -78,7 +78,7 @@ JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
 IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool)
-"""Whether its name is on record with another address, or without its mount. It then joins again."""
+"""Whether its name is on record with another address, or with an earlier release. It then joins again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)

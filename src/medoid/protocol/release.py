@@ -6,6 +6,8 @@ from medoid.net.wire import Rpc
 
 RELEASE = 5
 """Release 0.5.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
+LEAST_BESIDE = 4
+"""The earliest release whose processes may run beside this one's. The data of all earlier ones opens."""
 _LAST_UNSTATED = 4
 
 WHICH_RELEASE = Rpc("which-release", type(None), int)

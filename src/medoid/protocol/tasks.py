@@ -29,7 +29,7 @@ class Source(msgspec.Struct, frozen=True):
     holders: list[str]
     """For each source task, the URL of the node that holds its output."""
     crews: list[int] = msgspec.field(name="sites")
-    """The crew of each of those, under the name that 0.2.0 reads during an upgrade."""
+    """The crew of each of those, under the name that 0.4.0 reads during an upgrade."""
     shared: bool = False
     """Many tasks need this one output whole, so it comes by way of the order's relays."""
     encoded: Bytes | None = None

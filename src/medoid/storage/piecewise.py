@@ -29,19 +29,17 @@ class Written(NamedTuple):
     digest: str = ""
 
 
-def write_segment(
-    pieces: Iterable[Ragged], may_be_ragged: bool, file: Draft, new_draft: Callable[[], Draft]
-) -> Written:
+def write_segment(pieces: Iterable[Ragged], file: Draft, new_draft: Callable[[], Draft]) -> Written:
     """As `segment.pack_segment` of the pieces end to end. With no versions, nothing is written."""
     with new_draft() as joined:
         with new_draft() as spooled:
-            spool = _Spool(spooled, (segment.as_stored(piece, may_be_ragged) for piece in pieces))
+            spool = _Spool(spooled, map(segment.as_stored, pieces))
             if not spool.rows:
                 return Written(0)
             full, sparse = {}, {}
             for name, kind in spool.types.items():
                 count = spool.cells[name]
-                if not may_be_ragged or suits_full(name, count, spool.rows):
+                if suits_full(name, count, spool.rows):
                     full[name] = _Column(joined, kind, spool.full(name))
                 else:
                     places = _Column(joined, pa.int32(), spool.places(name))

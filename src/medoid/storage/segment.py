@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.errors import Unavailable
 from medoid.rows import ragged
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span, partition_of
@@ -28,23 +27,19 @@ CHECKSUM = "$checksum"
 """The version's part in the digest of a snapshot that holds it; 0 for a tombstone."""
 KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 WIDTH = "$width"
-"""About the bytes that the version takes, for quotas. It follows the keys once the upgrade is finished."""
+"""About the bytes that the version takes, for quotas. It follows the keys, since release 0.4.0."""
 KEYS_SECTION = 0
 _KEY_BYTES = 32  # of all keys but the ID, with the width
 _PLACE_BYTES = 4  # for a cell of a sparse column, which any may become
-_MOST_PADDING = 1 << 30
 
 
-def pack_segment(versions: Ragged, may_be_ragged: bool = True) -> Packed:
-    """Otherwise it is in format 1, which every release reads."""
-    versions = as_stored(versions, may_be_ragged)
+def pack_segment(versions: Ragged) -> Packed:
+    versions = as_stored(versions)
     return pack([encode_table(table) for table in sections_of(versions)], format_of(versions))
 
 
-def as_stored(versions: Ragged, may_be_ragged: bool) -> Ragged:
+def as_stored(versions: Ragged) -> Ragged:
     versions = versions.select([name for name in versions.names if name != WIDTH])
-    if not may_be_ragged:
-        return Ragged(padded(versions))
     versions = _without_padding(versions).tidy()
     return versions.with_column(WIDTH, widths(versions))
 
@@ -94,32 +89,12 @@ def is_ragged(versions: Ragged) -> bool:
     return bool(versions.sparse) or VECTOR not in versions.names
 
 
-def is_after_upgrade(versions: Ragged) -> bool:
-    """Whether no release before 0.4.0 can be asked to read these versions again."""
-    return is_ragged(versions) or WIDTH in versions.names
-
-
 def with_vectors(versions: Ragged, schema: Schema) -> Ragged:
-    """So that even tombstones alone can be padded."""
+    """So that even a segment of tombstones alone has the column."""
     if VECTOR in versions.names:
         return versions
     none = Cells(np.zeros(0, np.int32), pa.chunked_array([], schema.arrow().field(VECTOR).type))
     return Ragged(versions.full, versions.sparse | {VECTOR: none})
-
-
-def padded(rows: Ragged) -> pa.Table:
-    """As a release before 0.4.0 needs them. That is refused if it could exhaust the machine."""
-    padding = sum(
-        (len(rows) - len(places))
-        * (values.type.list_size * values.type.value_type.byte_width if name == VECTOR else 8)
-        for name, (places, values) in rows.sparse.items()
-    )
-    if padding > _MOST_PADDING:
-        raise Unavailable(
-            f"in the format that earlier releases read, these writes take {padding >> 20:,} MiB more: "
-            "they wait until the upgrade is finished"
-        )
-    return rows.table()
 
 
 def _without_padding(versions: Ragged) -> Ragged:

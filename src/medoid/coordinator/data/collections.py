@@ -19,6 +19,7 @@ from medoid.catalog.data import (
     name_bucket,
 )
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
 from medoid.coordinator.data.quota import Quota, collection_bytes
@@ -90,7 +91,7 @@ class Collections:
         head, unrestored = Head(schema=schema), await no_restore(self._etcd)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored],
-            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head)],
+            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head), OLD_SEGMENTS.put(new.uid, [])],
             [COLLECTIONS.read(new.name)],
         )
         if outcome.succeeded:
@@ -118,6 +119,7 @@ class Collections:
                     COLLECTIONS.delete(name),
                     DROPPED.put(f"{name}/{collection.request_id}", dropped),
                     HEADS.delete(collection.uid),
+                    OLD_SEGMENTS.delete(collection.uid),
                     *(table.delete_under(under) for table in TABLES if table.by_uid),
                 ],
                 [PINS.read_under(under, limit=1)],

@@ -20,7 +20,6 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.splits import Splits
 from medoid.coordinator.data.tiers import to_fold
-from medoid.coordinator.upgrade import RELEASE_0_4, Finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch_many, lay_out
@@ -28,11 +27,9 @@ from medoid.protocol.files import SEAL, SEAL_SPAN, Built, BulkBatch, Seal, Targe
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import Span, partition_offsets
-from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
-from medoid.storage.segment import padded
 
 
 class _Sealed(NamedTuple):
@@ -49,7 +46,6 @@ class Epochs:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
-        self._upgraded = Finished(context, RELEASE_0_4)
         self._failed: dict[str, tuple[int, int]] = {}
         """For each collection whose last seal failed: in which partition, and how many have in a row."""
 
@@ -68,8 +64,7 @@ class Epochs:
         if head.layout is None:
             start = await self._first_layout(collection)
         async with self._clock.stamp() as stamp:
-            upgraded = await self._upgraded()
-            sealed = await self._build(collection, head, start, batches, stamp, upgraded)
+            sealed = await self._build(collection, head, start, batches, stamp)
             built = _with_segments(start, sealed, head.epoch + 1)
             split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
@@ -91,7 +86,7 @@ class Epochs:
                     rows=sum(partition.rows for partition in new.partitions),
                     checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
                     died=now.died + sum(item.built.died for item in sealed),
-                    weights=_weights_after(now, layout, sealed) if upgraded else None,
+                    weights=_weights_after(now, layout, sealed),
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 
@@ -110,7 +105,6 @@ class Epochs:
         layout: Layout,
         batches: Sequence[Stored[Batch]],
         stamp: int,
-        ragged: bool,
     ) -> list[_Sealed]:
         ref, count = self._replicas.ref, len(layout.partitions)
         bulk = [
@@ -120,7 +114,7 @@ class Epochs:
         ]
         pulled = sum(batch.file.size << batch.splits_since for batch in bulk) // count
         rpc = SEAL_SPAN if head.splits else SEAL
-        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk], ragged)
+        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk])
         failed, failures = self._failed.pop(collection.uid, (-1, 0))
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
 
@@ -143,7 +137,6 @@ class Epochs:
                     name=name,
                     stamp=stamp,
                     targets=targets,
-                    ragged=ragged,
                 )
 
             try:
@@ -159,7 +152,7 @@ class Epochs:
         return first + await all_of(build(index) for index in touched if index != failed)
 
     async def _cut_small(
-        self, partitions: int, batches: Sequence[Stored[Batch]], ragged: bool
+        self, partitions: int, batches: Sequence[Stored[Batch]]
     ) -> dict[int, list[pa.Buffer]]:
         """The small batches' writes by partition. Sending those along saves each node many tiny pulls."""
         if not batches:
@@ -171,7 +164,6 @@ class Epochs:
             pieces = zip(map(read_piece, sections), batches, strict=True)
             parts: dict[int, list[pa.Buffer]] = {}
             for rows in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
-                rows = rows if ragged else Ragged(padded(rows))
                 rows = rows.gather(np.argsort(rows.full[HASH].to_numpy(), kind="stable"))
                 offsets = partition_offsets(rows.full[HASH].to_numpy(), partitions)
                 for index in np.flatnonzero(np.diff(offsets)).tolist():

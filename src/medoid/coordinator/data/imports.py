@@ -30,7 +30,6 @@ from medoid.coordinator.data import claims
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
-from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Conflict, NotFound, TooLarge
 
 MAX_UNFINISHED = 100
@@ -103,8 +102,7 @@ class Imports:
         if collection.schema.id_type != "string" or not (names := claims.unclaimed(held, made)):
             return set()
         head = (await self._sealer.seal(collection)).record
-        nodes_can = not await not_upgraded(self._context, RELEASE_0_4, nodes=True)
-        return await self._search.made_from(collection, head, made.prefix, names, nodes_can)
+        return await self._search.made_from(collection, head, made.prefix, names)
 
     async def _begin(
         self, collection: Collection, request: BeginImport, with_rows: set[str], id_columns: list[str] | None
@@ -162,7 +160,7 @@ class Imports:
                 started=time.time(),
                 claim=f"{taking.under}{number:06}" if taking.new else None,
                 replaces=replaces,
-                tag="" if await not_upgraded(self._context, RELEASE_0_4) else secrets.token_hex(3),
+                tag=secrets.token_hex(3),
             )
             key = _key(collection, import_id_of(collection, new))
             ops = [

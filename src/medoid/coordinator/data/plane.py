@@ -4,6 +4,7 @@ import asyncio
 
 from medoid.api.operations import Health
 from medoid.catalog.clock import Clock
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.blobs import Blobs
@@ -19,7 +20,6 @@ from medoid.coordinator.data.roll import publish_roll
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
-from medoid.coordinator.upgrade import RELEASE_0_4, is_finished, not_upgraded, shut_out
 from medoid.net.loops import every
 
 
@@ -51,22 +51,16 @@ class Data:
         if self.context.members.newcomers:
             await self.publish_roll()
 
-    async def _date_drains(self) -> None:
-        """An earlier coordinator may give a file to a draining node at any time."""
-        if any(node.draining for node in self.context.members.nodes.values()):
-            await self.context.members.date_drains(not await not_upgraded(self.context, RELEASE_0_4))
-
     async def health(self) -> Health:
-        doubts = await self.context.members.doubts() + await shut_out(self.context)
+        doubts = await self.context.members.doubts() + await upgrade.shut_out(self.context)
         return Health(problems=doubts, notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
 
     async def background(self) -> None:
         await asyncio.gather(
             every(1, self.clock.refresh),
-            every(1, lambda: is_finished(self.context)),
+            upgrade.watch(self.context),
             every(1, self.quota.refresh),
             every(0.5, self._enrol),
-            every(1, self._date_drains),
-            every(0.5, self.context.members.turn_away_earlier),
+            every(1, self.context.members.date_drains),
             every(0.5, self.sealer.seal_what_is_due),
         )

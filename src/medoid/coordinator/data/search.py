@@ -17,15 +17,13 @@ from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import M, R, Rpc
-from medoid.protocol.fetching import ask_holders, fetch
+from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import LIFETIMES, MADE_FROM, TRACE, FileRef, MadeFrom, Piece, Trace, Traces
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import encode_table
 from medoid.rows.placement import Span, arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
-from medoid.storage import segment
 
 _AT_ONCE = 128
-_FETCHED_AT_ONCE = 4
 
 
 @dataclass
@@ -85,26 +83,19 @@ class Search:
             changes.update(answer)
         return live_at(changes, epochs)
 
-    async def made_from(
-        self, collection: Collection, head: Head, prefix: str, names: list[str], nodes_can: bool
-    ) -> set[str]:
-        """Those files from whose names live rows have their IDs. Nodes before 0.4.0 only hand over keys."""
+    async def made_from(self, collection: Collection, head: Head, prefix: str, names: list[str]) -> set[str]:
+        """Those files from whose names live rows have their IDs."""
         layout = await self._layouts.load(collection.uid, head, collection.partitions)
         await self._replicas.know(each.file for each, _ in layout.stored())
-        turns, hedges = asyncio.Semaphore(_AT_ONCE if nodes_can else _FETCHED_AT_ONCE), Hedges(8)
+        turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
         found: set[str] = set()
 
         async def look(index: int) -> None:
             files = tuple(self._replicas.ref(each.file) for each in layout.partitions[index].segments)
             span = Span.of(index, len(layout.partitions))
             async with turns:
-                if nodes_can:
-                    asked, what = MadeFrom(Piece(files, span), prefix, names), f"partition {index}"
-                    found.update((await ask_holders(self._peers, files, MADE_FROM, asked, hedges, what))[0])
-                else:
-                    read = await all_of(fetch(self._peers, file, (segment.KEYS_SECTION,)) for file in files)
-                    keys = [decode_table(section) for (section,) in read]
-                    found.update(await asyncio.to_thread(segment.made_from, keys, span, prefix, names))
+                asked, what = MadeFrom(Piece(files, span), prefix, names), f"partition {index}"
+                found.update((await ask_holders(self._peers, files, MADE_FROM, asked, hedges, what))[0])
 
         await all_of(look(index) for index, each in enumerate(layout.partitions) if each.rows)
         return found

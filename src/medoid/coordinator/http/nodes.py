@@ -10,7 +10,6 @@ from medoid.coordinator import members
 from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
-from medoid.coordinator.upgrade import RELEASE_0_4, require_upgraded
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.nodes import NodeInfo
@@ -66,7 +65,6 @@ class NodeRoutes:
         """Start moving all copies off these nodes or machines. Returns the nodes' names."""
         call.means(members.RECORDS)
         leaving = await self._named(call.body.names)
-        await require_upgraded(self._context, "a drain", RELEASE_0_4)
         await self._members.set_draining(leaving, True, partial(_carry_through, call))
         return list(leaving)
 

@@ -20,7 +20,6 @@ from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tiers import dead_before, to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
-from medoid.coordinator.upgrade import RELEASE_0_4, Finished
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT, COMPACT_SPAN, Compact, Target
@@ -49,7 +48,6 @@ class Compaction:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
-        self._upgraded = Finished(context, RELEASE_0_4)
         self._failures: dict[str, int] = {}
         self._epoch_since: dict[tuple[str, int], float] = {}
         self._resting: dict[tuple[str, int], float] = {}
@@ -90,7 +88,7 @@ class Compaction:
         if any(partition.dead for partition in layout.partitions):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
-        failures, ragged = self._failures.get(uid, 0), await self._upgraded()
+        failures = self._failures.get(uid, 0)
         builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
         rpc = COMPACT_SPAN if head.splits else COMPACT
@@ -108,7 +106,6 @@ class Compaction:
                     name=name,
                     stamp=stamp,
                     targets=targets,
-                    ragged=ragged,
                 )
 
             try:

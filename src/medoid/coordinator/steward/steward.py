@@ -17,7 +17,6 @@ from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.compaction import Compaction
-from medoid.coordinator.steward.credentials import erase_credentials
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count
@@ -26,7 +25,7 @@ from medoid.coordinator.steward.latecomers import Latecomers
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
 from medoid.coordinator.steward.losses.watch import LossWatch
-from medoid.coordinator.steward.old_segments import note_old_segments
+from medoid.coordinator.steward.migration import migrate
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
@@ -82,8 +81,7 @@ class Steward:
             (2, self._expire),
             (0.2, self._purge),
             (60, self._forget_dropped),
-            (10, self._erase_credentials),
-            (5, self._note_old_segments),
+            (5, self._migrate),
         ]
 
     async def health(self) -> Health:
@@ -160,14 +158,10 @@ class Steward:
             await self._expiry.expire(stock)
             await asyncio.sleep(_rest_since(start, 0))
 
-    async def _erase_credentials(self) -> None:
-        if self.elected:
-            await erase_credentials(self._context.etcd)
-
-    async def _note_old_segments(self) -> None:
+    async def _migrate(self) -> None:
         start = time.monotonic()
         if await self._is_on_duty():
-            await note_old_segments(self._data)
+            await migrate(self._data)
             await asyncio.sleep(_rest_since(start, 0))
 
     async def _purge(self) -> None:

@@ -24,7 +24,6 @@ from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.steward.held import Held, HeldFiles
-from medoid.coordinator.upgrade import RELEASE_0_4, not_upgraded
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.peers import Unreachable
@@ -231,7 +230,7 @@ class Survey:
                 listing.layouts.append((collection, layout))
                 async for segment, homes in breathing(layout.stored()):
                     listing.files.append(Listed(segment.file, collection, homes))
-        if listing.unreadable and not await not_upgraded(self._context, RELEASE_0_4):
+        if listing.unreadable:
             notes = await OLD_SEGMENTS.get_many(store, [each.uid for each in listing.unreadable])
             listing.old_segments = {stored.key: set(stored.record) for stored in notes}
         return listing
