@@ -1,26 +1,35 @@
-"""The last release refuses by name what this one stored, and deletes none of it."""
+"""Earlier releases refuse by name what later ones stored, and delete none of it."""
 
 import asyncio
+import subprocess
 from unittest import mock
 
 import numpy as np
 import pytest
 
 import medoid
+from medoid.catalog import records
+from medoid.catalog.data import BATCHES
 from medoid.coordinator.steward.steward import STEWARD
-from tests.data.helpers import copies
+from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
 from tests.golden.test_stored_sparse import assert_whole
 from tests.operations.load import answer, fill
 from tests.operations.test_node_names import Site
-from tests.release.earlier import LAST
+from tests.release.earlier import LAST, THIRD
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
 from tests.support.backups import lose_catalog
-from tests.support.cluster import eventually, run_medoid
+from tests.support.cluster import Cluster, eventually, run_medoid
 from tests.support.foreground import Machines
 
 BACKUP = sparse.FOLDER / "backup.json"
+_READ_FILE = """import pathlib, sys
+from medoid.storage.container import Container
+Container.over(memoryview(pathlib.Path(sys.argv[1]).read_bytes()), None)"""
+_READ_RECORD = """import sys
+from medoid.catalog import data, records
+records.decode(sys.argv[1].encode(), data.Batch)"""
 
 
 def await_garbage_collection(cluster, run, scratch):
@@ -33,15 +42,23 @@ def await_garbage_collection(cluster, run, scratch):
     eventually(lambda: not any(path.exists() for path in garbage), 180, "garbage collection")
 
 
+@pytest.fixture
+def of_the_third(tmp_path):
+    """A cluster that this release has never run, as that would shut the third out, and its command line."""
+    THIRD.build()
+    with Cluster(tmp_path / "cluster") as cluster:
+        old = Keepsakes(tmp_path, THIRD, cluster.env).old
+        old("up", "--nodes", folder.NODES, "--coordinators", 1)
+        yield cluster, old
+
+
 @pytest.mark.parametrize("meets", ["catalog", "backup"])
-def test_the_last_release_refuses_format_4_and_harms_nothing(meets, start_cluster, tmp_path):
-    LAST.build()
-    cluster = start_cluster(nodes=folder.NODES, coordinators=1)
+def test_the_third_release_refuses_format_4_and_harms_nothing(meets, of_the_third, tmp_path):
+    cluster, old = of_the_third
     folder.load_files(cluster, sparse.FOLDER)
     if meets == "catalog":
         folder.load_catalog(cluster, sparse.FOLDER)
-    cluster.down()
-    old = Keepsakes(tmp_path, LAST, cluster.env).old
+    old("down")
     old("up", code=None)
     if meets == "backup":
         old("catalog", "restore", BACKUP)
@@ -59,27 +76,83 @@ def test_the_last_release_refuses_format_4_and_harms_nothing(meets, start_cluste
     assert_whole(cluster)
 
 
-def test_the_last_release_s_coordinator_is_kept_out_of_an_upgraded_cluster(tmp_path):
+def test_the_last_release_refuses_format_5_and_harms_nothing(start_cluster, tmp_path):
+    async def unsealed():
+        async with cluster.etcd() as store:
+            return [each.record for each in await BATCHES.scan(store)]
+
     LAST.build()
+    cluster = start_cluster(nodes=3, coordinators=1)
+    rows = Tracked(cluster)
+    rows.insert(range(10))
+    rows.snapshot()
+    rows.insert(range(10, 20))
+    rows.delete([3, 13])
+    cluster.kill("coordinator")
+    batches, files = asyncio.run(unsealed()), copies(cluster)
+    assert {batch.kind for batch in batches} == {"rows", "delete"}
+    cluster.down()
+
+    for batch in batches:
+        (file, *_) = (path for path in files if path.name.startswith(batch.file.name))
+        for read, argument, refusal in (
+            (_READ_FILE, file, "a file has format 3; this release reads up to 2"),
+            (_READ_RECORD, records.encode(batch).decode(), "format 5; this release reads up to 4"),
+        ):
+            command = [LAST.python, "-P", "-c", read, argument]
+            assert refusal in subprocess.run(command, capture_output=True, text=True).stderr
+
+    old = Keepsakes(tmp_path, LAST, cluster.env).old
+    old("up", code=None)
+    for command in ("export", rows.name, "rows"), ("select", rows.name, "-k", 2), ("status",):
+        done = old(*command, code=None)
+        assert done.returncode and "format 5; this release reads up to 4" in done.stdout + done.stderr
+    old("down")
+    assert all(path.exists() for path in files)
+    cluster.up()
+    rows.check()
+
+
+def test_a_roll_from_an_earlier_release_is_refused_and_harms_nothing(tmp_path):
+    THIRD.build()
     with Machines(tmp_path) as machines:
-        machines.start("coordinator", 0)
-        for i in range(3):
-            machines.start("etcd", i)
-        for i in range(4):
-            machines.start("node", i)
-        site = Site(machines)
-        site.run("status", "--wait", "--nodes", 4)
+        with mock.patch.object(foreground, "MEDOID", THIRD.command):
+            site = start_all(machines)
+        expected = answer(fill(site.client, "rows", rows=500))
+        machines.start("coordinator", 1)
+        assert machines.processes["coordinator", 1].wait(60)
+        assert "Stop every process of the cluster" in machines.log("coordinator", 1)
+        assert answer(fill(site.client, "more", rows=500)) == expected
+
+
+def start_all(machines):
+    machines.start("coordinator", 0)
+    for i in range(3):
+        machines.start("etcd", i)
+    for i in range(4):
+        machines.start("node", i)
+    site = Site(machines)
+    site.run("status", "--wait", "--nodes", 4)
+    return site
+
+
+@pytest.mark.parametrize("release", [LAST, THIRD], ids=lambda release: release.version)
+def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_path):
+    release.build()
+    with Machines(tmp_path) as machines:
+        site = start_all(machines)
         expected = answer(fill(site.client, "rows", rows=500))
         site.run("nodes", "drain", "m3")
         machines.kill("coordinator", 0)
-        with mock.patch.object(foreground, "MEDOID", LAST.command):
+        with mock.patch.object(foreground, "MEDOID", release.command):
             machines.start("coordinator", 0)
             site.restart(3)
-        refusal = "format 4; this release reads up to 3"
+        refusal = f"format 5; this release reads up to {release.algorithm}"
         site.problem(refusal)
-        old = Keepsakes(tmp_path, LAST, site.env).old
+        old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
-            assert refusal in old(*command, code=1).stderr
+            # A client of 0.4.0 first waits for a later coordinator.
+            assert refusal in old(*command, code=3 if release is LAST else 1).stderr
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first
         env = machines.env("http", coordinators=[1])

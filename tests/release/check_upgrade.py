@@ -14,14 +14,12 @@ from medoid.catalog.data import BATCHES
 from tests.faults.faults import FAULTS
 from tests.faults.rig import MACHINES, Rig
 from tests.faults.schedule import draw_schedule
-from tests.release.earlier import FIRST, LAST, SECOND
+from tests.release.earlier import FIRST, LAST, SECOND, THIRD
 from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
 
 FAULTS_A_STEP = 3
-# Faults and purges make its history, which is replayed, several times as long.
-WITH_FAULTS = pytest.param(LAST, marks=pytest.mark.timeout(3600))
 
 
 def begin(load, keepsakes):
@@ -30,7 +28,7 @@ def begin(load, keepsakes):
     load.start()
     load.go_on()
     keepsakes.back_up(keepsakes.old, load.named_snapshots())
-    if load.earlier is LAST:
+    if load.earlier in (THIRD, LAST):
         keepsakes.purge_a_note(keepsakes.old)
         keepsakes.await_purges()
 
@@ -54,7 +52,7 @@ def end(load, keepsakes, lose_catalog, single_faults):
     load.check_history(single_faults)
 
 
-@pytest.mark.parametrize("release", [LAST, SECOND, FIRST], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [LAST, THIRD, SECOND, FIRST], ids=lambda release: release.version)
 def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
     async def unsealed():
         async with cluster.etcd() as etcd:
@@ -114,7 +112,6 @@ def check_an_old_coordinator_adopts(rig, new_url, old_url):
 
 
 def check_a_new_coordinator_adopts(rig, old, new_url, old_url):
-    """Release 0.2.0 records `auto` as a number, as if its sender had given that."""
     files = SAMPLE / "january"
     points = medoid.Points.read(files / "img_emb", metadata=files / "metadata", id_column="key", partitions=3)
     options = {"objective": "rbf", "given": points.select(20).ids, "where": "label != 'bag'"}
@@ -152,7 +149,7 @@ def strike(rig, load, seed):
 
 
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
-@pytest.mark.parametrize("release", [WITH_FAULTS, SECOND], ids=lambda release: release.version)
+@pytest.mark.timeout(3600)  # faults and purges make its history, which is replayed, several times as long
 def test_a_machine_at_a_time(order, release, old, tmp_path):
     def lose_catalog():
         rig.kill(rig.seats())
@@ -172,8 +169,7 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
                 rig.upgrade(seats)
                 keepsakes.wait_healthy()
             load.go_on()
-            if release is LAST:
-                strike(rig, load, step)
+            strike(rig, load, step)
             if step == 2:
                 new_url, _, old_url = rig.urls
                 keepsakes.check_while_mixed(new_url, old_url)
@@ -181,9 +177,8 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
                 check_a_new_coordinator_adopts(rig, old, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
-                if release is LAST:
-                    keepsakes.await_purges()  # they end while the releases are mixed
-                    keepsakes.purge_with_each(new_url, old_url)  # and these meet the rest of the upgrade
+                keepsakes.await_purges()  # they end while the releases are mixed
+                keepsakes.purge_with_each(new_url, old_url)  # and these meet the rest of the upgrade
         end(load, keepsakes, lose_catalog, single_faults=True)
 
 

@@ -61,6 +61,8 @@ class Release:
 
 
 FIRST = Release("0.1.0", "05bc88b", 1)
-"""Its processes cannot run beside ours, but what they stored must open. 010660f has the same `src/`."""
+"""010660f has the same `src/`."""
 SECOND = Release("0.2.0", "8bbf326", 2)
-LAST = Release("0.3.0", "89454ff", 3)
+THIRD = Release("0.3.0", "89454ff", 3)
+LAST = Release("0.4.0", "39f6e63", 4)
+"""Only its processes run beside ours. What any of them stored must open."""

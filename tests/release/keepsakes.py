@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tests.release.earlier import FIRST, LAST, ROOT
+from tests.release.earlier import FIRST, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
@@ -94,11 +94,7 @@ class Keepsakes:
         run("catalog", "backup", self.backups[-1][0], "--keep", 20)
 
     def check_while_mixed(self, new_url, old_url):
-        """What the earlier release could not follow is refused, and the rest goes on."""
-        if self._release is LAST:
-            self.purge_with_each(new_url, old_url)
-        else:
-            assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        self.purge_with_each(new_url, old_url)
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(
