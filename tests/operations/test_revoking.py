@@ -30,7 +30,9 @@ async def served(cluster):
     async with coordinator(cluster) as data:
         await data.clock.refresh()
         app = make_app(cluster.security)
-        router = Router(app, Access(data.context).authorize, Once(data.context, data.clock))
+        router = Router(
+            app, Access(data.context).authorize, Once(data.context, data.clock), data.quota.note_freed
+        )
         router.add(*collection_routes(data, None, None))
         async with TestClient(TestServer(app)) as http:
             yield data.context.etcd, http

@@ -7,6 +7,7 @@ The steward counts what is stored, and the coordinators tell each other what the
 """
 
 import asyncio
+import contextlib
 import math
 import secrets
 import time
@@ -21,9 +22,9 @@ from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.etcd import MAX_OPS
 from medoid.catalog.turns import Turns
-from medoid.catalog.usage import ADMITTED, LAST_ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
+from medoid.catalog.usage import ADMITTED, FREED, LAST_ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
 from medoid.coordinator.context import Context
-from medoid.errors import Busy, TooLarge
+from medoid.errors import Busy, Error, TooLarge
 from medoid.protocol.copies import COPIES
 from medoid.rows.schema import Schema
 
@@ -73,7 +74,10 @@ def collection_bytes(schema: Schema) -> int:
 
 
 class _InDoubt(Busy):
-    """Only claims that the steward has yet to count, or has counted already, are in the way."""
+    """The steward's next count may show that there is room."""
+
+    def __init__(self, team: str) -> None:
+        super().__init__(f"team {team!r} may be at its quota, and is being counted: try again shortly")
 
 
 class Quota:
@@ -99,10 +103,18 @@ class Quota:
         Of two coordinators that want one room, the later sees the earlier. The caller commits before its task
         ends, so only a count that begins after that takes the place of this.
         """
-        give_up = time.monotonic() + _LONGEST_DOUBT
+        give_up, freed = time.monotonic() + _LONGEST_DOUBT, None
         while True:
             try:
                 return await self._reserve(team, sizes)
+            except TooLarge:
+                counted = self._counted_at
+                freed = freed or await FREED.get(self._etcd, "")
+                if not freed or counted >= freed.revision:
+                    raise
+                if time.monotonic() > give_up:
+                    raise _InDoubt(team) from None
+                await asyncio.create_task(self.refresh())  # outside the request's fence
             except _InDoubt:
                 if time.monotonic() > give_up:
                     raise
@@ -128,6 +140,11 @@ class Quota:
 
         if task := asyncio.current_task():
             task.add_done_callback(ended)
+
+    async def note_freed(self) -> None:
+        """Something has been deleted, so no refusal may rest on a count from before now."""
+        with contextlib.suppress(Error):  # a full catalog takes deletes, but no put
+            await self._etcd.txn((), [FREED.put("", True)])
 
     def tally(self, team: str, size: int, ticket: int | None = None) -> None:
         """Note a record that lasts a request window from `ticket`, or now. The steward reads none."""
@@ -159,9 +176,7 @@ class Quota:
             if self._held[kind, team] + size > self._bound(kind, team):
                 held, bound = self._counted[kind, team], self._bound(kind, team, counted=True)
                 if held + size <= bound:
-                    raise _InDoubt(
-                        f"team {team!r} may be at its quota, and is being counted: try again shortly"
-                    )
+                    raise _InDoubt(team)  # only claims are in the way
                 raise TooLarge(
                     f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
                     f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
@@ -218,7 +233,7 @@ class Quota:
 
     def _add_up(self, ledger: Ledger, of_others: Sequence[Held]) -> None:
         uncounted = sum([*self._uncounted.values(), *map(_sizes, of_others)], self._fresh + self._under_way)
-        self._counted = _sizes(ledger.held)
+        self._counted, self._counted_at = _sizes(ledger.held), ledger.revision
         self._held = uncounted + self._counted
 
         def total(sizes: _Sizes, space: str) -> float:

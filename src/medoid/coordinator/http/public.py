@@ -43,7 +43,7 @@ class PublicApi:
         self._checks = [copies, *checks]
         self._prober = Prober(context)
         access = Access(context)
-        self._router = Router(app, access.authorize, Once(context, data.clock))
+        self._router = Router(app, access.authorize, Once(context, data.clock), data.quota.note_freed)
         self._router.add(
             *routes,
             *access.routes,

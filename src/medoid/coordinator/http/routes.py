@@ -80,6 +80,10 @@ class Route:
     def fenced(self) -> bool:
         return self.method != "GET"
 
+    @property
+    def deletes(self) -> bool:
+        return self.method == "DELETE" or self.path.endswith("/delete")
+
 
 Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
 
@@ -87,11 +91,14 @@ Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
 class Router:
     """Every route goes through here: the token first, then the limits, then the checks of its messages."""
 
-    def __init__(self, app: web.Application, authorize: Authorize, once: Once) -> None:
+    def __init__(
+        self, app: web.Application, authorize: Authorize, once: Once, deleted: Callable[[], Awaitable[None]]
+    ) -> None:
         self.routes: list[Route] = []
         self._app = app
         self._authorize = authorize
         self._once = once
+        self._deleted = deleted
         self._added: set[web.AbstractRoute] = set()
         self._bodies = Bodies()
         app.on_response_prepare.append(self._tell_time)
@@ -110,6 +117,8 @@ class Router:
         status, began = _HUNG_UP, time.monotonic()
         try:
             response = await self._serve(route, request)
+            if route.deletes:
+                await self._deleted()
             status = response.status
             return response
         except Exception as error:
