@@ -120,8 +120,11 @@ async def test_a_burst_of_jobs_reaches_the_catalog_a_few_at_a_time():
     assert most["burst"] <= 8
 
 
-async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(cluster, monkeypatch):
+async def test_coordinators_that_have_not_heard_from_each_other_stay_within_a_quota(
+    start_cluster, monkeypatch
+):
     """Nor is a write forgotten by a count that it has yet to commit for."""
+    cluster = start_cluster(nodes=4, coordinators=3)  # another test's claim would count twice for a while
     monkeypatch.setattr("medoid.coordinator.data.quota._LONGEST_DOUBT", 0)
     room, step, taken = 4 << 20, 256, 0
 
