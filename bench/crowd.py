@@ -22,7 +22,7 @@ import xxhash
 
 from medoid.cli.launcher.box import prepare_process
 from medoid.jobs.plan import run_task
-from medoid.jobs.tasks import Inputs, Job, Output
+from medoid.jobs.tasks import Inputs, Job, Output, by_name
 from medoid.net.peers import Peers
 from medoid.net.security import load_security
 from medoid.node import server
@@ -68,7 +68,9 @@ class StandIn(Runner):
                     [self._output(order, pull.stage, at).slice(pull.buckets) for at in range(*pull.tasks)]
                     for pull in task.pulls
                 ]
-                output = run_task(job, order.stage, task, Inputs(share, pulled, attachments))
+                output = run_task(
+                    job, order.stage, task, Inputs(share, by_name(task.pulls, pulled), attachments)
+                )
                 files = {".table": encode_table(output.table), ".offsets": pickle.dumps(output.offsets)}
                 for suffix, data in (files | {".report": output.report}).items():
                     (draft := path.with_suffix(f".{self._config.name}")).write_bytes(data)

@@ -203,7 +203,9 @@ def measured(case: Case, record: Record, change: str) -> dict:
 
     def watched(job, stage, task, inputs):
         (order, known), costs = record.tasks.get((stage, task.index), (None, None)), stages[stage]
-        costs["pulled"] += sum(table.nbytes for pull in inputs.pulled for table in pull)
+        costs["pulled"] += sum(
+            table.nbytes for pulls in inputs.pulled.values() for pull in pulls for table in pull
+        )
         costs["reserved"] = max(costs["reserved"], task.memory)
         if stage in reusable and order == (task.params, task.pulls) and not differing - {stage}:
             return known

@@ -156,8 +156,8 @@ MECHANISMS = {
     "no-coarse-row-trial": [("tree/problem.py", "self._may_hide_hubs(rows)", "False")],
     "no-head-swaps": [(RANKING, "if count < 100:", "if False:")],
     "no-leaf-finalist": [
-        (DIRECT, '"leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),', "**{},"),
-        (BY_REGION, '"leaf": wire.candidates_in(inputs.pulled[self.mergers][0], job.schema),', "**{},"),
+        (DIRECT, '"leaf": wire.candidates_in(inputs.table("finalist"), job.schema),', "**{},"),
+        (BY_REGION, '"leaf": wire.candidates_in(inputs.table("finalist"), job.schema),', "**{},"),
         (BY_HASH, '"leaf": wire.candidates_in(finalist, job.schema),', "**{},"),
     ],
     "no-merger-finalist": [

@@ -21,10 +21,11 @@ from bench.corpus import Corpus
 from bench.generators.topics import LongTail
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import framing
+from medoid.jobs.kinds import resolve
 from medoid.jobs.parts import unpack
-from medoid.jobs.request import Request, objective_of, resolve
+from medoid.jobs.request import Request, objective_of
 from medoid.jobs.select import route
-from medoid.jobs.tasks import Inputs, Job, Output, Stage
+from medoid.jobs.tasks import Inputs, Job, Output, Stage, by_name
 from medoid.kernels.exact import cover
 from medoid.rows.placement import mix
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
@@ -53,7 +54,9 @@ def run_task(index: int) -> tuple[Output, float, float, int]:
         [out.slice(pull.buckets) for out in outputs[pull.stage][slice(*pull.tasks)]] for pull in task.pulls
     ]
     rows = None if task.partition is None else share(task.partition)
-    inputs = Inputs(rows, pulled, {"frame": frame}, min(CORES, 8) if len(stage.tasks) == 1 else 1)
+    inputs = Inputs(
+        rows, by_name(task.pulls, pulled), {"frame": frame}, min(CORES, 8) if len(stage.tasks) == 1 else 1
+    )
     cpu, wall = time.process_time(), time.time()
     output = (framing if job.kind == "frame" else route).run_task(job, stage.name, task, inputs)
     cpu, wall = time.process_time() - cpu, time.time() - wall

@@ -14,7 +14,8 @@ import pyarrow as pa
 
 from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request
 from medoid.jobs.select import route
 from medoid.jobs.select.leaves import LeafReport
 from medoid.jobs.tasks import Inputs, Job
@@ -37,7 +38,7 @@ share = pa.table({ID: ids, HASH: mix(ids, 1), VECTOR: from_matrix(data[ids])})
 schema = Schema(dim=DIM, vector_type=data.dtype.name)
 request = resolve(Request(**OPTIONS), "select", schema)
 job = Job(kind="select", request=request, schema=schema, rows=(len(ids),) * PARTITIONS)
-output = route.run_task(job, "leaf", route.next_stage(job, {}).tasks[0], Inputs(share, [], attachments, 2))
+output = route.run_task(job, "leaf", route.next_stage(job, {}).tasks[0], Inputs(share, {}, attachments, 2))
 report = msgspec.msgpack.decode(output.report, type=LeafReport)
 reports = [msgspec.msgpack.encode(msgspec.structs.replace(report, partition=p)) for p in range(PARTITIONS)]
 stage = route.next_stage(job, {"leaf": reports})

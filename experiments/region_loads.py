@@ -11,7 +11,8 @@ import pyarrow as pa
 
 from bench.corpus import Corpus
 from bench.generators.topics import LongTail
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request
 from medoid.jobs.select import route
 from medoid.jobs.select.leaves import LeafReport
 from medoid.jobs.select.mergers import MergeOrder
@@ -32,7 +33,7 @@ job = Job(kind="select", request=request, schema=schema, rows=(len(ids),) * leav
 vectors = np.concatenate([data[part] for part in np.array_split((ids + 1) % rows, 16)])
 share = pa.table({ID: ids, HASH: mix(ids, 1), VECTOR: from_matrix(vectors)})
 output = route.run_task(
-    job, "leaf", route.next_stage(job, {}).tasks[1], Inputs(share, [], {"frame": frame}, 2)
+    job, "leaf", route.next_stage(job, {}).tasks[1], Inputs(share, {}, {"frame": frame}, 2)
 )
 report = msgspec.msgpack.decode(output.report, type=LeafReport)
 reports = [msgspec.msgpack.encode(msgspec.structs.replace(report, partition=p)) for p in range(leaves)]

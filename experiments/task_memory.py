@@ -71,11 +71,12 @@ def measured(job, name, task, inputs):
             Path("/proc/self/clear_refs").write_text("5")
             before, stated = resident("VmRSS"), [task.memory]
             type(inputs).require = lambda _, memory: stated.append(memory)
-            pulled = [
-                Copies(tables) if getattr(pull, "in_pieces", False) else list(map(copied, tables))
-                for pull, tables in zip(task.pulls, inputs.pulled, strict=True)
-            ]
-            size = sum(table.nbytes for tables in inputs.pulled for table in tables)
+            later = {pull.name for pull in task.pulls if pull.in_pieces}
+            pulled = {
+                name: [Copies(tables) if name in later else list(map(copied, tables)) for tables in pulls]
+                for name, pulls in inputs.pulled.items()
+            }
+            size = sum(table.nbytes for pulls in inputs.pulled.values() for pull in pulls for table in pull)
             output = run_task(job, name, task, replace(inputs, pulled=pulled, threads=1))
             copied(output.table)
             real = resident("VmHWM") - before + (0 if inputs.share is None else inputs.share.nbytes)

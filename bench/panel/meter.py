@@ -16,7 +16,13 @@ def watching_tasks() -> Iterator[list[tuple[str, int, int]]]:
     tasks, run_task = [], local.plan.run_task
 
     def watched(job, stage, task, inputs):
-        tasks.append((stage, sum(table.nbytes for pull in inputs.pulled for table in pull), task.memory))
+        tasks.append(
+            (
+                stage,
+                sum(table.nbytes for pulls in inputs.pulled.values() for pull in pulls for table in pull),
+                task.memory,
+            )
+        )
         return run_task(job, stage, task, inputs)
 
     with patch.object(local.plan, "run_task", watched):

@@ -3,7 +3,7 @@
 import numpy as np
 
 import medoid
-from tests.jobs.test_extremes import groups_among_lone_rows
+from tests.support.shapes import groups_among_lone_rows
 
 
 def test_a_cluster_picks_among_tiny_vectors_as_one_process_does(client, name):

@@ -12,7 +12,8 @@ from bench.generators.shapes import Duplicates
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
 from medoid.greedy import settle
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request
 from medoid.tree import merge, root
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, clusters, refusal, write_parquet
 from tests.support import plain

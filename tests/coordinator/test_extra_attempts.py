@@ -5,40 +5,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from medoid.coordinator.jobs.driver import Driver
-from medoid.coordinator.jobs.placement import Fleet
-from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import Busy, TooLarge
 from medoid.jobs.tasks import Pull, Stage, Task
-from medoid.protocol.tasks import Done, Lost
+from medoid.protocol.tasks import Lost
+from tests.support.driving import SCANS, SUM, Job, scans
 from tests.support.simulation import make_nodes
-
-SCANS = Stage(name="scan", round=1, tasks=tuple(Task(index=p, partition=p, seconds=1) for p in range(8)))
-SUM = Stage(name="sum", round=2, tasks=(Task(index=0, pulls=(Pull("scan", (0, 8)),)),))
-
-
-class Job:
-    """Eight nodes on four boxes. Partition p is on node p, and on the node `second` further on."""
-
-    def __init__(self, *stages, nodes=None, second=2, paces=None):
-        self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
-        world = World(
-            lambda: Fleet(self.nodes),
-            lambda name: name not in self.down,
-            lambda p: [f"n{(p + copy) % len(self.nodes)}" for copy in (0, second)],
-        )
-        self.driver = Driver(lambda reports: (*stages, None)[len(reports)], world, "seed", paces)
-
-    def step(self, seconds=0, silent=()):
-        self.now += seconds
-        return [command for command in self.driver.step(self.now, silent) if isinstance(command, Attempt)]
-
-    def end(self, attempts, outcome=None):
-        for attempt in attempts:
-            self.driver.ended(attempt, outcome or Done(report=b""), self.now)
-
-    def retries(self):
-        return sum(stage.retries for stage in self.driver.trace)
 
 
 def test_a_holder_that_was_only_slow_to_answer_is_asked_again_before_its_task_runs_again():
@@ -87,10 +58,6 @@ def test_a_task_goes_where_it_fits_and_one_that_fits_nowhere_refuses_the_job():
     assert {attempt.node.box for attempt in needing(2 << 30).step()} == {"m2"}
     with pytest.raises(TooLarge, match=r"needs --memory 5\.6G.*has 4\.0G"):
         needing(5 << 30).step()
-
-
-def scans(count):
-    return replace(SCANS, tasks=tuple(Task(index=p, partition=p, seconds=1) for p in range(count)))
 
 
 def test_a_silent_machines_tasks_start_elsewhere_at_once_and_may_still_win():

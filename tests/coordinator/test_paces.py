@@ -6,7 +6,7 @@ import pytest
 
 from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.protocol.tasks import Done
-from tests.coordinator.test_extra_attempts import Job
+from tests.support.driving import Job
 from tests.support.simulation import make_nodes
 
 BOXES, CORES = 20, 8

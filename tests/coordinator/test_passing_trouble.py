@@ -5,7 +5,7 @@ import pytest
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.errors import Unavailable
 from medoid.protocol.tasks import Lost
-from tests.coordinator.test_extra_attempts import SCANS, SUM, Job, scans
+from tests.support.driving import SCANS, SUM, Job, scans
 
 SILENT = Unavailable("no answer")
 

@@ -14,6 +14,7 @@ from medoid.tree import sieve
 from medoid.tree.coreset import ROW, Sample
 from medoid.tree.problem import Problem
 from tests.support import plain
+from tests.support.shapes import groups_among_lone_rows
 from tests.support.snapshot import Snapshot
 
 
@@ -38,11 +39,6 @@ def test_faint_scores_for_a_target_are_told_apart(gamma, more):
     points = medoid.Points(vectors, attributes={"one": 1}, partitions=4)
     result = points.select(20, represent="id < 200", candidates="@rest", **request, **more)
     assert result.value >= 0.95 * best.sum()
-
-
-def groups_among_lone_rows(scale):
-    groups = normal(0, 30, 32).repeat(20, axis=0) + 0.03 * normal(1, 600, 32)
-    return (scale * np.vstack([groups, normal(2, 2400, 32)])).astype(np.float32)
 
 
 @pytest.mark.parametrize("scale", [1e-40, 1e-25, 1e-18, 1e-15, 1e-9, 1e9, 1e15, 1e18, 1e25, 1e37])

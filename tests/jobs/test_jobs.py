@@ -119,10 +119,12 @@ def test_the_best_finalist_wins():
     values = {name: plain.gains(job.request, data.vectors, picks).sum() for name, picks in vectors.items()}
     params = msgspec.msgpack.encode(score.Round(candidates=500, picks=3, finalists=3))
     for order in sorted(values, key=values.get), sorted(values, key=values.get, reverse=True):
-        pulled = [[pack({name: finalists[name] for name in order})]]
+        pulled = {"finalists": [[pack({name: finalists[name] for name in order})]]}
         task = Task(index=0, partition=0, params=params)
         reply = plan.run_task(job, "score", task, Inputs(data.share(0), pulled, {}))
-        output = plan.run_task(job, "score.end", task, Inputs(None, [*pulled, [reply.table]], {}))
+        output = plan.run_task(
+            job, "score.end", task, Inputs(None, pulled | {"replies": [[reply.table]]}, {})
+        )
         assert summary_of(output).finalist == max(values, key=values.get)
         assert output.table[ID] == finalists[summary_of(output).finalist][ID]
         assert_scored_exactly(data, job.request, output, list(range(500)), [])

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from medoid.errors import TooLarge
 from medoid.jobs import local
-from medoid.jobs.needs import largest_sure_stage
+from medoid.jobs.plan import largest_sure_stage
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job
 from medoid.rows.schema import Schema

@@ -5,7 +5,8 @@ import pytest
 
 from medoid.errors import BadRequest, Error, TooLarge
 from medoid.jobs import local, plan
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request
 from medoid.jobs.select.leaves import LeafReport
 from medoid.jobs.sweep import FAN_IN
 from medoid.jobs.tasks import Job
@@ -44,7 +45,7 @@ def test_a_missing_or_repeated_partition_gives_no_answer(spoil, message, partiti
 
     def run_spoiled(job, stage_name, task, inputs):
         if stage_name == stage and task.index == 0:
-            inputs = replace(inputs, pulled=[*inputs.pulled[:-1], spoil(inputs.pulled[-1])])
+            inputs = replace(inputs, pulled={**inputs.pulled, "replies": [spoil(inputs.tables("replies"))]})
         return run_task(job, stage_name, task, inputs)
 
     monkeypatch.setattr(plan, "run_task", run_spoiled)

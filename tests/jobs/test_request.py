@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from medoid.errors import BadRequest
-from medoid.jobs.request import Request, resolve, with_default_parameter
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request, with_default_parameter
 from medoid.rows.schema import Schema
 
 SCHEMA = Schema(dim=4, attributes={"source": "string", "clicks": "int64"})

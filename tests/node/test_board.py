@@ -203,7 +203,7 @@ def test_running_work_grows_into_free_memory_and_keeps_others_out_of_it(tmp_path
 
 
 def test_a_task_starts_over_only_if_it_cannot_grow():
-    inputs = Inputs(None, [], {}, memory=10, grow=lambda memory: memory <= 20)
+    inputs = Inputs(None, {}, {}, memory=10, grow=lambda memory: memory <= 20)
     inputs.require(20)
     with pytest.raises(Outgrown):
         inputs.require(21)

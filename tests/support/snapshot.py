@@ -5,7 +5,8 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs import local
-from medoid.jobs.request import Request, resolve
+from medoid.jobs.kinds import resolve
+from medoid.jobs.request import Request
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange
@@ -57,3 +58,8 @@ class Snapshot:
 
 def summary_of(output):
     return msgspec.msgpack.decode(output.report, type=Summary)
+
+
+def job_of(rows, dim=64, **request):
+    schema = Schema(dim=dim, attributes={"day": "int64"})
+    return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)

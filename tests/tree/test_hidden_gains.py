@@ -20,20 +20,9 @@ from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
 from medoid.tree import costs
 from medoid.tree.tuning import TUNING as TREE
+from tests.support.shapes import normal, plant_stars, stars_among_served_rows
+from tests.support.snapshot import job_of
 from tests.support.tuning import tuned
-from tests.tree.test_tree_plan import job_of
-
-
-def normal(seed, *shape):
-    return np.random.default_rng(seed).standard_normal(shape, np.float32)
-
-
-def plant_stars(rows, count, size, cosine):
-    """Rows 0 to count - 1 become hubs, and those after them their spokes."""
-    hubs = rows[:count].repeat(size, axis=0)
-    noise = rows[count:][: len(hubs)]
-    across = unit(noise - hubs * (noise * hubs).sum(axis=1, keepdims=True))
-    noise[:] = cosine * hubs + (1 - cosine**2) ** 0.5 * across
 
 
 def share(vectors, best, attributes=None, partitions=4, **options):
@@ -119,12 +108,6 @@ def test_a_small_capacity_loses_no_hub_to_lone_rows_or_to_piles(tree):
     vectors[1000 : 1000 + 60 * piles] = vectors[first].repeat(60, axis=0)
     best = np.append(np.arange(stars), first)
     assert share(vectors, best, None, 16, objective="coverage", threshold=0.885, **tree) >= 0.9
-
-
-def stars_among_served_rows():
-    vectors = unit(normal(3, 100_000, 32))
-    plant_stars(vectors, 30, 60, 0.75)
-    return vectors, {"given": range(90_000, 100_000), "merge_capacity": 30_000}
 
 
 @pytest.mark.parametrize("more", [{}, {"balance": "one"}], ids=["plain", "large-group"])

@@ -15,8 +15,8 @@ from medoid.tree import idle
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.tuning import TUNING
+from tests.support.snapshot import job_of
 from tests.support.tuning import tuned
-from tests.tree.test_tree_plan import job_of
 
 ROWS, PILES, LONE, K = 60_000, 100, 300, 500
 ROW = np.arange(ROWS)
@@ -124,7 +124,7 @@ def test_every_row_that_may_not_be_picked_is_sought_however_large_the_job():
     rows = idle.Rows(points, 1.0 - is_candidate, is_candidate)
     job = job_of((2_000_000,) * 1000, 768, k=10, candidates="true", **OPTIONS)
     picks = idle.replaced(
-        problem_of(job, Inputs(None, (), {})), points[np.arange(3000, 3010)], lambda: [rows], 100
+        problem_of(job, Inputs(None, {}, {})), points[np.arange(3000, 3010)], lambda: [rows], 100
     )
     assert len(picks) == 10 and set(picks.ids.to_pylist()) >= {3010, 3011, 3012}
 
@@ -133,7 +133,7 @@ def test_a_small_room_takes_more_passes():
     vectors = np.random.default_rng(0).normal(size=(300, 32)).astype(np.float32)
     vectors[:200] = vectors[0]
     rows = idle.Rows(Candidates(pa.array(range(300)), vectors), np.ones(300), np.ones(300, bool))
-    problem = problem_of(job_of((300,), 32, k=120, **OPTIONS), Inputs(None, (), {}))
+    problem = problem_of(job_of((300,), 32, k=120, **OPTIONS), Inputs(None, {}, {}))
     picks = idle.replaced(problem, rows.points[np.arange(120)], lambda: [rows], 10)
     assert set(picks.ids.to_pylist()) >= set(range(200, 300))
 
@@ -190,6 +190,6 @@ def test_the_root_reads_no_more_pieces_than_it_takes_to_trust_the_picks(weight, 
     job = job_of((6050,) * 20, 32, k=5, **OPTIONS)
     job = msgspec.structs.replace(job, request=msgspec.structs.replace(job.request, weight=weight))
     picks = Candidates(pa.array([0, 190_000, 1, 2, 3]), np.vstack([pile, rare, pile, pile, pile]))
-    ids = idle.replaced(problem_of(job, Inputs(None, (), {})), picks, pieces, 10).ids.to_pylist()
+    ids = idle.replaced(problem_of(job, Inputs(None, {}, {})), picks, pieces, 10).ids.to_pylist()
     assert ids[:2] == [0, 190_000] and all(each % 10_000 >= 6000 for each in ids[2:])
     assert len(read) <= most and (weight is None or len(read) >= 20)

@@ -12,7 +12,7 @@ from medoid.jobs.select.common import problem_of
 from medoid.jobs.tasks import Inputs
 from medoid.tree import idle, relisting
 from medoid.tree.coreset import Candidates
-from tests.tree.test_tree_plan import job_of
+from tests.support.snapshot import job_of
 
 COVERAGE = {"objective": "coverage", "threshold": 0.9}
 
@@ -36,7 +36,7 @@ def test_the_root_reads_a_part_of_the_rows_however_few_are_uncovered(lone):
             points = Candidates(pa.array(np.arange(len(vectors)) + 10_000 * number), vectors)
             yield idle.Rows(points, np.ones(len(points)), np.ones(len(points), bool))
 
-    problem = problem_of(job_of((6000 + lone,) * 20, 64, k=3, **COVERAGE), Inputs(None, (), {}))
+    problem = problem_of(job_of((6000 + lone,) * 20, 64, k=3, **COVERAGE), Inputs(None, {}, {}))
     idle.replaced(problem, Candidates(pa.array(range(3)), pile.repeat(3, 0)), pieces, 10)
     assert 0 < len(read) <= 4
 
@@ -50,7 +50,7 @@ def test_the_root_compares_a_target_with_a_part_of_the_candidates(monkeypatch, c
         np.arange(5500) >= 500,
     )
     rows = idle.Rows(points, 1.0 - is_candidate, is_candidate)
-    problem = problem_of(job_of((5500,), 64, k=5, candidates="true", **COVERAGE), Inputs(None, (), {}))
+    problem = problem_of(job_of((5500,), 64, k=5, candidates="true", **COVERAGE), Inputs(None, {}, {}))
     monkeypatch.setattr(idle, "cover", comparing := mock.Mock(wraps=idle.cover))
     pieces = [rows[part] for part in np.split(np.arange(5500), 11)]
     idle.replaced(problem, points[np.arange(5495, 5500)], lambda: pieces, 500)

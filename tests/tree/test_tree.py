@@ -152,11 +152,11 @@ def test_a_merge_that_lacks_a_leaf_fails():
     snapshot = Snapshot(300, 3)
     job = snapshot.job("select", k=5)
     outputs = [
-        plan.run_task(job, "leaf", task, Inputs(snapshot.share(task.partition), [], {}))
+        plan.run_task(job, "leaf", task, Inputs(snapshot.share(task.partition), {}, {}))
         for task in route.next_stage(job, {}).tasks
     ]
     (task,) = route.next_stage(job, {"leaf": [leaf.report for leaf in outputs]}).tasks
-    pulled = [[leaf.slice(task.pulls[0].buckets) for leaf in outputs[1:]]]
+    pulled = {"sent": [[leaf.slice(task.pulls[0].buckets) for leaf in outputs[1:]]]}
     with pytest.raises(Error, match="sources reported"):
         plan.run_task(job, "root", task, Inputs(None, pulled, {}))
 

@@ -10,20 +10,13 @@ from hypothesis import strategies as st
 
 from medoid.errors import BadRequest, Error
 from medoid.jobs import plan
-from medoid.jobs.request import Request, resolve
 from medoid.jobs.select import route
 from medoid.jobs.select.leaves import LeafOrder, LeafReport, Part
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
-from medoid.jobs.tasks import Job
-from medoid.rows.schema import Schema
 from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.packing import deal
 from medoid.tree.tuning import TUNING
-
-
-def job_of(rows, dim=64, **request):
-    schema = Schema(dim=dim, attributes={"day": "int64"})
-    return Job(kind="select", request=resolve(Request(**request), "select", schema), schema=schema, rows=rows)
+from tests.support.snapshot import job_of
 
 
 def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):

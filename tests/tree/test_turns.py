@@ -11,9 +11,9 @@ from medoid.jobs.select.mergers import MergeOrder, MergeReport
 from medoid.protocol.memory import fits
 from medoid.tree.costs import USUAL_MEMORY, Costs
 from medoid.tree.tuning import TUNING
+from tests.support.shapes import normal, stars_among_served_rows
+from tests.support.snapshot import job_of
 from tests.support.tuning import tuned
-from tests.tree.test_hidden_gains import normal, stars_among_served_rows
-from tests.tree.test_tree_plan import job_of
 
 LEAVES, ROWS = 10_000, 200_000
 

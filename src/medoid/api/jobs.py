@@ -52,6 +52,10 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
     """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""
 
+    @property
+    def kind(self) -> str:
+        return "select" if self.ids is None else "score"
+
 
 class StageTrace(msgspec.Struct, kw_only=True):
     """One stage of a job. Round 0 is preparation."""

@@ -26,6 +26,7 @@ from medoid.jobs.request import (
     allotted_by,
     filters,
     has_target,
+    is_picking,
     with_default_parameter,
     with_numbers,
 )
@@ -58,7 +59,7 @@ def result_table(
     trace: Sequence[StageTrace],
 ) -> pa.Table:
     """From the table and the report of a job's last task. `lists` holds each list's `list_digest`."""
-    if job.kind == "select" and len(picks) and not summary.value:
+    if is_picking(job.request) and len(picks) and not summary.value:
         raise BadRequest(
             "the picks score 0, so they would be arbitrary: the rows that count have no weight, or no "
             "candidate was found near enough to one of them, in its own group if there are groups"

@@ -18,7 +18,7 @@ from medoid.client.client import Client
 from medoid.client.job import Job
 from medoid.client.result import Result
 from medoid.errors import BadRequest
-from medoid.jobs.request import DEFAULT_CAPACITY, DEFAULT_ROUTING, Request
+from medoid.jobs.request import DEFAULT_CAPACITY, DEFAULT_ROUTING, Request, is_picking
 
 _JOB = click.argument("job_id", metavar="JOB")
 _USUAL = msgspec.to_builtins(Request(routing=DEFAULT_ROUTING, merge_capacity=DEFAULT_CAPACITY))
@@ -147,7 +147,7 @@ def result(job_id: str, columns: list[str] | None, **values: Any) -> None:
     wanted = destinations.columns(own if columns is None else columns)
     found = _wait(job, None if wanted == own else wanted)
     destinations.deliver(
-        found, job.assignments, listing(own if columns is None else columns, job.info.kind == "select")
+        found, job.assignments, listing(own if columns is None else columns, is_picking(job.info.request))
     )
 
 

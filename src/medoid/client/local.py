@@ -30,8 +30,9 @@ from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import local, parameter
+from medoid.jobs.kinds import accept
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import Kind, accept, filters
+from medoid.jobs.request import filters, is_picking
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
 from medoid.readers import read_ids
@@ -155,11 +156,11 @@ class Points:
         _, output = self._run(*self._job("assign", with_subject(options, ids=ids)), _Trace(None, None))
         return with_public_names(output.table).replace_schema_metadata(None)
 
-    def _result(self, kind: Kind, options: Mapping[str, Any], trace: "_Trace") -> Result:
+    def _result(self, kind: str, options: Mapping[str, Any], trace: "_Trace") -> Result:
         (job, lists), last, name = self._job(kind, options), self._last, f"local-{secrets.token_hex(6)}"
         digests, columns = {name: list_digest(ids) for name, ids in lists.items()}, job.request.columns
         question = replace(job.request, columns=()), digests
-        if kind == "select" and last and last[0] == question and last[1].request.columns != columns:
+        if is_picking(job.request) and last and last[0] == question and last[1].request.columns != columns:
             job = replace(job, kind="score", request=replace(last[1].request, columns=columns))
             picks = last[1].to_arrow()
             table = rescored(picks, self._run(job, lists | {"ids": picks["id"]}, trace)[1])
@@ -187,7 +188,7 @@ class Points:
         taken = [] if self.id_column is None else [self.id_column]
         return read_ids(path, self.schema.id_type, self.id_column, self.schema.attributes, taken)
 
-    def _job(self, kind: Kind, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
+    def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
         request, lists = split_options(options, self.schema, self.read_ids)
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)

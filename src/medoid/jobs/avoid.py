@@ -1,6 +1,6 @@
 """`avoid`: no pick is near a row that passes that filter.
 
-A sweep gathers those rows before round 1. Each later task that offers candidates pulls them last, and offers
+A sweep gathers those rows before round 1. Each later task that offers candidates pulls them, and offers
 only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them
 only to fill the places of idle picks, or to pick anew for a least gain.
 """
@@ -86,7 +86,7 @@ def screen_of(
 
 def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:
     """Marks those of some vectors that are near no row to avoid."""
-    cosine, avoided = job.request.avoid_threshold, cache(lambda: to_matrix(inputs.avoided[0][VECTOR]))
+    cosine, avoided = job.request.avoid_threshold, cache(lambda: to_matrix(inputs.table(OUTPUT.name)[VECTOR]))
 
     def passes(vectors: np.ndarray) -> np.ndarray:
         if not job.request.avoid or not len(vectors):
@@ -99,7 +99,9 @@ def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:
 
 def is_dear(job: Job, inputs: Inputs, rows: int) -> bool:
     """Whether checking so many rows would take longer than picking among them."""
-    return bool(inputs.avoided) and cover_seconds(rows, len(inputs.avoided[0]), job.schema.dim) > _SECONDS
+    if OUTPUT.name not in inputs.pulled:
+        return False
+    return cover_seconds(rows, len(inputs.table(OUTPUT.name)), job.schema.dim) > _SECONDS
 
 
 def nothing_left(job: Job) -> BadRequest:
@@ -134,5 +136,5 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 
 SWEEP = Sweep("avoid", _scan, _finish, counted="rows")
-OUTPUT = Pull(SWEEP.end, (0, 1))
-ON_DEMAND = Pull(SWEEP.end, (0, 1), (0, 1), in_pieces=True)
+OUTPUT = Pull(SWEEP.end, (0, 1), name="avoided")
+ON_DEMAND = Pull(SWEEP.end, (0, 1), (0, 1), in_pieces=True, name=OUTPUT.name)

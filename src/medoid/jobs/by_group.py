@@ -86,7 +86,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         points=found.points,
         left_out=found.left_out,
     )
-    return round, Pull("root", (0, len(found.seconds)))
+    return round, Pull("root", (0, len(found.seconds)), name="finalists")
 
 
 def next_stage(job: Job, reports: Reports) -> Stage:
@@ -113,8 +113,10 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 
     def task(index: int) -> Task:
         buckets, sizes, largest = np.array(large[index], int).reshape(-1, 3).T.tolist()
-        pulls = Pull("leaf", (0, len(sent)), (index, index + 1)), census.output(reports)
-        later = (Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True) for each in buckets)
+        pulls = Pull("leaf", (0, len(sent)), (index, index + 1), name="buckets"), census.output(reports)
+        later = (
+            Pull("leaf", (0, len(sent)), (each, each + 1), in_pieces=True, name="large") for each in buckets
+        )
         cost = census.root_memory(job, picks[index], rows[index]), found.seconds[index]
         if buckets and (_may_have_target(job) or any(each.is_unsearched[index] for each in sent)):
             cost = cost[0] + costs.leaf(max(piece_rows(job), *largest), 0)[0] // 2, cost[1]
@@ -154,7 +156,7 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 
 
 def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
-    share, (groups,) = inputs.share, inputs.pulled[0]
+    share, groups = inputs.share, inputs.table("groups")
     assert share is not None and task.partition is not None
     tasks, is_open = msgspec.msgpack.decode(task.params, type=int), ~eligible.given(inputs)
     counted, weight = eligible.counted(job, inputs) & is_open, np.zeros(len(share))
@@ -217,8 +219,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def _root(job: Job, task: Task, inputs: Inputs) -> Output:
-    buckets = _buckets_in(pa.concat_tables(inputs.pulled[0]))
-    (groups,), whole = inputs.pulled[1], pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
+    buckets = _buckets_in(inputs.joined("buckets"))
+    groups, whole = inputs.table("groups"), pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
     number, allotment = whole["number"].to_numpy(), groups["picks"].to_numpy()
     sizes, due = np.bincount(number, minlength=len(groups)), groups["rows"].to_numpy()
@@ -251,10 +253,10 @@ def _buckets_in(table: pa.Table) -> list[Parts]:
 
 def _pieces_of(job: Job, inputs: Inputs, place: int) -> Iterator[pa.Table]:
     """All the rows of that large group."""
-    (groups,) = inputs.pulled[1]
+    groups = inputs.table("groups")
     task, is_whole = groups["task"].to_numpy(), groups["is_whole"].to_numpy()
     earlier = int(((task == task[place]) & ~is_whole)[:place].sum())
-    for piece in pieces(job, inputs.pulled[2 + earlier], groups["largest"][place].as_py()):
+    for piece in pieces(job, inputs.pulls("large")[earlier], groups["largest"][place].as_py()):
         yield pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
 
 
@@ -272,9 +274,9 @@ def _avoiding(
         picks, _ = _picks(job, inputs, some := allowing(marks).take(rows), buckets, np.unique(number[rows]))
         return rows[lookup.positions(picks[ID], some).to_numpy()]
 
-    if not avoid.is_dear(job, inputs, int(inputs.pulled[1][0]["rows"].to_numpy().sum())):
+    if not avoid.is_dear(job, inputs, int(inputs.table("groups")["rows"].to_numpy().sum())):
         return _picks(job, inputs, allowing(screen.passes(np.arange(len(whole)))), buckets, own)
-    labelled = whole.append_column(GROUP, inputs.pulled[1][0][GROUP].take(number))
+    labelled = whole.append_column(GROUP, inputs.table("groups")[GROUP].take(number))
     rows = passing_picks(job.request, screen, labelled, pick, inputs.threads)
     sampled, of_sampled = _picks(job, inputs, whole[:0], buckets, np.setdiff1d(own, number))
     picks = pa.concat_tables([Candidates.of(whole.take(rows)).to_table(), sampled])
@@ -285,7 +287,7 @@ def _picks(
     job: Job, inputs: Inputs, whole: pa.Table, buckets: list[Parts], own: np.ndarray
 ) -> tuple[pa.Table, np.ndarray]:
     """Of those groups, and the group of each pick."""
-    (groups,), rows = inputs.pulled[1], Candidates.of(whole)
+    groups, rows = inputs.table("groups"), Candidates.of(whole)
     number, weight, allowed = (whole[name].to_numpy() for name in ("number", "weight", "allowed"))
     found = _in_one_call(job, inputs, rows.vectors, whole, groups)
     tables, numbers = [rows[found].to_table()], [number[found]]

@@ -91,7 +91,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def output(reports: Reports) -> Pull:
-    return Pull(AGAIN.end if AGAIN.end in reports else SWEEP.end, (0, 1))
+    return Pull(AGAIN.end if AGAIN.end in reports else SWEEP.end, (0, 1), name="groups")
 
 
 def taken(reports: Reports) -> Census:

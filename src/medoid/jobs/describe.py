@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import pyarrow as pa
 
+from medoid.jobs.kind import Kind
 from medoid.jobs.parts import Parts
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
@@ -44,3 +45,4 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 
 SWEEP = Sweep("describe", _scan, _finish, _combine)
+KIND = Kind(next_stage, SWEEP.run_task, attributes=lambda job: job.schema.attributes)

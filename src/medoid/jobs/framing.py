@@ -1,32 +1,36 @@
 """The "frame" job: "frame" fits the cells to the rows with the lowest hashes.
 
 It runs where the first partition is, which has most or all of them. "draw" reads the others.
+
+The "frame-input" job only draws, and reports digests. Snapshots with the same ones have the same frame.
 """
 
 import itertools
+from functools import partial
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_128_digest
 
+from medoid.jobs.kind import Kind
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import VECTOR, to_matrix
 from medoid.tree.frame import cell_count, fit_frame, sample_size
 
-KINDS = ("frame", "frame-input")
+STAGES = ("draw", "frame")
 _SEARCH_BYTES = 600  # for each sampled row
 _PIECES = 4  # of what is drawn from a partition, so that it can travel over several connections
 
 
-def next_stage(job: Job, reports: Reports) -> Stage | None:
-    if ("frame" if job.kind == "frame" else "draw") in reports:
+def next_stage(job: Job, reports: Reports, fits: bool = True) -> Stage | None:
+    if ("frame" if fits else "draw") in reports:
         return None
     wanted, draws = sample_size(sum(job.rows), job.schema.dim), list[Task]()
     lacking = (wanted - before for before in itertools.accumulate(job.rows, initial=0))
     for partition, (rows, count) in enumerate(zip(job.rows, lacking, strict=False)):
-        if count > 0 and (partition or job.kind != "frame"):
+        if count > 0 and (partition or not fits):
             memory = share_bytes(job, rows + min(rows, count)) + (16 << 20)
             params = msgspec.msgpack.encode(count)
             draws.append(
@@ -37,21 +41,29 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     task = Task(
         index=0,
         partition=0,
-        pulls=tuple(Pull("draw", (0, len(draws)), (piece, piece + 1)) for piece in range(_PIECES) if draws),
+        pulls=tuple(
+            Pull("draw", (0, len(draws)), (piece, piece + 1), name="drawn")
+            for piece in range(_PIECES)
+            if draws
+        ),
         memory=share_bytes(job, job.rows[0]) + wanted * (12 * job.schema.dim + _SEARCH_BYTES) + (128 << 20),
         seconds=cell_count(sum(job.rows), job.schema.dim) / 2000,
     )
     return Stage(name="frame", round=0, tasks=(task,))
 
 
-def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs, fits: bool = True) -> Output:
     assert inputs.share is not None
     rows, dim, vectors = sum(job.rows), job.schema.dim, inputs.share.select([VECTOR])
     if stage_name == "frame":
-        drawn = itertools.chain.from_iterable(zip(*inputs.pulled, strict=True))
+        drawn = itertools.chain.from_iterable(zip(*inputs.pulls("drawn"), strict=True))
         sample = pa.concat_tables([vectors.slice(0, sample_size(rows, dim)), *drawn])
         return Output(fit_frame(to_matrix(sample[VECTOR]), cell_count(rows, dim), inputs.threads))
     first = vectors[: msgspec.msgpack.decode(task.params)]
-    if job.kind == "frame":
+    if fits:
         return Output(first, offsets=np.arange(_PIECES + 1) * len(first) // _PIECES)
     return Output(pa.table({}), xxh3_128_digest(to_matrix(first[VECTOR]).ravel().view(np.uint8).data))
+
+
+KIND = Kind(next_stage, run_task, makes_frame=True)
+INPUT = Kind(partial(next_stage, fits=False), partial(run_task, fits=False), makes_frame=True)

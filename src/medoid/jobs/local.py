@@ -12,9 +12,9 @@ import pyarrow as pa
 
 from medoid.errors import TooLarge
 from medoid.jobs import blas, plan
-from medoid.jobs.needs import largest_sure_stage
-from medoid.jobs.request import Request, resolve
-from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task
+from medoid.jobs.kinds import kind_named, resolve
+from medoid.jobs.request import Request
+from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task, by_name
 from medoid.kernels.threads import map_in_threads
 from medoid.rows.ipc import decode_table, write_table
 
@@ -34,7 +34,7 @@ def run(
     on_stage: Callable[[Stage], None] | None = None,
     on_task: Callable[[], None] = lambda: None,
 ) -> Output:
-    """The job's result; for "assign", the tables of all partitions in one.
+    """The job's result: if its last stage has several tasks, their tables in one.
 
     The request is resolved, `job.attachments` is filled in, and a job without a "frame" attachment makes its
     own if a task needs one. `on_stage` is called as each stage starts. `shares`, and `on_task` as each task
@@ -45,8 +45,8 @@ def run(
     job = msgspec.structs.replace(job, request=resolve(job.request, job.kind, job.schema))
     lists = {name: len(table) for name, table in tables.items() if name != "frame"}
     job = msgspec.structs.replace(job, attachments=lists)
-    if job.kind == "select":
-        largest_sure_stage(job)  # refuses before any work is done
+    plan.largest_sure_stage(job)  # refuses before any work is done
+    checkpoints = set(kind_named(job.kind).checkpoints)
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}
@@ -58,12 +58,13 @@ def run(
                 f"this machine's memory ran out in the stage {stage.name!r}; free some, set "
                 "TMPDIR to a disk with more room, or run the job on a cluster"
             )
+        pulled = (
+            [output.slice(pull.buckets) for output in outputs[pull.stage][slice(*pull.tasks)]]
+            for pull in task.pulls
+        )
         inputs = Inputs(
             share=None if task.partition is None else shares(task.partition),
-            pulled=[
-                [output.slice(pull.buckets) for output in outputs[pull.stage][slice(*pull.tasks)]]
-                for pull in task.pulls
-            ],
+            pulled=by_name(task.pulls, pulled),
             attachments={name: tables[name] for name in task.attachments},
             threads=_threads_for(task.index, len(stage.tasks), *sharing),
         )
@@ -85,8 +86,8 @@ def run(
             partial(run_task, stage, sharing), stage.tasks, sharing[0]
         )
         reports[stage.name] = [output.report for output in last]
-        if stage.name in plan.CHECKPOINTS:
-            for name in outputs.keys() - plan.CHECKPOINTS:
+        if stage.name in checkpoints:
+            for name in outputs.keys() - checkpoints:
                 del outputs[name]
             held.clear()
     return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))

@@ -53,8 +53,8 @@ def next_stage(job: Job, reports: Reports, round: int) -> Stage | None:
 
 
 def given_of(job: Job, inputs: Inputs) -> pa.Table | None:
-    """In a select with given points, every task before the scoring pulls them last."""
-    return unpack(inputs.pulled[-1][0])["given"] if job.attachments.get("given") else None
+    """In a select with given points, every task before the scoring pulls `OUTPUT`."""
+    return unpack(inputs.table(OUTPUT.name))["given"] if job.attachments.get("given") else None
 
 
 def found(reports: Reports) -> Found:
@@ -111,4 +111,4 @@ def _unknown(name: str, ids: pa.Array) -> str:
 
 
 SWEEP = Sweep("find", _scan, _finish)
-OUTPUT = Pull(SWEEP.end, (0, 1))
+OUTPUT = Pull(SWEEP.end, (0, 1), name="found")

@@ -11,10 +11,9 @@ from msgspec import UNSET, UnsetType
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.groups import MAX_GROUPS, can_group
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
-from medoid.rows.filters import check_filter
+from medoid.rows.filters import check_filter, columns_in
 from medoid.rows.schema import Schema
 
-Kind = Literal["frame", "frame-input", "spacing", "select", "score", "assign", "describe"]
 ObjectiveName = Literal["cosine", "rbf", "coverage"]
 Routing = Literal["hash", "region"]
 GroupParameters = tuple[tuple[str | None, float], ...]
@@ -100,14 +99,23 @@ def filters(request: Request) -> list[str]:
     ]
 
 
-def accept(request: Request, kind: Kind, schema: Schema, lists: Collection[str]) -> Request:
-    """A new job's request, resolved. A role that only a list narrows gets the filter `true`."""
-    request = resolve(request, kind, schema)
+def columns_read(request: Request) -> set[str]:
+    named = filter(None, (*request.columns, request.weight, allotted_by(request)))
+    return set(named).union(*map(columns_in, filters(request)))
+
+
+def is_picking(request: Request) -> bool:
+    """Of a resolved request: whether the job makes its own picks."""
+    return request.k > 0
+
+
+def with_roles(request: Request, lists: Collection[str]) -> Request:
+    """Of a resolved request. A role that only a list narrows gets the filter `true`."""
     listed = [role for role in ("candidates", "represent") if f"{role}_ids" in lists]
     request = msgspec.structs.replace(request, **{role: getattr(request, role) or "true" for role in listed})
     if request.candidates == REST and not request.represent:
         raise BadRequest(f"--candidates {REST} means the rows outside a target, so it needs --represent")
-    if kind == "select" and request.represent and not request.candidates:
+    if is_picking(request) and request.represent and not request.candidates:
         rest = REST if listed else f'"not ({request.represent})"'
         raise BadRequest(
             "--represent needs --candidates, or the target's own rows would be picked. To leave them out, "
@@ -116,13 +124,8 @@ def accept(request: Request, kind: Kind, schema: Schema, lists: Collection[str])
     return request
 
 
-def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
-    """The request, checked against the schema, with its defaults filled in.
-
-    Options that only steer picking are cleared for the other kinds of job, so that equal work has an equal
-    request. A default gamma or threshold stays null, since it has yet to prove that it suits. Resolving a
-    resolved request changes nothing.
-    """
+def checked(request: Request, schema: Schema) -> Request:
+    """What every kind of job does to its request first."""
     request = _check_types(request)
     for expression in filters(request):
         check_filter(expression, schema)
@@ -137,15 +140,15 @@ def resolve(request: Request, kind: Kind, schema: Schema) -> Request:
             )
     _check_parameters(request)
     request = _resolve_group_parameters(_resolve_avoid(request))
-    request = msgspec.structs.replace(
+    return msgspec.structs.replace(
         request,
         columns=tuple(dict.fromkeys(request.columns)),
         **{name: getattr(request, name) or UNSET for name in _UNSET_IF_UNUSED},
     )
-    if kind == "spacing":  # it prepares a select or a score, and keeps that job's request
-        return request
-    if kind == "select":
-        return _resolve_picking(request)
+
+
+def without_picking(request: Request) -> Request:
+    """Options that only steer picking are cleared, so that equal work has an equal request."""
     unset = dict.fromkeys(("min_gain", "avoid", "avoid_threshold"), UNSET)
     return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, **unset)
 
@@ -259,7 +262,7 @@ def _resolve_avoid(request: Request) -> Request:
     return request
 
 
-def _resolve_picking(request: Request) -> Request:
+def for_picking(request: Request) -> Request:
     if not 1 <= request.k <= MAX_K:
         refusal = BadRequest if request.k < 1 else TooLarge
         raise refusal(f"k must be from 1 to {MAX_K:,}, not {request.k:,}")

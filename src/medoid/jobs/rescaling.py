@@ -24,8 +24,7 @@ from medoid.rows.schema import VECTOR, from_matrix, to_matrix
 
 _USUAL_GAMMA, _MOST_GAMMA = 2.0**64, 1e32
 _HIGHEST, _LOWEST = 40, -125  # exponents: sums of squares have room, and float32 keeps all its bits
-_FRAME = Pull("frame", (0, 1))
-_FRAMING = ("draw", _FRAME.stage)
+_FRAME = Pull("frame", (0, 1), name="frame")
 
 
 def is_due(job: Job) -> bool:
@@ -34,7 +33,10 @@ def is_due(job: Job) -> bool:
     return is_extreme and job.schema.vector_type == "float32"
 
 
-def next_stage(job: Job, reports: Reports, usual: Callable[[Job, Reports], Stage | None]) -> Stage | None:
+def next_stage(usual: Callable[[Job, Reports], Stage | None], job: Job, reports: Reports) -> Stage | None:
+    if not is_due(job):
+        return usual(job, reports)
+
     def scan_task(partition: int) -> Task:
         rows = job.rows[partition]
         return Task(
@@ -48,31 +50,31 @@ def next_stage(job: Job, reports: Reports, usual: Callable[[Job, Reports], Stage
         return msgspec.structs.replace(task, pulls=pulls, attachments=lists, memory=task.memory + copy)
 
     # The usual plan goes first, as it may refuse the job.
-    own = (SWEEP.name, *_FRAMING)
+    own = (SWEEP.name, *framing.STAGES)
     stage = usual(job, {name: each for name, each in reports.items() if name.partition(".")[0] not in own})
     if first := SWEEP.next_stage(job, reports, 0, scan_task, Task(index=0, memory=16 << 20)):
         return first
     if stage and any("frame" in task.attachments for task in stage.tasks):
-        stage = framing.next_stage(msgspec.structs.replace(job, kind="frame"), reports) or stage
+        stage = framing.next_stage(job, reports) or stage
     return stage and msgspec.structs.replace(stage, tasks=tuple(map(supplied, stage.tasks)))
 
 
 def run_task(
-    job: Job, stage_name: str, task: Task, inputs: Inputs, usual: Callable[[Job, str, Task, Inputs], Output]
+    usual: Callable[[Job, str, Task, Inputs], Output], job: Job, stage_name: str, task: Task, inputs: Inputs
 ) -> Output:
-    """One that pulls `OUTPUT`."""
-    power, count = inputs.pulled[-1][0]["power"][0].as_py(), len(task.pulls) - 1 - (_FRAME in task.pulls)
-    frame = {"frame": inputs.pulled[count][0]} if _FRAME in task.pulls else {}
+    if OUTPUT.name not in inputs.pulled:
+        return usual(job, stage_name, task, inputs)
+    power = inputs.table(OUTPUT.name)["power"][0].as_py()
+    frame = {"frame": inputs.table(_FRAME.name)} if _FRAME.name in inputs.pulled else {}
     share = inputs.share if inputs.share is None else _scaled(inputs.share, VECTOR, power)
-    inputs = replace(
-        inputs, share=share, pulled=inputs.pulled[:count], attachments={**inputs.attachments, **frame}
-    )
+    inputs = replace(inputs, share=share, attachments={**inputs.attachments, **frame})
+    if stage_name in framing.STAGES:
+        return framing.run_task(job, stage_name, task, inputs)
     own = tuple((name, math.ldexp(gamma, -2 * power)) for name, gamma in job.request.group_parameters or ())
     request = msgspec.structs.replace(
         job.request, gamma=math.ldexp(_gamma(job), -2 * power), group_parameters=own
     )
-    job = msgspec.structs.replace(job, request=request, kind="frame" if stage_name in _FRAMING else job.kind)
-    output = usual(job, stage_name, msgspec.structs.replace(task, pulls=task.pulls[:count]), inputs)
+    output = usual(msgspec.structs.replace(job, request=request), stage_name, task, inputs)
     for column in request.columns if stage_name.endswith("score.end") else ():
         if column not in job.schema.attributes and column in output.table.column_names:
             output = replace(output, table=_scaled(output.table, column, -power))
@@ -125,4 +127,4 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 
 SWEEP = Sweep("range", _scan, _finish)
-OUTPUT = Pull(SWEEP.end, (0, 1))
+OUTPUT = Pull(SWEEP.end, (0, 1), name="power")

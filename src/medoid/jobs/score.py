@@ -1,7 +1,7 @@
 """The last round: every partition scores the finalists exactly, and the best finalist wins.
 
-Every task here first pulls packed parts: "given", if the job has any, and one part for each finalist, each
-with IDs and stored vectors in rank order.
+The pulls "finalists" and "found" have packed parts: "given", if the job has any, and one part for each
+finalist, each with IDs and stored vectors in rank order.
 
 A `min_gain` may add a second scoring: see `least_gain`.
 """
@@ -29,7 +29,15 @@ from medoid.jobs import (
 )
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
-from medoid.jobs.request import ID_LISTS, NEAR_COPY, allotted_by, attribute_columns, has_target, objective_of
+from medoid.jobs.request import (
+    ID_LISTS,
+    NEAR_COPY,
+    allotted_by,
+    attribute_columns,
+    has_target,
+    is_picking,
+    objective_of,
+)
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -68,11 +76,12 @@ class _Verdict(msgspec.Struct, frozen=True):
 
 
 def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]) -> Stage | None:
-    """The first of `pulls` has the finalists."""
     if stage := _next_stage(SWEEP, job, reports, round, pulls):
         return stage
     if job.request.min_gain and (again := msgspec.msgpack.decode(reports[SWEEP.end][0], type=_Verdict).again):
-        return _next_stage(AGAIN, job, reports, again, (Pull(SWEEP.end, (0, 1)), *pulls[1:]))
+        thinned = Pull(SWEEP.end, (0, 1), name="finalists")
+        pulls = tuple(thinned if pull.name == thinned.name else pull for pull in pulls)
+        return _next_stage(AGAIN, job, reports, again, pulls)
     return None
 
 
@@ -136,7 +145,7 @@ def assign(job: Job, inputs: Inputs) -> Output:
     """Each eligible point of one share, with the given point or pick that is most similar to it."""
     assert inputs.share is not None
     points = eligible.points(inputs.share, eligible.counted(job, inputs))
-    given, finalists = _subsets(inputs.pulled)
+    given, finalists = _subsets(inputs)
     centres = _after(given, finalists["ids"])
     result = group_objectives.cover(job.request, points, centres, None, inputs.threads)
     alone = result.nearest < 0
@@ -153,8 +162,9 @@ def _memory(job: Job, rows: int, centres: int, others: int = 0) -> int:
     return share_bytes(job, 2 * (rows + centres) + others) + cover_bytes(rows, centres, job.schema.dim)
 
 
-def _subsets(pulled: Sequence[Sequence[pa.Table]]) -> tuple[pa.Table, Parts]:
+def _subsets(inputs: Inputs) -> tuple[pa.Table, Parts]:
     """The given points, perhaps none, and the finalists."""
+    pulled = *inputs.pulls("finalists"), *inputs.pulls(lookup.OUTPUT.name)
     joined = (concatenate([unpack(table) for table in pull]) for pull in pulled)
     parts = {name: strata.in_order(part) for each in joined for name, part in each.items()}
     given = parts.pop("given", None)
@@ -166,7 +176,7 @@ def _after(given: pa.Table, picks: pa.Table) -> pa.Table:
 
 
 def _tries_default(job: Job, round: Round) -> bool:
-    return job.kind == "select" and parameter.is_default(job.request) and not round.is_second
+    return is_picking(job.request) and parameter.is_default(job.request) and not round.is_second
 
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
@@ -174,7 +184,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert share is not None
     keep = eligible.counted(job, inputs)
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
-    given, finalists = _subsets(inputs.pulled)
+    given, finalists = _subsets(inputs)
     spent = finalists.pop(cut_short.SPENT, None)
     reply = estimates.sample_share(
         points, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
@@ -250,10 +260,10 @@ def _combine(replies: Sequence[Parts]) -> Parts:
 
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
-    given, finalists = _subsets(inputs.pulled[:-1])
+    given, finalists = _subsets(inputs)
     finalists.pop(cut_short.SPENT, None)
     drawn = estimates.Sample.of(replies)
-    if job.kind == "select":
+    if is_picking(job.request):
         rescaling.check_range(job, drawn.vectors)
     unthinned = finalists.pop(least_gain.UNTHINNED, next(iter(finalists.values())))
     if _tries_default(job, round):
@@ -298,7 +308,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     random_value = estimates.random_value(
         request, drawn, replies, given, given_value, len(picks), inputs.threads
     )
-    if job.kind == "select" and len(picks) == round.candidates:  # there is no other subset
+    if is_picking(job.request) and len(picks) == round.candidates:  # there is no other subset
         random_value, share = value, 1.0
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs import eligible, group_spacing, parameter, strata
+from medoid.jobs.kind import Kind
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import allotted_by, has_target
 from medoid.jobs.sweep import Sweep, piece_rows, pieces, share_bytes
@@ -37,7 +38,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     last_task = Task(
         index=0,
         pulls=tuple(
-            Pull(FURTHER, (0, len(job.rows)), (b, b + 1), True) for b in range(2 * _buckets(job) * is_cut)
+            Pull(FURTHER, (0, len(job.rows)), (b, b + 1), True, ("points", "candidates")[b // _buckets(job)])
+            for b in range(2 * _buckets(job) * is_cut)
         ),
         attachments=("ids",) if "ids" in job.attachments else (),
         memory=parameter.memory(job)
@@ -57,7 +59,14 @@ def _buckets(job: Job) -> int:
     )
 
 
-def further_rows(job: Job, inputs: Inputs) -> Output:
+def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    inputs = strata.labelled(job.request, inputs)
+    return (
+        _further_rows(job, inputs) if stage_name == FURTHER else SWEEP.run_task(job, stage_name, task, inputs)
+    )
+
+
+def _further_rows(job: Job, inputs: Inputs) -> Output:
     """A share's points that come after its part of the sample, and then its candidates that do."""
     assert inputs.share is not None
     first, stop = (
@@ -81,7 +90,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     largest = parameter.part_of(job, max(job.rows), parameter.wanted(job)) // _buckets(job) + 1
 
     def further(name: str) -> Iterator[pa.Table]:
-        for pull in inputs.pulled[:-1][_buckets(job) * (name == "candidates") :][: _buckets(job)]:
+        for pull in inputs.pulls(name):
             yield from filter(len, pieces(job, pull, largest))
 
     if not (usual := parameter.measure(request, k, replies, inputs, further)):
@@ -93,3 +102,5 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
 
 
 SWEEP = Sweep("spacing", _scan, _finish)
+# It keeps the request of the job that it prepares.
+KIND = Kind(next_stage, _run_task, resolve=lambda request: request)

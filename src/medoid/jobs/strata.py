@@ -4,6 +4,7 @@ Its tables of points and of picks carry that column under the name GROUP. Null i
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +12,7 @@ import pyarrow.compute as pc
 
 from medoid.jobs.groups import labels
 from medoid.jobs.request import Request, allotted_by
+from medoid.jobs.tasks import Inputs
 from medoid.kernels import exact
 from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Objective
@@ -22,9 +24,11 @@ RANK = ("$turn", "$number")
 """Picks that come from several tasks are listed in the order of these columns."""
 
 
-def labelled(request: Request, share: pa.Table | None) -> pa.Table | None:
-    column = allotted_by(request)
-    return share if share is None or column is None else share.append_column(GROUP, labels(share[column]))
+def labelled(request: Request, inputs: Inputs) -> Inputs:
+    share, column = inputs.share, allotted_by(request)
+    if share is None or column is None:
+        return inputs
+    return replace(inputs, share=share.append_column(GROUP, labels(share[column])))
 
 
 def columns(table: pa.Table, *names: str) -> pa.Table:

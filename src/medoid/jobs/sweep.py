@@ -4,7 +4,7 @@ The stages are NAME, then NAME.1, NAME.2 and so on while there are many replies,
 lists the partitions that it stands for, and the last task refuses to answer unless all are there, once.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -55,7 +55,7 @@ class Sweep:
     def next_stage(
         self, job: Job, reports: Reports, round: int, scan_task: Callable[[int], Task], last_task: Task
     ) -> Stage | None:
-        """The first stage that has not reported. The pull of the replies is put after `last_task`'s own."""
+        """The first stage that has not reported. `last_task` also gets the pull "replies"."""
         name, count, level = self.name, len(job.rows), 0
         if name not in reports:
             return Stage(name=name, round=round, tasks=tuple(map(scan_task, range(count))))
@@ -63,7 +63,7 @@ class Sweep:
             level += 1
             starts = range(0, count, FAN_IN)
             if f"{self.name}.{level}" not in reports:
-                pulls = (Pull(name, (start, min(start + FAN_IN, count))) for start in starts)
+                pulls = (Pull(name, (start, min(start + FAN_IN, count)), name="replies") for start in starts)
                 tasks = (
                     Task(index=index, pulls=(pull,), memory=last_task.memory, seconds=0.01)
                     for index, pull in enumerate(pulls)
@@ -72,7 +72,9 @@ class Sweep:
             name, count = f"{self.name}.{level}", len(starts)
         if self.end in reports:
             return None
-        task = msgspec.structs.replace(last_task, pulls=(*last_task.pulls, Pull(name, (0, count))))
+        task = msgspec.structs.replace(
+            last_task, pulls=(*last_task.pulls, Pull(name, (0, count), name="replies"))
+        )
         return Stage(name=self.end, round=round, tasks=(task,))
 
     def run_task(self, job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -82,12 +84,16 @@ class Sweep:
             parts = self.scan(job, task, inputs)
             report = msgspec.msgpack.encode(len(parts[self.counted])) if self.counted else b""
             return Output(pack({**parts, _SCANNED: scanned}), report)
-        replies = [unpack(table) for table in inputs.pulled[-1]]
+        replies = [unpack(table) for table in inputs.tables("replies")]
         scanned = pa.concat_tables([reply.pop(_SCANNED) for reply in replies])
         if stage_name != self.end:
             return Output(pack({**self.combine(replies), _SCANNED: scanned}))
         check_whole(job, scanned)
         return self.finish(job, task, inputs, self.combine(replies))
+
+
+def sweep_of(stage_name: str, sweeps: Iterable[Sweep]) -> Sweep | None:
+    return next((sweep for sweep in sweeps if sweep.name == stage_name.partition(".")[0]), None)
 
 
 def check_whole(job: Job, scanned: pa.Table) -> None:

@@ -5,19 +5,17 @@ The cluster and the in-process runner know only these types and two functions of
     next_stage(job, reports) -> Stage | None      `reports` maps each finished stage to its tasks' reports
     run_task(job, stage_name, task, inputs) -> Output
 
-The last stage has one task, whose table and report are the job's result. ("assign" is the exception: its
-last stage has a task for each partition, and their tables, in order, are the result.)
+The last stage's outputs, in order, are the job's result. Most kinds end in one task.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs.request import Kind as Kind
 from medoid.jobs.request import Request
 from medoid.rows.schema import Schema
 
@@ -27,14 +25,15 @@ Reports = Mapping[str, Sequence[bytes]]
 class Job(msgspec.Struct, frozen=True, kw_only=True):
     """All that a plan may depend on, besides the reports of its own earlier stages."""
 
-    kind: Kind
+    kind: str
+    """Its name in `kinds`."""
     request: Request
     schema: Schema
     rows: tuple[int, ...]
     """Live rows in each partition, as the manifest lists them."""
     attachments: dict[str, int] = {}
     """Row counts of the lists that come with the job: "given", "exclude" and "ids", each one ID column.
-    A task of a "select" may also name "frame", the result of the snapshot's frame job."""
+    If its kind `uses_frame`, a task may also name "frame", the result of the snapshot's frame job."""
 
 
 class Pull(msgspec.Struct, frozen=True, array_like=True):
@@ -46,6 +45,22 @@ class Pull(msgspec.Struct, frozen=True, array_like=True):
     """None is the whole output. When many tasks pull one whole output, the cluster relays it."""
     in_pieces: bool = False
     """Its tables are fetched only as the task takes slices of their list. It must name buckets."""
+    name: str = ""
+    """What the task calls it. Several pulls may share a name."""
+
+    def named(self, name: str) -> "Pull":
+        return msgspec.structs.replace(self, name=name)
+
+
+Pulled = Mapping[str, Sequence[Sequence[pa.Table]]]
+"""For each name, its pulls in the task's order. Each has one table for each source task, in task order."""
+
+
+def by_name(pulls: Iterable[Pull], tables: Iterable[Sequence[pa.Table]]) -> Pulled:
+    pulled: dict[str, list[Sequence[pa.Table]]] = {}
+    for pull, of_pull in zip(pulls, tables, strict=True):
+        pulled.setdefault(pull.name, []).append(of_pull)
+    return pulled
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,17 +92,31 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
 @dataclass(frozen=True)
 class Inputs:
     share: pa.Table | None
-    pulled: Sequence[Sequence[pa.Table]]
-    """For each pull, one table for each source task, in task order."""
+    pulled: Pulled
     attachments: Mapping[str, pa.Table]
     threads: int = 1
     """Cores that the task may use. They never change its output."""
     memory: float = math.inf
     """The bytes that are set aside for it."""
-    avoided: Sequence[pa.Table] = ()
-    """The pull of the rows to avoid. The plan takes them out of `pulled`."""
     grow: Callable[[int], bool] = lambda _: False
     """Sets so many bytes aside instead, if they are free now."""
+
+    def pulls(self, name: str) -> Sequence[Sequence[pa.Table]]:
+        """All of that name, perhaps none."""
+        return self.pulled.get(name, ())
+
+    def tables(self, name: str) -> Sequence[pa.Table]:
+        """Of the one pull of that name."""
+        (pull,) = self.pulled[name]
+        return pull
+
+    def table(self, name: str) -> pa.Table:
+        """Of a pull from one task."""
+        return self.tables(name)[0]
+
+    def joined(self, *names: str) -> pa.Table:
+        """The tables of all pulls of those names, as one."""
+        return pa.concat_tables([table for name in names for pull in self.pulls(name) for table in pull])
 
     def require(self, memory: int) -> None:
         """For a task that only learns as it runs how much it needs."""

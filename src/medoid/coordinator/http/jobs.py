@@ -22,7 +22,7 @@ from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import BadRequest, Conflict, Forbidden, from_status
-from medoid.jobs.tasks import Kind, Output
+from medoid.jobs.tasks import Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
 from medoid.rows.describe import Description
@@ -206,7 +206,7 @@ class JobRoutes:
         return rescored(result, scored)
 
     async def _on_picks(
-        self, kind: Kind, record: JobRecord, result: pa.Table, columns: Sequence[str]
+        self, kind: str, record: JobRecord, result: pa.Table, columns: Sequence[str]
     ) -> AsyncGenerator[Output, None]:
         """A query with a finished job's request and lists. Its result serves as a list of IDs."""
         lists = {name: (job_blob(record.info, name), rows) for name, rows in record.attachments.items()}

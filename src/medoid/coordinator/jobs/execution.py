@@ -19,7 +19,7 @@ from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
-from medoid.jobs import framing
+from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output
 from medoid.net.lines import BEAT
@@ -90,7 +90,8 @@ class Execution:
         self._crews = crews
         self._work = work
         self._plan = msgspec.Raw(msgspec.msgpack.encode(work.job))
-        self._began = time.monotonic() - _FRAMES_HEAD_START * (work.job.kind in framing.KINDS)
+        self._kind = kind_named(work.job.kind)
+        self._began = time.monotonic() - _FRAMES_HEAD_START * self._kind.makes_frame
         self._partitions: list[PartitionRef] = []
         self._files: dict[str, FileRef] = {}
         self._slips: dict[Attempt, Slip] = {}
@@ -112,7 +113,7 @@ class Execution:
             self._crews.cancel(slip)
         for check in self._checks:
             check.cancel()
-        if self.driver.paces and self._work.job.kind == "select":  # other kinds may read only a few boxes
+        if self.driver.paces and self._kind.shows_paces:
             self._crews.remember(self.driver.paces)
         self.driver.close()
         if not self.keep_outputs:  # the result goes out first

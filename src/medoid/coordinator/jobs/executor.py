@@ -18,9 +18,9 @@ from medoid.coordinator.jobs.admission import Admission
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
-from medoid.jobs import framing
-from medoid.jobs.request import Request, resolve
-from medoid.jobs.tasks import Job, Kind, Output
+from medoid.jobs.kinds import kind_named, resolve
+from medoid.jobs.request import Request
+from medoid.jobs.tasks import Job, Output
 from medoid.rows.describe import Description
 
 _SYSTEM = ""  # no team has this name
@@ -42,7 +42,7 @@ class Executor:
             self._admission.place(work.team, len(work.job.rows), work.big),
             Execution(self._context, self._data, self.crews, work) as execution,
         ):
-            if work.job.kind in framing.KINDS:
+            if kind_named(work.job.kind).makes_frame:
                 self._framing[execution] = work.snapshot
             try:
                 yield execution
@@ -61,7 +61,7 @@ class Executor:
     async def stream(
         self,
         team: str,
-        kind: Kind,
+        kind: str,
         snapshot: Snapshot,
         request: Request,
         lists: Mapping[str, tuple[str, int]],
@@ -89,5 +89,5 @@ class Executor:
             async for output in execution.outputs():
                 yield output
 
-    async def _all(self, team: str, kind: Kind, snapshot: Snapshot) -> list[Output]:
+    async def _all(self, team: str, kind: str, snapshot: Snapshot) -> list[Output]:
         return [output async for output in self.stream(team, kind, snapshot, Request(), {})]

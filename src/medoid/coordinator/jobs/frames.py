@@ -10,12 +10,12 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.errors import NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.tasks import Kind, Output
+from medoid.jobs.tasks import Output
 from medoid.net.loops import SingleFlight
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import encode_table
 
-Compute = Callable[[Kind, Snapshot], Awaitable[list[Output]]]
+Compute = Callable[[str, Snapshot], Awaitable[list[Output]]]
 _OURS = f"{ALGORITHM_VERSION}-"
 
 

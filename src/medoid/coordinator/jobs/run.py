@@ -26,7 +26,7 @@ from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
-from medoid.jobs.request import resolve
+from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
@@ -215,7 +215,7 @@ class Run:
             lists = {name: decode_table(await self._data.blobs.read(at)) for name, at in attachments.items()}
             request = await asyncio.to_thread(adopting.as_submitted, record, request, lists)
         job = Job(
-            kind="select" if info.kind == "select" else "score",
+            kind=info.kind,
             request=request,
             schema=snapshot.schema,
             rows=snapshot.rows,
@@ -228,7 +228,7 @@ class Run:
             job = replace(job, request=parameter.with_number(job.request, found.report))
             assert self._execution is not None
             self._preparation[1:], self._execution = self._execution.driver.trace, None
-        if info.kind == "select":
+        if kind_named(job.kind).uses_frame:
             started = time.monotonic()
             attachments["frame"] = await self._executor.frame(snapshot)
             self._preparation[0].seconds += time.monotonic() - started

@@ -32,11 +32,11 @@ from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
-from medoid.jobs.needs import largest_sure_stage
+from medoid.jobs.kinds import accept
 from medoid.jobs.parameter import with_number
-from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.jobs.request import ID_LISTS, Request, accept
-from medoid.jobs.tasks import Job, Kind
+from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
+from medoid.jobs.request import ID_LISTS, Request
+from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
@@ -238,7 +238,7 @@ class Jobs:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
-        kind: Kind = "select" if asked.ids is None else "score"
+        kind = asked.kind
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         lists = await asyncio.to_thread(_lists, asked, snapshot)

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from medoid.jobs.select import mergers
-from medoid.jobs.select.common import for_scoring, frame_of, joined, problem_of, task_of
+from medoid.jobs.select.common import for_scoring, frame_of, problem_of, task_of
 from medoid.jobs.select.intake import Intake, Turns
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
@@ -21,17 +21,17 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="hash"):
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, frame = problem_of(job, inputs), frame_of(job, inputs)
-        offers, (finalist,), *rows = inputs.pulled
-        candidates = Candidates.of(joined([offers]))
-        if pulls := self.intake.pulls:
-            sample = Sample.join(self.intake.sifted(problem, frame, candidates, rows[:pulls], self.wanted))
+        offers, pieces = inputs.tables("offers"), inputs.pulls("pieces")
+        candidates = Candidates.of(inputs.joined("offers"))
+        if pieces:
+            sample = Sample.join(self.intake.sifted(problem, frame, candidates, pieces, self.wanted))
         else:
-            sample = wire.sample_in(joined(rows[:1]), frame.space, job.schema.dim)
+            sample = wire.sample_in(inputs.joined("sample"), frame.space, job.schema.dim)
             self.intake.check(len(candidates), len(sample))
         sets = {
             "root": root.of_coresets(problem, candidates, None, sample),
             "merger": Candidates.of(offers[0][: problem.k]),
-            "leaf": wire.candidates_in(finalist, job.schema),
+            "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
         return for_scoring(sets, self.candidates, 3)
@@ -44,7 +44,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
             len(msgspec.msgpack.decode(report, type=MergeReport).worth) for report in reports["merge"]
         )
         intake, rows = _sample(leaves, picks)
-        pulls = Pull("merge", (0, len(reports["merge"]))), leaves.finalist, *rows
+        pulls = Pull("merge", (0, len(reports["merge"])), name="offers"), leaves.finalist, *rows
         order = RootOrder(intake, leaves.count("candidates"), msgspec.structs.replace(usual, places=sizes.k))
         task = task_of(job, 0, pulls, order, intake.cost(leaves, 1.5))
         reason = "all the mergers' offers, judged on the leaves' sample"
@@ -63,13 +63,13 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         count, most = min(count, load.rows, 4 * sizes.k), min(max(count, hubs), load.rows)
         wanted = msgspec.structs.replace(usual, places=sizes.k, count=count, most=most)
         (first, stop), turns = load.buckets, None
-        pull = leaves.routed(2 * first, 2 * stop, load.leaves)
+        pull = leaves.routed(2 * first, 2 * stop, load.leaves).named("picks")
         if takes_turns and load.rows > sizes.capacity:
             by_leaf = counts[slice(*load.leaves), first:stop].sum(axis=1, dtype=np.int64)
             turns, wanted = mergers.in_turns(sizes.capacity, sizes.k, by_leaf, wanted)
             pull = msgspec.structs.replace(pull, in_pieces=True)
         intake, rows = _sample(leaves, load.rows, turns)
-        order_of_load = MergeOrder(intake, 1 + len(rows) - intake.pulls, wanted, True)
+        order_of_load = MergeOrder(intake, wanted, True)
         work.append(([pull, *rows], order_of_load))
     return mergers.stage(job, leaves, work, reason)
 

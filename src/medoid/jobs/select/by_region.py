@@ -30,12 +30,11 @@ _HUB_SHARE = 0.5  # of a hub's gain, which is what an average pick has
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
     intake: tuple[int, int]
     """The offers and the edges that it must receive."""
-    mergers: int
     candidates: int
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, space = problem_of(job, inputs), frame_of(job, inputs).space
-        tables = [pull[0] for pull in inputs.pulled[: self.mergers]]
+        tables = [pull[0] for pull in inputs.pulls("offers")]
         table = pa.concat_tables(tables)
         offers, facts = Candidates.of(table), wire.unblob(table["facts"], merge.OFFER)[0]
         counts, rows, losses = edge_wire.edges_in(tables, problem.threads)
@@ -49,7 +48,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
         sets = {
             "root": root.of_edges(problem, offers, facts, counts, rows, losses, judges.space),
             "merger": offers[best_first(facts["worth"].astype(np.float32))[: problem.k]],
-            "leaf": wire.candidates_in(inputs.pulled[self.mergers][0], job.schema),
+            "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, judges)
         return for_scoring(sets, self.candidates, 3)
@@ -61,8 +60,10 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     offers = [msgspec.msgpack.decode(report, type=MergeReport) for report in reports["merge"]]
     taken = _pool(job, leaves, offers).tolist()
     edges = sum(int(each.edges[:count].sum()) for each, count in zip(offers, taken, strict=True))
-    pulls = [Pull("merge", (index, index + 1), (0, count)) for index, count in enumerate(taken)]
-    order = RootOrder((sum(taken), edges), len(offers), leaves.count("candidates"))
+    pulls = [
+        Pull("merge", (index, index + 1), (0, count), name="offers") for index, count in enumerate(taken)
+    ]
+    order = RootOrder((sum(taken), edges), leaves.count("candidates"))
     cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
@@ -100,8 +101,8 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)
         # If the leaves split these picks, which is at random, every part meets all of the demand.
-        pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves) for b in range(first, stop)]
-        rows = [leaves.routed(2 * b + 1, 2 * b + 2) for b in range(first, stop)]
+        pulls = [leaves.routed(2 * b, 2 * b + 1, load.leaves).named("picks") for b in range(first, stop)]
+        rows = [leaves.routed(2 * b + 1, 2 * b + 2).named("sample") for b in range(first, stop)]
         count = min(load.rows, int(offered * due) + 1)
         most = min(max(count, _MOST_HUBS * sizes.k), load.rows)
         wanted = replace(usual, places=int(sizes.k * due) + 1, count=count, most=most)
@@ -111,11 +112,9 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
         if not fits(load):
             intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
         elif load.leaves == (0, len(counts)):
-            pulls, rows = [leaves.routed(2 * first, 2 * stop)], []
+            pulls, rows = [leaves.routed(2 * first, 2 * stop).named("picks")], []
         region = Region(first, len(demand), median_low(margins)) if margins else None
-        order = MergeOrder(
-            intake, len(pulls + rows) - intake.pulls, wanted, load.buckets not in homes, region
-        )
+        order = MergeOrder(intake, wanted, load.buckets not in homes, region)
         work.append((pulls + rows, order))
         homes.add(load.buckets)
     return work

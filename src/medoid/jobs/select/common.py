@@ -25,7 +25,7 @@ from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem
 from medoid.tree.sizes import Sizes
 
-OUTPUT = Pull("root", (0, 1))
+OUTPUT = Pull("root", (0, 1), name="finalists")
 
 
 class Scan(msgspec.Struct, frozen=True, array_like=True):
@@ -128,10 +128,6 @@ def scans(job: Job, reports: Sequence[bytes], kind: type[S]) -> list[S]:
         job, pa.table({"partition": [s.partition for s in found], "rows": [s.scanned for s in found]})
     )
     return found
-
-
-def joined(pulled: Sequence[Sequence[pa.Table]]) -> pa.Table:
-    return pa.concat_tables([table for pull in pulled for table in pull])
 
 
 def for_scoring(sets: dict[str, Candidates], candidates: int, round: int) -> Output:

@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from medoid.jobs.select.common import costs_of, for_scoring, frame_of, joined, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import costs_of, for_scoring, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.leaves import Leaves, Part, check_intake
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage
 from medoid.tree import root, wire
@@ -19,7 +19,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
     is_whole: bool
 
     def run(self, job: Job, inputs: Inputs) -> Output:
-        problem, received = problem_of(job, inputs), joined(inputs.pulled[:1])
+        problem, received = problem_of(job, inputs), inputs.joined("sent")
         candidates = wire.candidates_in(received, job.schema)
         if self.is_whole:
             check_intake(self.intake, len(candidates), 0)
@@ -38,7 +38,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
         check_intake(self.intake, len(candidates), len(sample))
         sets = {
             "root": root.of_coresets(problem, candidates, wire.twins_in(received), sample),
-            "leaf": wire.candidates_in(inputs.pulled[1][0], job.schema),
+            "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
         return for_scoring(sets, self.candidates, 2)
@@ -55,9 +55,8 @@ def cost(job: Job, leaves: Leaves) -> tuple[int, float]:
 
 def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Stage:
     is_whole, (picks, rows) = takes_rows(job, leaves), _intake(job, leaves)
-    pulls = (
-        [leaves.pull(Part.ROWS)] if is_whole else [leaves.pull(Part.PICKS, Part.ROUTED - 1), leaves.finalist]
-    )
+    sent = leaves.pull(Part.ROWS) if is_whole else leaves.pull(Part.PICKS, Part.ROUTED - 1)
+    pulls = [sent.named("sent"), *[leaves.finalist] * (not is_whole)]
     order = RootOrder((picks, rows), leaves.count("candidates"), is_whole)
     task = task_of(job, 0, pulls, order, cost(job, leaves), not is_whole)
     return Stage(name="root", round=2, tasks=(task,), picks=picks, demand=rows or picks, reason=reason)

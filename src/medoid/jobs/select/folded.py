@@ -3,17 +3,19 @@
 It pulls a few mergers' inputs at a time, so it needs little more memory than one, and gives the same picks.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
+import pyarrow as pa
 
 from medoid.jobs.score import Round
 from medoid.jobs.select import by_hash, by_region
-from medoid.jobs.select.common import given_pulls, sizes_of, task_of
+from medoid.jobs.select.common import sizes_of, task_of
 from medoid.jobs.select.leaves import LeafReport, Leaves
 from medoid.jobs.select.mergers import MergeOrder
 from medoid.jobs.sweep import share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, by_name
 from medoid.kernels.threads import map_in_threads
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.tree import costs
@@ -30,29 +32,32 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="folded"):
     def run(self, job: Job, inputs: Inputs) -> Output:
         leaves = Leaves(job, self.stage, self.leaves)
         mergers = _unfolded(job, leaves, {}).tasks
-        pulled = dict(zip((*_pulls(job, leaves, mergers), *given_pulls(job)), inputs.pulled, strict=True))
         at_once = min(self.at_once, len(mergers), inputs.threads)
 
+        def from_leaves(pull: Pull) -> Sequence[pa.Table]:
+            tables = inputs.tables(_later(pull).name)
+            return tables if pull.in_pieces else tables[:]
+
         def merge(task: Task) -> Output:
-            tables = [
-                pulled[pull] if pull.in_pieces else pulled[_later(leaves, pull)][:] for pull in task.pulls
-            ]
+            pulls = [pull for pull in task.pulls if pull.stage == self.stage]
+            pulled = {**inputs.pulled, **by_name(pulls, map(from_leaves, pulls))}
             order = msgspec.msgpack.decode(task.params, type=MergeOrder)
-            return order.run(job, replace(inputs, pulled=tables, threads=-(-inputs.threads // at_once)))
+            return order.run(job, replace(inputs, pulled=pulled, threads=-(-inputs.threads // at_once)))
 
         offers = map_in_threads(merge, mergers, at_once)
         (root,) = _unfolded(job, leaves, {"merge": [each.report for each in offers]}).tasks
         inputs.require(root.memory)
+        pulls = [pull for pull in root.pulls if pull.stage in ("merge", self.stage)]
         # Copies, so that the offers that the root does not take are freed.
         tables = [
             [decode_table(encode_table(each.slice(pull.buckets))) for each in offers[slice(*pull.tasks)]]
             if pull.stage == "merge"
-            else pulled[_later(leaves, pull)][:]
-            for pull in root.pulls
+            else from_leaves(pull)[:]
+            for pull in pulls
         ]
         del offers
         order = msgspec.msgpack.decode(root.params, type=by_region.RootOrder | by_hash.RootOrder)
-        output: Output = order.run(job, replace(inputs, pulled=tables))
+        output: Output = order.run(job, replace(inputs, pulled={**inputs.pulled, **by_name(pulls, tables)}))
         round = msgspec.structs.replace(msgspec.msgpack.decode(output.report, type=Round), number=2)
         return replace(output, report=msgspec.msgpack.encode(round))
 
@@ -80,8 +85,9 @@ def _pulls(job: Job, leaves: Leaves, mergers: tuple[Task, ...]) -> list[Pull]:
     """All that the mergers and their root may take from the leaves."""
     pulls = [pull for task in mergers for pull in task.pulls if pull.stage == leaves.stage]
     pulls += [leaves.finalist, leaves.sample, *leaves.unrouted]
-    return list(dict.fromkeys(_later(leaves, pull) for pull in pulls))
+    return list(dict.fromkeys(map(_later, pulls)))
 
 
-def _later(leaves: Leaves, pull: Pull) -> Pull:
-    return msgspec.structs.replace(pull, in_pieces=pull.stage == leaves.stage)
+def _later(pull: Pull) -> Pull:
+    """Named by what it takes, since mergers have the same names for different buckets."""
+    return msgspec.structs.replace(pull, in_pieces=True, name=f"{pull.tasks}{pull.buckets}")

@@ -27,7 +27,6 @@ from medoid.jobs.select.common import (
     costs_of,
     evidence_of,
     flat_sizes,
-    joined,
     on_partitions,
     problem_of,
     relisting_memory,
@@ -44,7 +43,7 @@ from medoid.tree.relisting import with_relisted, with_relisted_for
 from medoid.tree.target import Target
 from medoid.tree.tuning import TUNING
 
-_SHARED = Pull("target.end", (0, 1))
+_SHARED = Pull("target.end", (0, 1), name="shared")
 _LEAF_AGAIN = "leaf.target"
 STAGES = (_SHARED.stage, _LEAF_AGAIN)
 """Those that only this route has, after other leaves."""
@@ -82,30 +81,26 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
     """The sample for which the leaves dropped candidates, if it was not the whole target."""
     largest: int
     """The most points that count in one share."""
-    has_rows: bool
-    """Whether its third pull is for `idle_picks` and a least gain."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
-        problem, demand = problem_of(job, inputs), _target_in(job, joined(inputs.pulled[:1]))
-        candidates = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema)
+        problem, demand = problem_of(job, inputs), _target_in(job, inputs.joined("sample"))
+        candidates = wire.candidates_in(inputs.joined("picks"), job.schema)
         check_intake(self.intake, len(candidates), len(demand))
         sets, evidence = target.choose(problem, candidates, demand)
         if self.seen_rows:
             check_seen(evidence, self.seen_rows)
-        if self.has_rows and len(candidates) < self.round.candidates:
-            rows, passes = partial(idle_picks.rows_in, job, inputs.pulled[2]), avoid.check(job, inputs)
+        has_rows = "kept" in inputs.pulled  # for `idle_picks` and a least gain
+        if has_rows and len(candidates) < self.round.candidates:
+            rows, passes = partial(idle_picks.rows_in, job, inputs.tables("kept")), avoid.check(job, inputs)
             sets = with_relisted_for(problem, sets, demand, rows, self.round.candidates, passes)
         else:
             sets = with_relisted(problem, sets, candidates, demand)
-        if self.has_rows:
-            mended = idle_picks.replacing(job, inputs, inputs.pulled[2], candidates)
+        if has_rows:
+            mended = idle_picks.replacing(job, inputs, inputs.tables("kept"), candidates)
             sets = {name: mended(picks) for name, picks in sets.items()}
         parts = {name: picks.to_table() for name, picks in sets.items()}
         if self.round.thinned:
-            points = (
-                _target_in(job, piece)
-                for piece in pieces(job, inputs.pulled[2 + self.has_rows], self.largest)
-            )
+            points = (_target_in(job, piece) for piece in pieces(job, inputs.tables("points"), self.largest))
             parts = least_gain.thinned(job, inputs, parts, map(as_table, points))
         round = msgspec.structs.replace(
             self.round, picks=min(problem.k, len(candidates)), finalists=len(parts) - self.round.thinned
@@ -146,7 +141,9 @@ class _Plan:
         shared = min(sizes.shared(self.evidence.rows(GREEDY.rows_per_hub)), self.sampled)
         if _SHARED.stage not in reports:
             reason += "; one task thins the sample for the leaves"
-            return self._alone(_SHARED.stage, 1, [self.stand_ins], shared, job.request.k, reason)
+            return self._alone(
+                _SHARED.stage, 1, [self.stand_ins.named("stand-ins")], shared, job.request.k, reason
+            )
         if name not in reports:
             demand = costs.picking(0, shared, 0)[0]
             needs = [
@@ -171,9 +168,9 @@ class _Plan:
         thins = bool(self.job.request.min_gain) and rounds == 3
         round = msgspec.structs.replace(self.round, number=rounds, thinned=thins)
         rows = [self.kept_rows] if self.kept_rows and (thins or idle_picks.needs_rows(self.job)) else []
-        order = RootOrder(round, (picks, self.sampled), seen_rows, max(self.points), bool(rows))
-        points = [Pull(pull.stage, pull.tasks, (1, 2), in_pieces=True)] * thins
-        return self._alone("root", rounds, [pull, *rows, *points], order, picks, reason)
+        order = RootOrder(round, (picks, self.sampled), seen_rows, max(self.points))
+        points = [Pull(pull.stage, pull.tasks, (1, 2), in_pieces=True, name="points")] * thins
+        return self._alone("root", rounds, [pull.named("picks"), *rows, *points], order, picks, reason)
 
     def _alone(
         self, name: str, round: int, pulls: list[Pull], order: object, picks: int, reason: str
@@ -183,12 +180,12 @@ class _Plan:
         cost = memory + (2 if name == "root" else 3) * share_bytes(self.job, self.sampled), seconds
         if self.kept_rows in pulls:
             cost = idle_picks.cost(self.job, cost, sum(self.job.rows), max(self.job.rows))
-        if pulls[-1].in_pieces and pulls[-1] != self.kept_rows:
+        if any(pull.name == "points" for pull in pulls):
             cost = least_gain.cost(self.job, cost, self.job.request.k, sum(self.points), max(self.points))
             if picks < sum(self.candidates):
                 sizes = self.job.request.k, max(sum(self.candidates), self.sampled), max(self.job.rows)
                 cost = max(cost[0], relisting_memory(self.job, cost[0], *sizes)), cost[1]
-        task = task_of(self.job, 0, [self.sample, *pulls], order, cost, is_framed=False)
+        task = task_of(self.job, 0, [self.sample.named("sample"), *pulls], order, cost, is_framed=False)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
 
 
@@ -235,7 +232,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         candidates=[each.candidates for each in seen],
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
-        kept_rows=Pull("target", (0, count), (3, 4), True) if must_keep_rows(job) else None,
+        kept_rows=Pull("target", (0, count), (3, 4), True, "kept") if must_keep_rows(job) else None,
     )
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
@@ -304,9 +301,9 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:
-    whole, count = _target_in(job, joined(inputs.pulled[:1])), msgspec.msgpack.decode(task.params, type=int)
+    whole, count = _target_in(job, inputs.joined("sample")), msgspec.msgpack.decode(task.params, type=int)
     shared = whole.take(*whole.draw(problem_of(job, inputs), count, 7))
-    stand_ins = wire.candidates_in(joined(inputs.pulled[1:2]), job.schema).vectors
+    stand_ins = wire.candidates_in(inputs.joined("stand-ins"), job.schema).vectors
     parts = {
         "target": as_table(shared),
         "stand-ins": pa.table({VECTOR: from_matrix(stand_ins)}),
@@ -319,7 +316,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
     keep = eligible.allowed(job, inputs) & ~eligible.given(inputs)
     rows, screen = Candidates.of(eligible.points(inputs.share, keep)), avoid.screen(job, inputs, keep)
-    parts = unpack(inputs.pulled[0][0])
+    parts = unpack(inputs.table(_SHARED.name))
     shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
     stand_ins, evidence = to_matrix(parts["stand-ins"][VECTOR]), problem.evidence(order.earned, order.given)
     wanted = order.picks, len(job.rows), evidence, screen

@@ -8,7 +8,6 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from medoid.jobs.select.common import joined
 from medoid.jobs.select.leaves import PIECES, Leaves, check_intake
 from medoid.jobs.tasks import Pull
 from medoid.tree import sieve, wire
@@ -51,7 +50,7 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
         largest = max(largest, leaves.most_unrouted // PIECES + 1)
         room = leaves.costs.room(self._held)
         intake = replace(self, pulls=len(pulls), step=room // (2 * sieve.BATCHES * largest) + 1, room=room)
-        return intake, [replace(pull, in_pieces=True) for pull in pulls]
+        return intake, [replace(pull, in_pieces=True, name="pieces") for pull in pulls]
 
     def cost(self, leaves: Leaves, effort: float) -> tuple[int, float]:
         costs, held = leaves.costs, min(self.room or self.rows, self.rows)
@@ -82,7 +81,7 @@ class Intake(msgspec.Struct, frozen=True, array_like=True):
         def pieces() -> Iterator[Sample]:
             for pull in pulls:
                 for start in range(0, len(pull), self.step):
-                    rows = wire.sample_in(joined([pull[start : start + self.step]]), frame.space, dim)
+                    rows = wire.sample_in(pa.concat_tables(pull[start : start + self.step]), frame.space, dim)
                     counts.append(len(rows))
                     rows = placed(rows) if placed else rows
                     is_judge = rows.rows["role"] == Role.JUDGE

@@ -166,7 +166,7 @@ class Leaves:
     @property
     def sample(self) -> Pull:
         """All of the unrouted rows."""
-        return self.pull(Part.UNROUTED, Part.ROUTED - 1)
+        return self.pull(Part.UNROUTED, Part.ROUTED - 1).named("sample")
 
     @property
     def unrouted(self) -> list[Pull]:
@@ -179,7 +179,7 @@ class Leaves:
     def kept_rows(self) -> Pull | None:
         """For `idle_picks`, or for a least gain."""
         return (
-            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True)
+            msgspec.structs.replace(self.pull(Part.ROWS), in_pieces=True, name="kept")
             if must_keep_rows(self.job)
             else None
         )
@@ -187,7 +187,7 @@ class Leaves:
     @property
     def finalist(self) -> Pull:
         """The first leaf's own answer."""
-        return Pull(self.stage, (0, 1), (int(Part.FINALIST), int(Part.FINALIST) + 1))
+        return Pull(self.stage, (0, 1), (int(Part.FINALIST), int(Part.FINALIST) + 1), name="finalist")
 
 
 def stage(job: Job, name: str = NAME) -> Stage:

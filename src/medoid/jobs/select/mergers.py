@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs.select.common import costs_of, frame_of, joined, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import costs_of, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake, Turns
 from medoid.jobs.select.leaves import TRIAL, LeafReport, Leaves
 from medoid.jobs.select.leaves import stage as leaf_stage
@@ -57,9 +57,9 @@ class Region(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
+    """Its pulls are "picks", which may bring the sample along, and "sample" or "pieces"."""
+
     intake: Intake
-    pulls: int
-    """Those before any that come in pieces."""
     wanted: merge.Wanted
     is_home: bool
     """False if another merger answers for the same region's rows."""
@@ -92,7 +92,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
     def _at_once(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame) -> _Offered:
-        candidates = wire.candidates_in(received := joined(inputs.pulled[: self.pulls]), job.schema)
+        candidates = wire.candidates_in(received := inputs.joined("picks", "sample"), job.schema)
         twins, (first, step) = wire.twins_in(received), self.intake.part
         if step > 1:
             candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
@@ -108,10 +108,10 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         return candidates, merge.offers(problem, candidates, twins, demand, self.wanted), judges
 
     def _in_turns(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame, turns: Turns) -> _Offered:
-        (pull,) = inputs.pulled[: self.pulls]
+        pull = inputs.tables("picks")
         tables, numbers, taken = list[pa.Table](), list[np.ndarray](), 0
         for start in range(0, len(pull), turns.step):
-            received = joined([pull[start : start + turns.step]])
+            received = pa.concat_tables(pull[start : start + turns.step])
             if not len(more := wire.candidates_in(received, job.schema)):
                 continue
             candidates = Candidates.of(pa.concat_tables([*tables, more.to_table()]))
@@ -130,8 +130,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         self, inputs: Inputs, problem: Problem, frame: Frame, candidates: Candidates
     ) -> tuple[Sample, Sample]:
         placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
-        pulls = inputs.pulled[self.pulls :][: self.intake.pulls]
-        return self.intake.sifted(problem, frame, candidates, pulls, self.wanted, placed)
+        return self.intake.sifted(problem, frame, candidates, inputs.pulls("pieces"), self.wanted, placed)
 
 
 def sizes_for(job: Job, leaves: Leaves) -> Sizes:

@@ -8,7 +8,6 @@ for_target  a sample of the demand goes to every leaf
 For a least gain, the mergers are `folded` into their root.
 """
 
-from dataclasses import replace
 from enum import Enum
 from functools import partial
 
@@ -96,7 +95,7 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 
 
 class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
-    """A root that first pulls the leaves' rows, for `relisting` and `idle_picks`."""
+    """A root that also pulls the rows that the leaves kept, for `relisting` and `idle_picks`."""
 
     params: bytes
     rows: int
@@ -104,12 +103,12 @@ class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         order = msgspec.msgpack.decode(self.params, type=_Order)
-        output: Output = order.run(job, replace(inputs, pulled=inputs.pulled[1:]))
+        output: Output = order.run(job, inputs)
         sets = {name: Candidates.of(picks) for name, picks in unpack(output.table).items()}
         if self.rows:
-            rows, passes = partial(idle_picks.rows_in, job, inputs.pulled[0]), avoid.check(job, inputs)
+            rows, passes = partial(idle_picks.rows_in, job, inputs.tables("kept")), avoid.check(job, inputs)
             sets = relisting.with_relisted_from(problem_of(job, inputs), sets, rows, self.rows, passes)
-        mended = idle_picks.replacing(job, inputs, inputs.pulled[0])
+        mended = idle_picks.replacing(job, inputs, inputs.tables("kept"))
         round = msgspec.msgpack.decode(output.report, type=Round)
         return for_scoring(
             {name: mended(each) for name, each in sets.items()}, round.candidates, round.number

@@ -3,11 +3,10 @@
 import msgspec
 from msgspec.structs import replace
 
-from medoid.jobs.request import allotted_by, filters
+from medoid.jobs.kinds import kind_named
 from medoid.jobs.tasks import Job
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import Order, Start
-from medoid.rows.filters import columns_in
 from medoid.rows.schema import ARROW_TYPES
 
 
@@ -15,10 +14,7 @@ def with_needed_columns(order: Order, start: Start) -> Start:
     if not (start.partition and (schema := start.partition.schema).attributes):
         return start
     job = msgspec.msgpack.decode(order.plan, type=Job)
-    if job.kind == "describe":
-        return start
-    request = job.request
-    named = {*request.columns, request.weight, allotted_by(request)}.union(*map(columns_in, filters(request)))
+    named = kind_named(job.kind).attributes(job)
     attributes = {name: kind for name, kind in schema.attributes.items() if name in named}
     return replace(start, partition=replace(start.partition, schema=replace(schema, attributes=attributes)))
 

@@ -19,7 +19,7 @@ from aiohttp import web
 
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
-from medoid.jobs.tasks import Inputs, Job, Outgrown, Task
+from medoid.jobs.tasks import Inputs, Job, Outgrown, Task, by_name
 from medoid.kernels.stopping import STOP
 from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
@@ -208,7 +208,7 @@ class Runner:
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
 
-            inputs = Inputs(None, pulled, named, threads, task.memory, grow=grow)
+            inputs = Inputs(None, by_name(task.pulls, pulled), named, threads, task.memory, grow=grow)
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(

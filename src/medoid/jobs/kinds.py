@@ -1,0 +1,40 @@
+"""Every kind of job, by the name that job records and orders to nodes carry."""
+
+from collections.abc import Collection
+
+from medoid.errors import BadRequest
+from medoid.jobs import describe, framing, on_ids, spacing
+from medoid.jobs.kind import Kind
+from medoid.jobs.request import Request, checked, with_roles
+from medoid.jobs.select import plan as select
+from medoid.rows.schema import Schema
+
+KINDS: dict[str, Kind] = {
+    "select": select.KIND,
+    "score": on_ids.SCORE,
+    "assign": on_ids.ASSIGN,
+    "describe": describe.KIND,
+    "spacing": spacing.KIND,
+    "frame": framing.KIND,
+    "frame-input": framing.INPUT,
+}
+
+
+def kind_named(name: str) -> Kind:
+    if name not in KINDS:
+        raise BadRequest(f"this release has no kind of job {name!r}")
+    return KINDS[name]
+
+
+def resolve(request: Request, kind: str, schema: Schema) -> Request:
+    """The request, checked against the schema, with its defaults filled in.
+
+    A default gamma or threshold stays null, since it has yet to prove that it suits. Resolving a resolved
+    request changes nothing.
+    """
+    return kind_named(kind).resolve(checked(request, schema))
+
+
+def accept(request: Request, kind: str, schema: Schema, lists: Collection[str]) -> Request:
+    """A new job's request, resolved."""
+    return with_roles(resolve(request, kind, schema), lists)

@@ -1,0 +1,76 @@
+"""The kind "select", whose stages are:
+
+    [find ... find.end,] [avoid ... avoid.end,] [trial,] leaf, [merge,] root, score ... score.end
+    [, rescore ... rescore.end]
+
+With a target or groups, the stages up to root are those of `for_target` or `by_group`. `rescaling` may add
+range ... range.end at the start, and [draw,] frame before the leaves.
+"""
+
+from collections.abc import Iterator
+from functools import partial
+from types import ModuleType
+
+import msgspec
+
+from medoid.jobs import avoid, by_group, census, eligible, framing, lookup, needs, rescaling, score, strata
+from medoid.jobs.estimates import is_plain
+from medoid.jobs.kind import Kind
+from medoid.jobs.request import allotted_by, for_picking
+from medoid.jobs.select import common, route
+from medoid.jobs.sweep import sweep_of
+from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+
+_SWEEPS = (score.AGAIN, census.AGAIN, *(each.SWEEP for each in (rescaling, lookup, avoid, score, census)))
+
+
+def _next_stage(job: Job, reports: Reports) -> Stage | None:
+    given = common.given_pulls(job)
+    if not reports and is_plain(job.request):
+        route.check_capacity(job)
+    if given:
+        if stage := lookup.next_stage(job, reports, round=0):
+            return stage
+        eligible.check_matched(job, lookup.found(reports).points)
+    if job.request.avoid and (stage := avoid.next_stage(job, reports)):
+        return stage
+    if common.OUTPUT.stage not in reports:
+        stage = _picker(job).next_stage(job, reports)
+        return avoid.supplied(job, reports, stage) if job.request.avoid else stage
+    if allotted_by(job.request):
+        round, finalists = by_group.finalists(job, reports)
+    else:
+        round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
+    if not given and is_plain(job.request):
+        eligible.check_matched(job, round.candidates)
+    if job.request.avoid and not round.picks:
+        raise avoid.nothing_left(job)
+    return score.next_stage(job, reports, round, (finalists, *given))
+
+
+def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    runner = sweep_of(stage_name, _SWEEPS) or _picker(job)
+    return runner.run_task(job, stage_name, task, strata.labelled(job.request, inputs))
+
+
+def _picker(job: Job) -> ModuleType:
+    """The module with `next_stage` and `run_task` up to the stage "root"."""
+    return by_group if allotted_by(job.request) else route
+
+
+def _sure_stages(job: Job) -> Iterator[Stage]:
+    yield from filter(None, [framing.next_stage(job, {}), _picker(job).next_stage(job, {})])
+    if is_plain(job.request):
+        yield route.least_root(job, needs.sure_candidates(job))
+    yield from needs.of_scoring(job)
+
+
+KIND = Kind(
+    partial(rescaling.next_stage, _next_stage),
+    partial(rescaling.run_task, _run_task),
+    resolve=for_picking,
+    sure_stages=_sure_stages,
+    checkpoints={each.OUTPUT.stage for each in (rescaling, lookup, avoid, common)},
+    uses_frame=True,
+    shows_paces=True,
+)
