@@ -205,6 +205,7 @@ READ = {
         lambda: table("d/a.csv", [["", *range(6)], *([n, *row] for n, row in PAIRS)]),
         NUMBERS,
         "IDs: row numbers.*'Unnamed: 0'.*--id-column",
+        as_given=True,
     ),
     "pandas' index as the ID": good(
         lambda: table("d/a.csv", [["", *range(6)], *([n, *row] for n, row in PAIRS)]), id_column="Unnamed: 0"
@@ -221,6 +222,7 @@ READ = {
     "pandas' index, saved twice": good(
         lambda: table("d/a.csv", [["", "Unnamed: 0", *range(6)], *([n, n, *row] for n, row in PAIRS)]),
         NUMBERS,
+        as_given=True,
     ),
     "labels are no IDs": good(
         lambda: (npy("d/a.npy", X), text("lang.txt", LANGS)),
@@ -336,7 +338,7 @@ REFUSED = {
     "pandas' repeated names": bad(
         lambda: table("d/a.csv", [["e", *(f"e.{n}" for n in range(1, 6))], *ROWS]), "'e' may be part"
     ),
-    "lone quotes in TSV": bad(lambda: lone_quotes("d/a.tsv", "\t", str, (3, 9)), "quote"),
+    "Spark's escapes in TSV": bad(lambda: text("d/a.tsv", ["id\tv", '"a \\"b\\""\t[1, 2]']), "escape"),
     "lone quotes in two rows of CSV": bad(
         lambda: lone_quotes("d/a.csv", ",", lambda row: str(row)[1:-1], (3, 4)), "quote", skip_bad_rows=True
     ),
@@ -484,7 +486,10 @@ def test_select_says_what_import_says(client, name, monkeypatch):
     parquet("d/a.parquet", id=IDS[:6], emb=ROWS[:6], tags=[["x"]] * 6)
     parquet("d/b.parquet", id=IDS[:6], emb=ROWS[6:])
     text("d/README.md", ["hello"])
-    imported, selected = cli("import", name, "d"), cli("select", "--from", "d", "-k", 1)
+    imported, selected = (
+        cli("import", name, "d", "--as-given"),
+        cli("select", "--from", "d", "-k", 1, "--as-given"),
+    )
     assert len(imported.err.splitlines()) == 3
     assert selected.err.startswith(imported.err)
     assert "replaced 6" in imported.out

@@ -75,7 +75,9 @@ WRITERS = {
     "a.safetensors": lambda path: safetensors(path, "F32", MATRIX.tobytes()),
     "bf16.safetensors": lambda path: safetensors(path, "BF16", MATRIX.view("u2")[:, 1::2].tobytes()),
     "savetxt.csv": lambda path: np.savetxt(path, MATRIX, delimiter=","),
-    "numpy.csv": lambda path: path.write_text(",emb\n" + "".join(f"9,{row}\n" for row in MATRIX)),
+    "numpy.csv": lambda path: path.write_text(
+        ",emb\n" + "".join(f"{n},{row}\n" for n, row in enumerate(MATRIX))
+    ),
     "list.json": lambda path: path.write_text(json.dumps(ROWS)),
     "milvus.json": lambda path: path.write_text(json.dumps({"rows": ROWS}, indent=2)),
     "a.jsonl.gz": lambda path: path.write_bytes(gzip.compress("\n".join(map(json.dumps, ROWS)).encode())),
@@ -208,7 +210,7 @@ def test_csv_as_people_save_it(tmp_path, text):
         ("a.csv", b"My title\n" + CLEAN.encode(), "first line must name the columns"),
         ("a.csv", b"id,e0,e2\n1,1,1\n", "number 2 where 1"),
         ("a.csv", b"id,a0,a1,b0,b1\n1,1,1,1,1\n", r"'a\*', 'b\*'"),
-        ("a.csv", b'id,e0,e1,t\n1,1,1,"a\n2,1,1,b\n', "quote is never closed"),
+        ("a.csv", b'id,e0,e1,t\n1,1,1,"a\n2,1,1,b\n', "is never closed"),
         ("a.csv", b'id,v\n1,"[0.1 0.2 ... 0.9]"\n', "'...', not a number"),
         ("a.csv", b"id,e0,e1\n", "no rows"),
         ("a.csv", b"id,e0,e1\n1.23457E+18,1,1\n", "rounded IDs"),

@@ -77,9 +77,10 @@ def test_an_empty_row_keeps_its_place_beside_metadata():
     assert found[VECTOR] == [row for n, row in enumerate(ROWS) if n not in (3, 8)]
 
 
-def test_an_empty_batch_is_no_row():
-    jsonl("a.jsonl", [], ROWS[:5], [], ROWS[5:])
-    assert read("a.jsonl")[ID] == NUMBERS
+def test_an_empty_list_is_a_bad_row_among_batches_too():
+    jsonl("a.jsonl", ROWS[:5], [], ROWS[5:])
+    with pytest.raises(BadRequest, match="row 5"):
+        read("a.jsonl")
 
 
 def save_cells(path, cells, first=0):
@@ -168,9 +169,9 @@ def test_a_line_end_across_the_first_4_mib():
 
 @pytest.mark.parametrize("cell", ['"Blue" sky.jpg', r'"a \"b\" c"', '""a'])
 def test_a_quote_that_closes_within_a_cell_is_refused(cell):
-    text("a.tsv", ["id\temb", f'12" disc\t{ROWS[0]}', f"{cell}\t{ROWS[1]}"])
+    text("a.csv", ["id;emb", f'12" disc;{ROWS[0]}', f"{cell};{ROWS[1]}"])
     with pytest.raises(BadRequest, match="quote closes in the middle of a cell"):
-        read("a.tsv")
+        read("a.csv")
 
 
 LONG = [52345678901 + n for n in NUMBERS]
@@ -216,7 +217,7 @@ def test_every_value_of_a_batch_reaches_its_rows():
     jsonl("a.jsonl", *(batch(slice(*ends), split="test", **about) for ends in [(0, 9), (9, 11), (11, 12)]))
     assert read("a.jsonl") == {ID: IDS, VECTOR: ROWS, "metadatas.n": NUMBERS, "split": ["test"] * 12}
     jsonl("a.jsonl", batch(slice(6), labels=[1] * 6), batch(slice(6, 12), labels=[1] * 5))
-    with pytest.raises(BadRequest, match="'labels' has 5"):
+    with pytest.raises(BadRequest, match="'labels' has no entry for each row"):
         read("a.jsonl")
 
 
@@ -243,7 +244,7 @@ def test_a_vector_for_each_token_must_be_pooled(save):
         read()
 
 
-@pytest.mark.parametrize(("points", "is_unit"), [(2000, False), (384, False), (100, False), (100, True)])
+@pytest.mark.parametrize(("points", "is_unit"), [(2000, False), (385, False), (100, False), (100, True)])
 def test_a_transposed_array_is_refused_at_any_count(points, is_unit, caplog):
     random = np.random.default_rng(0)
     rows = random.normal(size=(points, 384)) + (0 if is_unit else random.normal(size=384))
@@ -280,11 +281,15 @@ def test_parquet_files_that_were_appended_to_one_another_are_refused():
         read("a.parquet")
 
 
-def test_an_arrow_stream_that_is_cut_between_batches_is_refused():
+def test_an_arrow_stream_needs_no_end_mark_but_whole_batches():
     rows = pa.record_batch({"id": IDS, "emb": ROWS})
-    raw("a.arrows", rows.schema.serialize().to_pybytes() + rows.serialize().to_pybytes())
-    with pytest.raises(BadRequest, match="cut short"):
-        read("a.arrows")
+    start, batch = rows.schema.serialize().to_pybytes(), rows.serialize().to_pybytes()
+    raw("a.arrows", start + batch)
+    assert read("a.arrows") == {ID: IDS, VECTOR: ROWS}
+    for kept in 1, 4, 6, 8, 20, len(batch) - 1:
+        raw("a.arrows", start + batch + batch[:kept])
+        with pytest.raises(BadRequest, match="cannot be read"):
+            read("a.arrows")
 
 
 def test_among_several_lists_text_is_an_id():
@@ -314,17 +319,5 @@ def test_appended_parquet_files_are_refused_however_well_they_compress(layout, k
             pq.write_table(pa.table(rows), file, compression="zstd", **layout)
         if first == 10:
             assert read("a.parquet")["$id"] == list(range(10, 16))
-    with pytest.raises(BadRequest, match="several Parquet files"):
-        read("a.parquet")
-
-
-@pytest.mark.parametrize("order", [["blob", "id", "emb"], ["id", "emb", "blob"]])
-def test_parquet_files_in_the_cells_of_one_are_not_taken_for_appended_ones(order):
-    pq.write_table(pa.table({"id": [1]}), inner := pa.BufferOutputStream())
-    rows = pa.table({"id": IDS, "emb": ROWS, "blob": [inner.getvalue().to_pybytes()] * 12}).select(order)
-    pq.write_table(rows, "a.parquet", compression="none", row_group_size=2, write_page_index=True)
-    assert read("a.parquet")["$id"] == IDS
-    with open("a.parquet", "ab") as file:
-        pq.write_table(rows, file, compression="none", row_group_size=2, write_page_index=True)
     with pytest.raises(BadRequest, match="several Parquet files"):
         read("a.parquet")

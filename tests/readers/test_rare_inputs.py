@@ -41,12 +41,12 @@ def test_a_results_infinities_are_read_back_from_json_as_floats():
 
 
 @pytest.mark.parametrize("header", [[HEADER], []])
-def test_a_shard_of_empty_rows_has_bad_rows_that_keep_their_numbers(header):
+def test_a_shard_of_empty_rows_is_refused_where_rows_are_numbered(header):
     table("d/part0.csv", [*header, [""] * 6, [""] * 6])
     table("d/part1.csv", [*header, *ROWS])
-    with pytest.raises(BadRequest, match=r"part0\.csv, row 0.* all empty"):
-        read()
-    assert read(skip_bad_rows=True)[ID] == list(range(2, 14))
+    for skip in False, True:
+        with pytest.raises(BadRequest, match=r"part0\.csv has only empty rows"):
+            read(skip_bad_rows=skip)
 
 
 def test_the_rows_after_many_empty_ones_are_read():
@@ -223,12 +223,12 @@ def test_a_first_row_that_counts_up_to_an_infinity_is_no_header(key):
 @pytest.mark.parametrize("items", ['[{"id": 50}, {"id": 51}]', '[{"id": 50}]', "[50, 51]", '{"all": ["a"]}'])
 def test_the_id_of_an_object_is_not_taken_for_the_list_that_it_holds(items):
     text("a.json", [wrapper := f'{{"id": 17, "items": {items}}}'])
-    with pytest.raises(BadRequest, match="both an ID and the list 'items"):
+    with pytest.raises(BadRequest, match=r"its ID may be that of a list in.*'items"):
         read_ids("a.json", "int64")
     for name, row in (
         ("row.jsonl", wrapper),
         ("rows.json", f"[{wrapper}]"),
-        ("row.json", '{"id": 17, "emb": [0.5, 1]}'),
+        ("row.json", '{"id": 17}'),
     ):
         text(name, [row])
         assert read_ids(name, "int64").to_pylist() == [17]

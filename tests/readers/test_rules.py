@@ -164,7 +164,7 @@ def test_a_dict_from_ids_to_vectors_is_not_read_as_columns():
 
 def test_an_index_that_is_only_in_the_metadata_is_pointed_out(caplog):
     pd.DataFrame({"emb": ROWS}, pd.RangeIndex(100, 184, 7)).to_parquet(made("d/a.parquet"))
-    assert read()[ID] == NUMBERS
+    assert read(as_given=True)[ID] == NUMBERS
     assert "'__index_level_0__'; if it holds the IDs" in caplog.text
     assert read(id_column="__index_level_0__")[ID] == IDS
 
@@ -193,13 +193,13 @@ def test_integers_that_are_no_ids_stay_in_an_array(array):
 
 def test_an_array_whose_rows_differ_as_dimensions_do_is_transposed():
     random = np.random.default_rng(0)
-    vectors = random.normal(size=(101, 64)) + 0.5 * random.normal(size=64)
+    vectors = random.normal(size=(501, 384)) + 0.5 * random.normal(size=384)
     npy("d/a.npy", vectors.T)
     with pytest.raises(BadRequest, match=r"is transposed.*--vector-column '\*'"):
         read()
-    assert len(read(vector_column="*")[ID]) == 64
-    npy("d/a.npy", random.normal(size=(64, 101)) + 0.5 * random.normal(size=101))
-    assert len(read()[ID]) == 64
+    assert len(read(vector_column="*")[ID]) == 384
+    npy("d/a.npy", random.normal(size=(384, 501)) + 0.5 * random.normal(size=501))
+    assert len(read()[ID]) == 384
 
 
 @pytest.mark.parametrize("shape", [(64, 100), (256, 300), (128, 1000)])

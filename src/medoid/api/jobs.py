@@ -48,6 +48,8 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Only these rows can be picked."""
     represent_ids: Ids | UnsetType | None = UNSET
     """Only these rows count in the value."""
+    list_sizes: dict[str, list[Annotated[int, msgspec.Meta(ge=0)]]] | UnsetType = UNSET
+    """For a field that joins several lists, their lengths. Each of them must then name a row."""
     recompute: bool = False
     timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
     """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""

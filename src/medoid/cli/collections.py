@@ -167,14 +167,13 @@ def _short(value: object) -> str | None:
     help="Erase them from the nodes' files and the backups too. Snapshots that hold them are retired.",
 )
 @click.option("--dry-run", is_flag=True, help="With --purge: change nothing, and say what it would touch.")
+@click.option("--allow-empty", is_flag=True, help="Go ahead if the file holds no ID.")
 @options.as_json
-def delete(name: str, ids: str, purge: bool, dry_run: bool, as_json: bool) -> None:
+def delete(name: str, ids: str, as_json: bool, **how: bool) -> None:
     """Delete points by ID. Earlier snapshots keep them; those that do are named."""
     announce = functools.cache(lambda step: click.echo(f"purging: {step}", err=True))
     points = Client().collection(name)
-    deleted = points.delete(
-        ids, purge=purge, dry_run=dry_run, progress=lambda info: announce(info.explained())
-    )
+    deleted = points.delete(ids, progress=lambda info: announce(info.explained()), **how)
     if as_json:
         return print_json(deleted)
     if deleted.purges:

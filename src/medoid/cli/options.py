@@ -48,7 +48,7 @@ reading = together(
     click.option(
         "--as-given",
         is_flag=True,
-        help="Go ahead if shards are missing, or a table's log may have deleted rows.",
+        help="Go ahead despite missing shards, a table's log, repeated IDs or pandas' index.",
     ),
 )
 

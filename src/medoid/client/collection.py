@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import re
 import secrets
 import time
@@ -46,6 +47,7 @@ from medoid.client.transport import Transport, path_of
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers import read_ids
+from medoid.readers.files import shown
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
@@ -171,14 +173,18 @@ class Collection:
         find_snapshots: bool = True,
         purge: bool = False,
         dry_run: bool = False,
+        allow_empty: bool = False,
         progress: Callable[[PurgeInfo], None] | None = None,
     ) -> Deleted:
         """Delete points. Earlier snapshots keep them, and the reply names those that do.
 
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
         With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
+        A file that holds no ID, as a failed command leaves it, is refused unless `allow_empty` is true.
         """
         distinct = as_ids(ids, self.schema, self._read_ids).unique()
+        if isinstance(ids, str | os.PathLike) and not (len(distinct) or allow_empty):
+            raise BadRequest(f"{shown(ids)} holds no ID to delete. If that is meant, add --allow-empty")
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
@@ -201,7 +207,7 @@ class Collection:
             total, purges=[self._await_purge(each, progress) for each in total.purges]
         )
 
-    def _read_ids(self, path: str) -> pa.Array:
+    def _read_ids(self, path: str) -> pa.ChunkedArray:
         info = self.refresh()  # an import may have brought other columns since
         return read_ids(path, info.schema.id_type, None, info.schema.attributes, info.id_columns)
 
@@ -319,7 +325,8 @@ class Collection:
             job=new_id(),
             **settings,
             **msgspec.structs.asdict(request),
-            **{name: ids.to_numpy(zero_copy_only=False).tolist() for name, ids in lists.items()},
+            **{name: pa.concat_arrays(ids).to_numpy(False).tolist() for name, ids in lists.items()},
+            list_sizes={name: list(map(len, ids)) for name, ids in lists.items() if ids[1:]} or msgspec.UNSET,
         )
         limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
 

@@ -29,7 +29,8 @@ from medoid.client.options import (
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.errors import BadRequest, Unavailable
-from medoid.jobs import local, parameter
+from medoid.jobs import id_lists, local, parameter
+from medoid.jobs.eligible import has_id
 from medoid.jobs.kinds import accept
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import filters, is_picking
@@ -183,13 +184,17 @@ class Points:
         self._last = question, (result := Result.of_job(table))
         return result.announced()
 
-    def read_ids(self, path: str) -> pa.Array:
+    def read_ids(self, path: str) -> pa.ChunkedArray:
         """The IDs in a file, as the options that take a list read it."""
         taken = [] if self.id_column is None else [self.id_column]
         return read_ids(path, self.schema.id_type, self.id_column, self.schema.attributes, taken)
 
     def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
-        request, lists = split_options(options, self.schema, self.read_ids)
+        request, several = split_options(options, self.schema, self.read_ids)
+        for ids, refusal in id_lists.that_must_match(request, several):
+            if not has_id(self._rows, pa.chunked_array([ids])).any():
+                raise refusal
+        lists = {name: id_lists.union(each) for name, each in several.items()}
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)
         request, rows = accept(request, kind, self.schema, lists), tuple(np.diff(self._offsets).tolist())

@@ -25,8 +25,8 @@ IdList: TypeAlias = Result | PathLike | Iterable[Any]
 """An earlier result, a file of IDs, or any list, array or column of them."""
 IdLists: TypeAlias = IdList | Sequence[IdList]
 """One list, or several for their union. Among several, text is an ID, so a file must be an os.PathLike."""
-ReadIds: TypeAlias = Callable[[str], pa.Array]
-"""Reads a file of IDs, knowing which columns the rows took theirs from."""
+ReadIds: TypeAlias = Callable[[str], pa.ChunkedArray]
+"""Reads a path's lists, a chunk each, knowing which columns the rows took their IDs from."""
 
 
 @dataclass(frozen=True)
@@ -126,8 +126,8 @@ def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
 
 def split_options(
     options: Mapping[str, Any], schema: Schema, read_file: ReadIds
-) -> tuple[Request, dict[str, pa.Array]]:
-    """The request and the lists of IDs among `options`: the fields of Options, and `k` or `ids`."""
+) -> tuple[Request, dict[str, list[pa.Array]]]:
+    """The request and each option's lists of IDs. `options` has the fields of Options, and `k` or `ids`."""
     check_names(options.keys() - {"k", "ids"}, Options.__annotations__)
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
     columns = fields.get("columns") or ()
@@ -141,37 +141,36 @@ def split_options(
     return Request(**fields), lists
 
 
-def list_option(name: str, options: Mapping[str, Any], schema: Schema, read_file: ReadIds) -> pa.Array:
+def list_option(name: str, options: Mapping[str, Any], schema: Schema, read_file: ReadIds) -> list[pa.Array]:
+    """The option's lists, kept apart so that one which names no row cannot hide behind the others."""
     if name == "ids":
-        return as_ids(options[name], schema, read_file)
-    may_be_empty = name != "exclude" or bool(options.get("allow_unmatched_exclude"))
-    return union_of_ids(options[name], schema, read_file, may_be_empty)
+        return [as_ids(options[name], schema, read_file)]
 
-
-def as_ids(ids: IdList, schema: Schema, read_file: ReadIds) -> pa.Array:
-    if isinstance(ids, str | os.PathLike):
-        return read_file(os.fspath(ids))
-    return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, schema.id_type)
-
-
-def union_of_ids(lists: IdLists, schema: Schema, read_file: ReadIds, may_be_empty: bool = True) -> pa.Array:
-    def read(part: IdList) -> pa.Array:
-        ids = as_ids(part, schema, read_file)
-        if not (len(ids) or may_be_empty) and isinstance(
-            part, str | os.PathLike
-        ):  # as a command that failed leaves it
+    def read(part: IdList) -> list[pa.Array]:
+        if not isinstance(part, str | os.PathLike):
+            return [as_ids(part, schema, read_file)]
+        lists = read_file(os.fspath(part)).chunks
+        # A command that failed leaves an empty file.
+        if name == "exclude" and not (all(map(len, lists)) or options.get("allow_unmatched_exclude")):
+            which = f"a file of {shown(part)}" if any(map(len, lists)) else shown(part)
             raise BadRequest(
-                f"{shown(part)} holds no ID to exclude. If that is meant, add --allow-unmatched-exclude"
+                f"{which} holds no ID to exclude. If that is meant, add --allow-unmatched-exclude"
             )
-        return ids
+        return lists
 
-    lists = list(lists) if isinstance(lists, Iterator) else lists
+    lists = list(options[name]) if isinstance(options[name], Iterator) else options[name]
     if not isinstance(lists, list | tuple) or not any(map(_is_list, set(map(type, lists)))):
         return read(lists)
     parts = []
     for are_lists, run in groupby(map(native, lists), lambda part: _is_list(type(part))):
-        parts += [read(part) for part in (run if are_lists else [list(run)])]
-    return parts[0] if len(parts) == 1 else pa.concat_arrays(parts).unique()
+        parts += [ids for part in (run if are_lists else [list(run)]) for ids in read(part)]
+    return parts
+
+
+def as_ids(ids: IdList, schema: Schema, read_file: ReadIds) -> pa.Array:
+    if isinstance(ids, str | os.PathLike):
+        return read_file(os.fspath(ids)).combine_chunks()
+    return cast_ids(ids.to_arrow()["id"] if isinstance(ids, Result) else ids, schema.id_type)
 
 
 def _is_list(kind: type) -> bool:

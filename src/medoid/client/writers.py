@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from medoid.api.results import json_lines, to_json
 from medoid.errors import BadRequest
 from medoid.readers.datacomp import to_subset
+from medoid.readers.id_files import refuse_other_text
 from medoid.readers.spreadsheet import escape_text
 from medoid.rows.attributes import is_text
 from medoid.rows.schema import to_matrix
@@ -160,6 +161,10 @@ def _txt(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
             raise BadRequest(
                 f"the ID {broken[0].as_py()!r} cannot be a line of a .txt file; use another format"
             )
+        try:
+            refuse_other_text(ids)
+        except BadRequest as error:
+            raise BadRequest(f"these IDs cannot be a .txt file, as readers would say that {error}") from None
         file.write("".join(f"{text}\n" for text in ids.to_numpy()).encode())
 
 

@@ -4,7 +4,7 @@ import json
 import math
 import re
 import zipfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
 
@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest
 from medoid.readers.files import File
-from medoid.readers.reader import Reader
+from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import vector_array
 from medoid.rows.schema import VECTOR, AttributeType, from_matrix
@@ -98,17 +98,19 @@ class ArrayReader(Reader):
             if name not in self.kinds:
                 self.unusable[name] = f"{_described(array)}, beside vectors of shape {vectors.shape}"
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        kinds = self.kinds | self.untyped
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
+        kinds, names = self.kinds | self.untyped, columns if alone else [VECTOR, *columns]
         with ExitStack() as stack:
-            sources = {name: stack.enter_context(self._open(name)) for name in [VECTOR, *columns]}
+            sources = {name: stack.enter_context(self._open(name)) for name in names}
             for start in range(0, self.rows, rows):
                 count = min(rows, self.rows - start)
                 blocks = {name: _read(src, self._arrays[name], start, count) for name, src in sources.items()}
-                matrix = blocks.pop(VECTOR)
-                vectors = vector_array(_vecs_values(matrix, start) if matrix.dtype.names else matrix)
-                table = {name: as_column(block, kinds[name] == "string") for name, block in blocks.items()}
-                yield pa.table({VECTOR: vectors} | table)
+                table = {name: as_column(blocks[name], kinds[name] == "string") for name in columns}
+                if (matrix := blocks.get(VECTOR)) is not None:
+                    table[VECTOR] = vector_array(
+                        _vecs_values(matrix, start) if matrix.dtype.names else matrix
+                    )
+                yield pa.table(table)
 
     def _kind(self, name: str) -> AttributeType:
         array = self._arrays[name]

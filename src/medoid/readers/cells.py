@@ -1,12 +1,14 @@
 """What the text in a CSV cell stands for: a number, a date, or only itself."""
 
 import re
+from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
 from medoid.rows.schema import ARROW_TYPES, AttributeType
 from medoid.rows.times import ISO_DATE, ISO_TIME, times_in_text
 from medoid.rows.vector_text import NUMBER
@@ -26,6 +28,12 @@ _PATTERNS: dict[AttributeType, str] = {
     "bool": "true|false",
     "date": ISO_DATE,
     "timestamp": ISO_TIME.lower(),
+}
+# The ways in which a column of integer IDs may be written, each with its test.
+SPELLINGS: dict[str, Callable[[pa.Array], bool]] = {
+    "plain": lambda cells: not integers_in_text(cells).null_count,
+    "pandas": lambda cells: not pc.match_substring_regex(cells, WHOLE_FLOAT).false_count,
+    "savetxt": lambda cells: exact_integers(saved_floats(cells)) is not None,
 }
 
 

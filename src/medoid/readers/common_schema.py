@@ -4,6 +4,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any, get_args
 
+import numpy as np
+import pyarrow as pa
+
 from medoid.errors import BadRequest, Conflict
 from medoid.readers.files import reading
 from medoid.readers.reader import Reader, widest
@@ -25,6 +28,27 @@ def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
         cases = [f"{s.name} has {'none' if name is None else repr(name)}" for name, s in found.items()]
         raise BadRequest(f"the files differ in their ID column: {', '.join(cases)}")
     return next(iter(found), None)
+
+
+def index_of_ids(shards: Sequence[Shard]) -> str | None:
+    """pandas' unnamed index, as in Python: texts are IDs, and numbers must be the rows' own."""
+    start = 0
+    for shard in shards:
+        for name in filter(shard.columns.get, ("__index_level_0__", "Unnamed: 0")):
+            if all(
+                name in each.columns and each.columns[name].kinds.get(name) == "string" for each in shards
+            ):
+                return name
+            with reading(shard.columns[name].file.name):
+                index = shard.columns[name].texts(name).cast(pa.string())
+                counts = (pa.array(np.arange(shard.rows) + first).cast(pa.string()) for first in (0, start))
+                if index.null_count < len(index) and not any(map(index.equals, counts)):
+                    raise BadRequest(
+                        "its index is not the row numbers, so the IDs could be either. Take the index with "
+                        f"--id-column '{name}', or number the rows with --as-given"
+                    )
+        start += shard.rows
+    return None
 
 
 def common_id_type(shards: Sequence[Shard], column: str) -> IdType:

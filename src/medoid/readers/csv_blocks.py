@@ -5,7 +5,7 @@ The rows are cut here, since Arrow's own cuts lose a line feed (its issue 51368)
 
 import re
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import pyarrow as pa
 import pyarrow.csv
@@ -19,6 +19,15 @@ BLOCK_BYTES = 1 << 22  # also the longest row
 _QUOTED = rb'"[^"]*+(?:""[^"]*+)*+"'
 
 
+class BadQuotes(BadRequest):
+    @classmethod
+    def at(cls, text: str) -> Self:
+        return cls(
+            f"a quote closes in the middle of a cell, or is never closed in its row, at {text[:60]!r}; save "
+            "the file with its text quoted and the quotes within it doubled (in Spark, with escape='\"')"
+        )
+
+
 class Ragged(NamedTuple):
     """A row with the wrong number of cells."""
 
@@ -30,23 +39,17 @@ class Ragged(NamedTuple):
 def parsed(file: File, first: FirstLine, skip: int) -> Iterator[tuple[pa.RecordBatch, list[Ragged]]]:
     """The rows after `skip` lines, as text in numbered columns. There is always at least one block."""
     columns = pa.schema([(str(n), pa.string()) for n in range(len(first.cells))])
-    for rows in _whole_rows(file, first.delimiter.encode(), skip) if first.cells else ():
+    for rows in _whole_rows(file, first, skip) if first.cells else ():
         yield _cells(rows, first, columns)
     yield pa.RecordBatch.from_pylist([], columns), []
 
 
-def open_quote(text: str) -> BadRequest:
-    return BadRequest(
-        f"a quote is never closed in its row, so that later rows are taken as text, at {text[:40]!r}; "
-        "save the file with its text quoted"
-    )
-
-
-def _whole_rows(file: File, delimiter: bytes, skip: int) -> Iterator[memoryview]:
+def _whole_rows(file: File, first: FirstLine, skip: int) -> Iterator[memoryview]:
+    delimiter = first.delimiter.encode()
     gap, padding = re.escape(delimiter), b" \t\x1a".replace(delimiter, b"")
     # A quote opens only at the start of a cell, and then must close at its end.
     row = rb'[^"\r\n]*+(?:(?:(?<![^%b\r\n])%b(?=[%b]*+[%b\r\n])|(?<=[^%b\r\n])")[^"\r\n]*+)*+'
-    row %= (gap, _QUOTED, padding, gap, gap)
+    row = row % (gap, _QUOTED, padding, gap, gap) if first.has_quotes else rb"[^\r\n]*+"
     rows = re.compile(rb"(?:%b(?:\r?\n|\r(?!\Z)))*+" % row)
     with file.stream() as source:
         data = source.read(BLOCK_BYTES).removeprefix(b"\xef\xbb\xbf")
@@ -60,27 +63,16 @@ def _whole_rows(file: File, delimiter: bytes, skip: int) -> Iterator[memoryview]
                 yield memoryview(data)[:end]
             data = data[end:]
             quote = data[_end(re.compile(row), data) :]  # where the next row stops being sound, if it does
-            if stray := re.match(rb"%b[%b]*+[^%b\r\n]" % (_QUOTED, padding, gap), quote):
-                raise _stray_quote(str(quote[: stray.end() + 20], errors="replace"), stray[0])
+            if re.match(rb"%b[%b]*+[^%b\r\n]" % (_QUOTED, padding, gap), quote) or (data and not more):
+                raise BadQuotes.at(str(quote[:200], errors="replace"))
             if len(data) > BLOCK_BYTES:
-                raise BadRequest(f"a row is over {BLOCK_BYTES >> 20} MiB, or a quote is never closed")
+                raise BadQuotes(f"a row is over {BLOCK_BYTES >> 20} MiB, or a quote is never closed")
             if not more:
-                if data:
-                    raise open_quote(str(quote[1:200], errors="replace"))
                 return
 
 
 def _end(pattern: re.Pattern[bytes], data: bytes) -> int:
     return match.end() if (match := pattern.match(data)) else 0
-
-
-def _stray_quote(text: str, quoted: bytes) -> BadRequest:
-    if b"\n" in quoted and b'\\"' not in quoted:
-        return open_quote(text[1:])
-    return BadRequest(
-        f"a quote closes in the middle of a cell, at {text[:60]!r}; save the file with its text quoted and "
-        "the quotes within it doubled (in Spark, with escape='\"')"
-    )
 
 
 def _cells(rows: memoryview, first: FirstLine, columns: pa.Schema) -> tuple[pa.RecordBatch, list[Ragged]]:
@@ -103,6 +95,7 @@ def _cells(rows: memoryview, first: FirstLine, columns: pa.Schema) -> tuple[pa.R
             ),
             pyarrow.csv.ParseOptions(
                 delimiter=first.delimiter,
+                quote_char=first.has_quotes and '"',
                 newlines_in_values=True,
                 ignore_empty_lines=not first.has_empty_rows,
                 invalid_row_handler=set_aside,

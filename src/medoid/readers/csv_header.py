@@ -28,7 +28,9 @@ class FirstLine(NamedTuple):
     lines: int  # up to its end
     gaps: int = 0  # of the skipped lines, the last that are rows of empty cells
     has_empty_rows: bool = False  # an empty line is a row, as in a lone column
-    texts: frozenset[int] = frozenset()  # in a result as medoid wrote it, the columns of text
+    has_quotes: bool = True  # else a quote is a character like any other
+    quoted: frozenset[int] = frozenset()  # the columns with a quoted cell in the first rows
+    has_bare_numbers: bool = False  # so that quotes mark text
 
     @property
     def padded(self) -> bool:
@@ -36,20 +38,21 @@ class FirstLine(NamedTuple):
         return len(self.cells) > 1 and all(cell.startswith(" ") for cell in self.cells[1:])
 
 
-def read_first_line(file: File) -> FirstLine:
+def read_first_line(file: File, has_quotes: bool) -> FirstLine:
     with file.text() as text:
         top = text.read(_TOP_CHARACTERS)
     lines = list(io.StringIO(top, newline=""))
     for skipped, line in enumerate(lines):
         if not line.strip(_DELIMITERS + ' "\r\n'):
             continue
-        delimiter = "\t" if "\t" in line and file.suffix == ".tsv" else _delimiter(line)
+        delimiter = _delimiter(line)
+        delimiter = "\t" if file.suffix == ".tsv" and ("\t" in line or delimiter not in line) else delimiter
         # numpy.savetxt writes the header as a comment too, but that is as wide as the rows.
         is_comment = (
             line.startswith("# ") and skipped + 1 < len(lines) and not _same_width(line, lines[skipped + 1])
         )
         if not is_comment and not re.fullmatch(r"sep=\W+", line):
-            reader = csv.reader(lines[skipped:], delimiter=delimiter)
+            reader = csv.reader(lines[skipped:], delimiter=delimiter, quotechar='"' if has_quotes else None)
             first = next(reader)
             end = skipped + reader.line_num
             # Python on Windows may double the line ends.
@@ -58,23 +61,23 @@ def read_first_line(file: File) -> FirstLine:
             gaps = len(
                 list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))
             )
-            return FirstLine(delimiter, first, skipped, end, gaps, is_lone, _own_texts(top))
+            quoting = _quoting("".join(lines[end:]) if has_quotes else "", delimiter)
+            return FirstLine(delimiter, first, skipped, end, gaps, is_lone, has_quotes, *quoting)
     if len(top) == _TOP_CHARACTERS:
         raise BadRequest(f"its first {len(lines):,} lines hold no value; add a header")
     gaps = sum(bool(re.fullmatch(f"[{_DELIMITERS}]+", line.rstrip("\r\n"))) for line in lines)
     return FirstLine(",", [], len(lines), len(lines), gaps)
 
 
-def _own_texts(top: str) -> frozenset[int]:
-    """medoid quotes all text and no number, so that "7" is text. A file that was saved again may not."""
-    if not top.startswith(('"id","gain","represents"', '"id","representative","similarity"')):
-        return frozenset()
-    texts, place, is_header = set(), 0, True
-    for cell, end in re.findall(r'("[^"]*+(?:""[^"]*+)*+"|[^",\n]*+)([,\n])|(?s:.+)', top):
-        if cell.startswith('"') and not is_header:
-            texts.add(place)
-        place, is_header = (place + 1, is_header) if end == "," else (0, False)
-    return frozenset(() if 2 in texts else texts)
+def _quoting(rows: str, gap: str) -> tuple[frozenset[int], bool]:
+    quoted, place, has_bare_numbers = set(), 0, False
+    cells = rf'("[^"]*+(?:""[^"]*+)*+"|[^"{gap}\r\n]*+)([{gap}]|[\r\n]+)|(?s:.+)'
+    for cell, end in re.findall(cells, rows) if '"' in rows else ():
+        if cell.startswith('"') and cell != '""':
+            quoted.add(place)
+        has_bare_numbers = has_bare_numbers or vector_text.is_number(cell)
+        place = place + 1 if end == gap else 0
+    return frozenset(quoted), has_bare_numbers
 
 
 def has_decimal_comma(first: FirstLine, sample: list[pa.Array]) -> bool:

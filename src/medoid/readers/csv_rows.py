@@ -1,7 +1,7 @@
 """CSV and TSV files. Every cell is read as text, and a first pass over the whole file decides the types."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -9,13 +9,13 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.readers import cells, csv_header
-from medoid.readers.csv_blocks import Ragged, open_quote, parsed
+from medoid.readers.cells import SPELLINGS
+from medoid.readers.csv_blocks import BadQuotes, Ragged, parsed
 from medoid.readers.files import File
-from medoid.readers.reader import Reader, widest
+from medoid.readers.reader import Columns, Reader, widest
 from medoid.readers.spreadsheet import unescape_text
 from medoid.rows.columns import is_result
-from medoid.rows.ids import WHOLE_FLOAT, integers_in_text
-from medoid.rows.schema import VECTOR, AttributeType
+from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns
 from medoid.rows.vector_text import NUMBER, texts_at
 from medoid.rows.vectors import usual_length
@@ -32,8 +32,16 @@ class CsvReader(Reader):
     is_text = True
 
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+        try:
+            self._open(file, vector_column, has_vectors, has_quotes=True)
+        except BadQuotes as error:
+            if self._first.delimiter != "\t" or '\\"' in str(error):  # an escape shows that quoting was meant
+                raise
+            self._open(file, vector_column, has_vectors, has_quotes=False)  # as TSV is defined
+
+    def _open(self, file: File, vector_column: str | None, has_vectors: bool, has_quotes: bool) -> None:
         super().__init__(file)
-        self._first = first = csv_header.read_first_line(file)
+        self._first = first = csv_header.read_first_line(file, has_quotes)
         self._skip, self._has_vectors = first.lines, has_vectors
         self._vectors: VectorColumns | None = None
         self._kept: int | None = None  # how many rows there are, if the empty ones count
@@ -56,41 +64,30 @@ class CsvReader(Reader):
             raise BadRequest(f"row 0: {self._fault(ragged[0])}. {_ADVICE}")
         taken: set[str] = set(self._vectors.columns) if self._vectors else set()
         self.names = [name for name in self._columns if name not in taken]
-        self._not_plain: set[str] = set()
-        self._not_whole_floats: set[str] = set()
-        self._not_saved: set[str] = set()
-        self._texts = {name for place, name in enumerate(self._columns) if place in first.texts}
-        self._infer_schema(has_vectors)
+        self._spellings = {name: set(SPELLINGS) for name in self.names}
+        self._infer_schema()
 
     def keep_empty_rows(self, at_the_end: bool) -> None:
         self.rows = self._kept = self._all_rows if at_the_end else self._up_to_the_last
+        if self.rows and self._has_vectors and not self._vectors:
+            raise BadRequest(f"{self.file.name} has only empty rows, which would take numbers; leave it out")
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        if self._has_vectors and not self._vectors and self.rows:  # no row has a value
-            empty = {
-                name: cells.convert(name, pa.nulls(self.rows, pa.string()), columns[name]) for name in columns
-            }
-            vectors = pa.nulls(self.rows, pa.large_list(pa.float64()))
-            yield pa.table(empty | {VECTOR: vectors, FAULT: pa.repeat(_EMPTY, self.rows)})
-            return
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
         done = 0
         for block in self._blocks():
-            if self._kept is None:
-                block = _without(block, _are_empty(block))
-            else:
-                block = _with_faults(block[: self._kept - done])
+            block = _without(block, _are_empty(block)) if self._kept is None else block[: self._kept - done]
             if not len(block):
                 continue
             done += len(block)
             table = {name: self._convert(name, block[name], kind) for name, kind in columns.items()}
-            if self._vectors:
+            if self._vectors and not alone:
                 table |= self._vectors.read(block)
-                table[FAULT] = pc.coalesce(block[FAULT], table[FAULT])
+                table[FAULT] = pc.if_else(_are_empty(block), _EMPTY, pc.coalesce(block[FAULT], table[FAULT]))
             yield pa.table(table)
 
     def _convert(self, name: str, column: pa.Array, kind: AttributeType) -> pa.Array:
         column = unescape_text(column) if self._is_result else column
-        if name in self._saved:
+        if self._spellings[name] == {"savetxt"}:
             column = cells.convert(name, column, "float64").cast(pa.int64()).cast(pa.string())
         return cells.convert(name, column, kind, self._decimal_comma)
 
@@ -110,7 +107,7 @@ class CsvReader(Reader):
             raise NoVectors(f"{error}. {_ADVICE}") from None
         self.vector = self._vectors.name
 
-    def _infer_schema(self, has_vectors: bool) -> None:
+    def _infer_schema(self) -> None:
         last = {}
         self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
         for whole in self._blocks():
@@ -119,37 +116,48 @@ class CsvReader(Reader):
             if not len(block):
                 continue
             self._up_to_the_last = self._all_rows - int(are_empty[::-1].argmin())
-            if not has_vectors and block[FAULT].null_count < len(block):
+            if not self._has_vectors and block[FAULT].null_count < len(block):
                 row = pc.index(block[FAULT].is_valid(), True).as_py()
                 raise BadRequest(f"row {self.rows + row}: {block[FAULT][row].as_py()}")
             self.rows += len(block)
             if self._vectors and self.dim is None:
                 self.dim = usual_length(self._vectors.lists(block))
-            self.kinds |= dict.fromkeys(self._texts.intersection(self.names), "string")
-            for name in (name for name in self.names if name not in self._texts):
+            for name in self.names:
                 self._refuse_swallowed_rows(block[name])
                 self._infer_kind(name, block[name])
             last = {name: block[name][-1].as_py() or "" for name in self.names}
-        for name, cell in last.items() if self.dim and self.rows > 1 and not self._is_result else ():
+        for name, cell in last.items() if self.dim and self.rows > 1 else ():
             if _TOTAL.fullmatch(cell):
                 self.not_ids[name] = f"the last row, {cell!r}, is likely no point; delete it, or move it up"
+        self._heed_quotes()
         self.all_null = set(self.names) - self.kinds.keys()
         self.untyped = dict.fromkeys(self.all_null, "string")  # NA is text, if other files have text there
-        self.not_integers = self._not_plain & self._not_whole_floats & self._not_saved
-        self._saved = self._not_plain - self._not_saved  # integers, as numpy.savetxt writes them
-        self.not_ids = {name: why for name, why in self.not_ids.items() if name not in self._saved}
+        self.not_integers = {name for name, spellings in self._spellings.items() if not spellings}
+        doubted = () if self._is_result and self._first.quoted else self.not_integers
+        self.not_ids = {name: why for name, why in self.not_ids.items() if name in doubted}
         self.has_gaps = self._up_to_the_last > self.rows
+
+    def _heed_quotes(self) -> None:
+        """A file that quotes its text and no number says what is text. In medoid's own, even "7" is."""
+        quoted = {name for at, name in enumerate(self._columns) if at in self._first.quoted}
+        for name in quoted.intersection(self.names):
+            is_code = self.kinds.get(name) in ("int64", "float64") and "plain" not in self._spellings[name]
+            if self._first.has_bare_numbers and (is_code or self._is_result):
+                self.kinds[name], self._spellings[name] = "string", set()
+                self.notes.pop(name, None)
+            elif is_code:
+                self.notes[name] = f"column {name!r} is read as numbers, since no number is without quotes"
 
     def _refuse_swallowed_rows(self, column: pa.Array) -> None:
         """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
-        spanning = column.filter(pc.match_substring(column, "\n"))
-        if self.dim and len(spanning):
+        spanning, is_tsv = column.filter(pc.match_substring(column, "\n")), self._first.delimiter == "\t"
+        if len(spanning) and (self.dim or is_tsv) and not self._is_result:
             delimiters = pc.count_substring(spanning, self._first.delimiter)
             enough = pc.multiply(pc.count_substring(spanning, "\n"), len(self._columns) - 1)
-            vector = rf"(?:{NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{NUMBER}"
+            vector = rf"(?:{NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{NUMBER}" if self.dim else ""
             spanning = spanning.filter(pc.greater_equal(delimiters, enough))
             if len(rows := spanning.filter(pc.match_substring_regex(spanning, vector))):
-                raise open_quote(rows[0].as_py())
+                raise BadQuotes.at(rows[0].as_py())
 
     def _fault(self, row: Ragged) -> str:
         return f"it has {row.cells:,} cells, and the header has {len(self._columns):,}: {row.text[:40]!r}"
@@ -161,18 +169,9 @@ class CsvReader(Reader):
                 self.notes |= cells.why_text(name, column, self._decimal_comma)
         if self.kinds.get(name) in ("int64", "float64") and len(cells.long_integers(column)):
             self.long_integers.add(name)
-        present = column.filter(pc.not_equal(column, ""))
-        if name not in self._not_plain and integers_in_text(present).null_count:
-            self._not_plain.add(name)
-        if name not in self._not_whole_floats and pc.match_substring_regex(present, WHOLE_FLOAT).false_count:
-            self._not_whole_floats.add(name)
-        if (
-            name not in self._not_saved
-            and len(present)
-            and cells.exact_integers(cells.saved_floats(present)) is None
-        ):
-            self._not_saved.add(name)
-        if name in self._not_plain and name not in self.not_ids:
+        if len(present := column.filter(pc.not_equal(column, ""))):
+            self._spellings[name] = {how for how in self._spellings[name] if SPELLINGS[how](present)}
+        if "plain" not in self._spellings[name] and name not in self.not_ids:
             self.note_rounded(name, cells.rounded(column))
 
     def _blocks(self) -> Iterator[pa.RecordBatch]:
@@ -215,8 +214,3 @@ def _are_empty(block: pa.RecordBatch) -> np.ndarray:
 
 def _without(block: pa.RecordBatch, unwanted: np.ndarray) -> pa.RecordBatch:
     return block.filter(~unwanted) if unwanted.any() else block
-
-
-def _with_faults(block: pa.RecordBatch) -> pa.RecordBatch:
-    faults = pc.if_else(_are_empty(block), _EMPTY, block[FAULT])
-    return block.set_column(block.num_columns - 1, FAULT, faults)

@@ -2,7 +2,9 @@
 
 import os
 import re
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
+from http import HTTPStatus
+from itertools import groupby
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,17 +13,27 @@ from medoid.errors import BadRequest
 from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading, shown
 from medoid.readers.folders import has_format, refuse_logged_table, refuse_missing_shards, refuse_set_apart
 from medoid.readers.formats import FORMATS, foreign_format, format_of, open_reader
+from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
 from medoid.readers.spreadsheet import unescape_text
-from medoid.rows.attributes import is_text
+from medoid.rows.attributes import Column, is_text
 from medoid.rows.columns import ID_NAMES, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
 from medoid.rows.schema import IdType
 
 _SETTINGS = {("state", ".json"), ("dataset_info", ".json")}  # of a Hugging Face data set
 _ONE_WORD_A_LINE = re.compile(rb"(?=.*\w)(?:[^\0- #]++[\r\n]++)++[^\0- ]*+")
+# What is saved in place of a list when a download fails, though any text could be IDs.
+_STATUS = "|".join(status.phrase for status in HTTPStatus if status >= 400)
+_NO_LISTS = {
+    r"version https://git-lfs|/annex/objects/": "a pointer of Git LFS or git-annex; fetch the real file",
+    r"<(!doctype|\?xml|html\b)|.*</(html|head|body|title|h1|script|error)>": "a web page, and no list",
+    rf"HTTP/[0-9.]+ |([0-9]{{3}}\W+)?({_STATUS}|access denied)\W*$": "a server's error, and no list",
+    r"""[\[{]\s*(["'{]|$)""": "JSON: a server's error, or a list whose name must end in .json",
+    r".*\0": "not UTF-8 text",
+}
 _ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
 
 
@@ -31,26 +43,28 @@ def read_ids(
     id_column: str | None = None,
     attributes: Container[str] = (),
     imported: Sequence[str] | None = (),
-) -> pa.Array:
+) -> pa.ChunkedArray:
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
+    Each chunk is one list: a file, or a run of files whose names differ only in numbers.
     `id_column` is the column from which the rows took their IDs, which a list may be named after.
     `attributes` are their other columns, which a list that was cut from the same table has too.
     `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
     """
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
-            return _from_list(lines_of(piped), id_type)
+            return pa.chunked_array([_from_list(lines_of(piped), id_type)])
     files, others = _lists_at(path)
     if others:
         log.warning(f"left out: {listed(others)}")
-    lists = []
-    for file in files:
-        lists.append(_from_file(file, id_type, id_column, attributes, imported))
-        if file.size:  # a device, or a terminal, has no version
-            with reading(file.name):
-                file.check_unchanged()
-    return pa.concat_arrays(lists)
+    lists = [
+        pa.concat_arrays([_from_file(file, id_type, id_column, attributes, imported) for file in run])
+        for _, run in groupby(files, lambda file: re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "", file.place))
+    ]
+    for file in (file for file in files if file.size):  # a device, or a terminal, has no version
+        with reading(file.name):
+            file.check_unchanged()
+    return pa.chunked_array(lists)
 
 
 def list_files(path: PathLike) -> list[File]:
@@ -58,8 +72,15 @@ def list_files(path: PathLike) -> list[File]:
     return [] if is_pipe(path) else _lists_at(path)[0]
 
 
+def refuse_other_text(lines: Column) -> None:
+    top = "\n".join(line[:4096] for line in lines[:64].to_pylist()).strip()
+    for what in (what for start, what in _NO_LISTS.items() if re.match(start, top, re.I | re.S)):
+        raise BadRequest(f"it is {what}")
+
+
 def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
     if is_text(ids.type):  # spaces may be part of a string ID, but never of a number
+        refuse_other_text(ids)
         ids = ids if id_type == "string" else pc.utf8_trim_whitespace(ids)
         ids = ids.filter(pc.not_equal(ids, ""))
     return cast_ids(ids, id_type)
@@ -97,53 +118,28 @@ def _may_hold_ids(file: File) -> bool:
 
 def _is_lone_id(reader: Reader, name: str) -> bool:
     """A frame whose index held the IDs is saved with its one column of labels, and with or without them."""
-    if name.startswith("$"):  # a bare list
-        return True
-    values, indexes = reader.texts(name), [each for each in reader.names if each != name]
-    refuse_mask(values)
+    refuse_mask(values := reader.texts(name))
     is_named, are_distinct = bool(_ID_WORD.search(name)), len(values.unique()) == len(values)
-    if indexes:
-        is_the_text = reader.kinds.get(name) == "string" and "string" not in map(reader.kinds.get, indexes)
-        is_id = are_distinct and (is_named or is_the_text)
-    else:
-        is_id = are_distinct or is_named
-    if is_id:
-        log.info(f"{reader.file.name}: the IDs are taken from its one column, {name!r}")
-    return is_id
+    if len(reader.names) > 1:
+        texts = [each for each, kind in reader.kinds.items() if kind == "string"]
+        return are_distinct and (is_named or texts == [name])
+    # One value under a key such as "error" is what a server answers.
+    return name == BARE or is_named or (are_distinct and not (reader.is_text and len(values) == 1))
 
 
-def _check_sole_choice(
-    reader: Reader,
-    name: str,
-    is_known: bool,
-    id_type: IdType,
-    attributes: Container[str],
-    imported: Sequence[str] | None,
-) -> None:
+def _rivals(
+    reader: Reader, name: str, id_type: IdType, attributes: Container[str], imported: Sequence[str] | None
+) -> Iterator[str]:
     """A list that was cut from the rows' table may have all its columns, even those that were not kept."""
-    others = [each for each in reader.names if each != name]
-    others = [each for each in others if not is_frame_index(each) or each in (imported or ())]
-    if not others:
-        return
-    advice = "save them alone, in a .txt file or a column named 'id'"
-    if name in attributes:
-        raise BadRequest(
-            f"its column {name!r} is also an attribute of the rows, so the IDs may be in another of "
-            f"{listed([name, *others])}; {advice}"
-        )
-    if is_known:
-        return
-    is_cut = any(each in attributes or each not in reader.kinds for each in others)  # as vectors are not
-    for other in others:
+    is_cut = any(each in attributes or each not in reader.kinds for each in reader.names)  # vectors are not
+    for other in (each for each in reader.names if each != name):
         is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
-        fits = reader.kinds.get(other) in ("int64", id_type)
+        fits = reader.kinds.get(other) in ("int64", id_type) and not is_frame_index(other)
         gave_ids = other in (imported or ())
         if gave_ids or ((is_named or imported is None) and fits and other not in attributes):
             values, chosen = reader.texts(other), reader.texts(name)
-            is_varied = gave_ids or len(values.unique()) >= len(chosen.unique()) > 0
-            if is_varied and not values.equals(chosen):
-                raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
-    log.info(f"{reader.file.name}: the IDs are taken from its column {name!r}")
+            if (gave_ids or len(values.unique()) >= len(chosen.unique()) > 0) and not values.equals(chosen):
+                yield other
 
 
 def _from_file(
@@ -160,11 +156,8 @@ def _from_file(
         if kind in ("text", "arrays") or not (kind or foreign_format(file)):
             return _from_list(read_list(file), id_type)
         reader = open_reader(file, has_vectors=False)
-        if reader.wraps and file.suffix not in (".jsonl", ".ndjson") and not is_result(reader.names):
-            raise BadRequest(
-                f"it is one object with both an ID and the list {reader.wraps[:200]!r}, so either may be "
-                "meant; keep one"
-            )
+        if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
+            raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")
         names = [name for name in reader.names if not is_frame_index(name)]
         name = id_column if id_column in names else find_id_column(names, None)
         if name is None and not names and not reader.rows:
@@ -174,7 +167,13 @@ def _from_file(
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         if len(reader.names) > 1 and not (reader.stamp or is_result(names)):
-            _check_sole_choice(reader, name, name == id_column, id_type, attributes, imported)
+            advice = "save them alone, in a .txt file or a column named 'id'"
+            if name in attributes and names[1:]:
+                raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
+            for other in _rivals(reader, name, id_type, attributes, imported) if name != id_column else ():
+                raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+        if name not in ("id", BARE, id_column):
+            log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
         ids = reader.texts(name)
         # A list may have been cut out of a result, whose reader would have removed the escapes.

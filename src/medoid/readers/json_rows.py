@@ -5,8 +5,7 @@ import io
 import json
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping
-from functools import cached_property
+from collections.abc import Iterator
 from itertools import islice
 from typing import Any
 
@@ -16,11 +15,11 @@ import pyarrow as pa
 from medoid.errors import BadRequest, TooLarge
 from medoid.readers import cells
 from medoid.readers.files import File
-from medoid.readers.json_shapes import UNEVEN, WRAPS, Row, holds_rows, rows_in
-from medoid.readers.reader import Reader, widest
+from medoid.readers.json_shapes import Row, rows_in
+from medoid.readers.reader import Columns, Reader, widest
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
-from medoid.rows.columns import MOST_NESTED, is_result
-from medoid.rows.schema import ARROW_TYPES, VECTOR, AttributeType
+from medoid.rows.columns import ID_NAMES, MOST_NESTED, is_result
+from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, AttributeType
 from medoid.rows.values import CONVERSION_ERRORS, column_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
 from medoid.rows.vector_shapes import unwrapped
@@ -48,6 +47,7 @@ class JsonReader(Reader):
         self._vectors: VectorColumns | None = None
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
+        self._spare: Row = {}
         self._is_result = False
         for block in self._blocks():
             if has_vectors and not self.rows:
@@ -61,7 +61,7 @@ class JsonReader(Reader):
                     raise BadRequest(block[0][FAULT])
             self._infer_schema(block)
         self.is_one_vector = self.rows == 1 and file.suffix == ".json"
-        self.names = [*self._types, *sorted(self._too_wide - self._types.keys())]
+        self.names = [*self._types, *sorted({*self._too_wide, *self._spare} - self._types.keys())]
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
             seen = self._types.get(name, {dict})
@@ -71,13 +71,17 @@ class JsonReader(Reader):
                 self.kinds[name] = widest(_KINDS.get(kind, "string") for kind in seen)
             elif seen:
                 self.unusable[name] = "lists or objects"
-                if name not in self._too_wide:  # a column that mixes types is text, across files too
+                if name in self._types and name not in self._too_wide:  # other files may make it text
                     self.untyped[name] = "string"
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
+        for name in {*columns, *(name.partition(".")[0] for name in columns)} & self._spare.keys():
+            raise BadRequest(
+                f"in some batches {name!r} has no entry for each row; use --attributes without it"
+            )
         for block in self._blocks():
             table = {name: _column(name, [row.get(name) for row in block], columns[name]) for name in columns}
-            if self._vectors:
+            if self._vectors and not alone:
                 table[VECTOR] = self._read_vectors(self._vectors, block)
                 table[FAULT] = pa.array([row.get(FAULT) for row in block], pa.string())
             yield pa.table(table)
@@ -102,11 +106,9 @@ class JsonReader(Reader):
         return read[VECTOR]
 
     def _infer_schema(self, block: list[Row]) -> None:
-        self.uneven = self.uneven or next((str(row[UNEVEN]) for row in block if UNEVEN in row), None)
-        self.wraps = block[0].get(WRAPS)
-        taken = {FAULT, UNEVEN, WRAPS, *(self._vectors.columns if self._vectors else ())}
+        taken = {FAULT, *(self._vectors.columns if self._vectors else ())}
         names = [name for name in _names(block) if name not in taken]
-        self._is_result |= is_result(names)
+        self._is_result |= is_result(names) or ID in names or {"gains", "represents"} <= {*names}
         # An object whose keys are data, such as counts of words, does not become columns.
         parents = Counter(name.partition(".")[0] for name in {*self._types, *names} if "." in name)
         self._too_wide |= {parent for parent, count in parents.items() if count > MOST_NESTED}
@@ -146,16 +148,12 @@ class JsonReader(Reader):
         for value, number, alone in self._values():
             if isinstance(value, json.JSONDecodeError):
                 yield {FAULT: f"line {number} is not JSON: {value.msg} at character {value.pos + 1}"}
-            elif value != [] or not self._has_batches:
-                yield from rows_in(value, f"line {number}", alone, self._has_vectors)
-
-    @cached_property
-    def _has_batches(self) -> bool:
-        """Whether its lines are lists of rows. If not, an empty list is a vector that is missing."""
-        lists = (value for value, _, _ in self._values() if value and isinstance(value, list | dict))
-        if not (isinstance(first := next(lists, None), list) and holds_rows(first)):
-            return False
-        return len(first) > 1 or not isinstance(first[0], list)  # or it is one vector with a batch axis
+            else:
+                keys = value if alone and isinstance(value, dict) else {}
+                self.is_one_object = any(
+                    n.lower() in ID_NAMES and isinstance(keys[n], int | str) for n in keys
+                )
+                yield from rows_in(value, f"line {number}", alone, self._has_vectors, self._spare)
 
     def _values(self) -> Iterator[tuple[Any, int, bool]]:
         """Each value or the reason that it is none, its line, and whether it is the whole file."""

@@ -1,7 +1,7 @@
 """Columns that come without a table: a list of IDs or labels, and the values in a file's folders' names."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +13,7 @@ from medoid.readers import cells
 from medoid.readers.arrays import as_column, read_npy
 from medoid.readers.datacomp import SUBSET, from_subset
 from medoid.readers.files import File
-from medoid.readers.reader import Reader
+from medoid.readers.reader import Columns, Reader
 from medoid.rows.ids import as_id_column, integers_in_text
 from medoid.rows.schema import AttributeType
 
@@ -38,7 +38,7 @@ class ListReader(Reader):
         self.not_integers |= {name} if integers_in_text(values).null_count else set()
         self.note_rounded(name, values if are_floats else cells.rounded(values))
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
         yield pa.table({name: cells.convert(name, self._values, kind) for name, kind in columns.items()})
 
 
@@ -72,7 +72,7 @@ class PartitionReader(Reader):
         value = cells.convert(name, self._cell(name, kind), kind)
         return value.cast(pa.float32(), safe=False) if self.origins.get(name) == "float32" else value
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
         row = pa.table({name: self._value(name, kind) for name, kind in columns.items()})
         for start in range(0, self.rows, rows):
             yield row.take(np.zeros(min(rows, self.rows - start), int))

@@ -24,40 +24,18 @@ def refuse_joined(source: Any, footer: pq.FileMetaData) -> None:
     spare = source.size() - _TAIL_BYTES - footer.serialized_size - _end_of_rows(footer, source.size())
     for place in range(1, spare + 1, _SEARCH_BYTES):
         source.seek(place)
-        for start in _START.finditer(source.read(min(_SEARCH_BYTES, spare - place) + _START_BYTES)):
-            if _may_start_at(source, footer, place + start.start()):
-                raise BadRequest("it is several Parquet files joined; save each table in a file of its own")
-
-
-def _may_start_at(source: Any, footer: pq.FileMetaData, place: int) -> bool:
-    """A cell may hold a Parquet file too. Counted from there, the footer's places lead to no page."""
-    if not (chunk := _last_chunk(footer)):
-        return True
-    rest = _Rest(source, place)
-    try:
-        parquet = pq.ParquetFile(rest, metadata=footer, pre_buffer=False, buffer_size=1 << 16)
-        return any(map(len, parquet.iter_batches(1, [chunk[0]], [chunk[1]], use_threads=False)))
-    except (pa.ArrowException, OSError):
-        if rest.has_failed:
-            raise
-        return False
-
-
-def _last_chunk(footer: pq.FileMetaData) -> tuple[int, str] | None:
-    """Its row group and column."""
-    filled = [number for number in range(footer.num_row_groups) if footer.row_group(number).num_rows]
-    if not (filled and footer.num_columns):
-        return None
-    return filled[-1], footer.schema.column(footer.num_columns - 1).path
+        if _START.search(source.read(min(_SEARCH_BYTES, spare - place) + _START_BYTES)):
+            raise BadRequest("it is several Parquet files joined; save each table in a file of its own")
 
 
 def _end_of_rows(footer: pq.FileMetaData, size: int) -> int:
     """At least. Arrow's own account of a column ends the process if it is damaged, so a read is watched."""
     blank = _Blank(size)
+    filled = [number for number in range(footer.num_row_groups) if footer.row_group(number).num_rows]
     with contextlib.suppress(pa.ArrowException, OSError):
-        if chunk := _last_chunk(footer):
+        if filled and footer.num_columns:
             parquet = pq.ParquetFile(blank, metadata=footer, pre_buffer=False)
-            parquet.read_row_group(chunk[0], [chunk[1]], use_threads=False)
+            parquet.read_row_group(filled[-1], [footer.schema.column(footer.num_columns - 1).path], False)
     return blank.wanted
 
 
@@ -74,19 +52,3 @@ class _Blank(io.BytesIO):
     def read(self, size: int | None = None) -> bytes:
         self.wanted = self.tell() + (size or 0)
         raise OSError("it has no content")
-
-
-class _Rest(_Blank):
-    """A file from some place on. Arrow reports a failed read as it does a bad page, so that is noted."""
-
-    def __init__(self, source: Any, start: int) -> None:
-        super().__init__(source.size() - start)
-        self._source, self._start, self.has_failed = source, start, False
-
-    def read(self, size: int | None = None) -> bytes:
-        self.has_failed = True
-        self._source.seek(self._start + min(self.tell(), self._size))
-        data = self._source.read(size)
-        self.has_failed = False
-        self.seek(self.tell() + len(data))
-        return data

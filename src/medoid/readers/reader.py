@@ -12,6 +12,8 @@ from medoid.errors import BadRequest
 from medoid.readers.files import File
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
+Columns = Mapping[str, AttributeType]
+
 
 class Reader(ABC):
     """One file. Making a reader infers its schema; it holds nothing open."""
@@ -19,11 +21,10 @@ class Reader(ABC):
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
     is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
+    is_one_object = False  # JSON with an ID of its own, which may be a row's or a document's
     has_gaps = False  # rows of empty cells lie before or among the others
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
     exported: Kinds | None = None  # the attributes that it had then
-    uneven: str | None = None  # why a list of IDs cannot be metadata: another column has another length
-    wraps: str | None = None  # a list that may hold IDs too, in a file that is one JSON object
 
     def __init__(self, file: File) -> None:
         self.file = file
@@ -32,9 +33,7 @@ class Reader(ABC):
         self.kinds: dict[str, AttributeType] = {}  # of those that can be attributes
         self.unusable: dict[str, str] = {}  # what the others hold
         self.all_null: set[str] = set()
-        self.untyped: dict[
-            str, AttributeType
-        ] = {}  # how to read those others, if other files make them attributes
+        self.untyped: dict[str, AttributeType] = {}  # how to read the others, if other files give a type
         self.long_integers: set[str] = set()  # of text with more digits than a float keeps
         self.not_integers: set[str] = set()  # of numbers that must stay text as IDs, such as +7 or 1.5
         self.not_ids: dict[str, str] = {}  # why a column cannot be the ID
@@ -74,12 +73,12 @@ class Reader(ABC):
 
     def texts(self, name: str) -> pa.Array:
         """A whole column. Text keeps its spelling, and other formats their type."""
-        tables = list(self.tables({name: "string"}, 1 << 18))
+        tables = list(self.tables({name: "string"}, 1 << 18, alone=True))
         return pa.concat_tables(tables)[name].combine_chunks() if tables else pa.array([], pa.string())
 
     @abstractmethod
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        """The file in order, about `rows` at a time: these columns, and VECTOR unless it is metadata.
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
+        """The file in order, about `rows` at a time: these columns, and any VECTOR unless `alone`.
 
         Text is converted to the given types. Other formats keep their own.
         """

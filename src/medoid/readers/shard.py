@@ -77,8 +77,6 @@ class Shard:
         return [name for name in names if name in had]
 
     def _check_metadata(self, table: Reader) -> None:
-        if table.uneven:
-            raise BadRequest(f"{table.file.name}: {table.uneven}")
         if is_result(table.names):
             raise BadRequest(
                 f"{table.file.name} is a result of medoid's, whose rows are in another order, so it is "

@@ -16,13 +16,14 @@ import xxhash
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.errors import BadRequest
 from medoid.pool import Pool
-from medoid.readers import account, common_schema
+from medoid.readers import account, common_schema, repeats
 from medoid.readers.files import File, PathLike, reading, shown
 from medoid.readers.layout import Layout
 from medoid.readers.notes import log
 from medoid.readers.shard import Shard
 from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
 from medoid.rows.columns import is_frame_index, listed
+from medoid.rows.ids import usable_ids
 from medoid.rows.origins import joined, labelled
 from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema, to_matrix
 from medoid.rows.vector_columns import FAULT
@@ -42,7 +43,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     row_numbers: bool = False  # without an ID column, number the rows through all the files
     attributes: Sequence[str] | None = None  # the columns to keep; by default every scalar one
     skip_bad_rows: bool = False
-    as_given: bool = False  # go on although rows may be missing, or have been deleted
+    as_given: bool = False  # go on although rows may be missing, deleted, or known by other IDs
     is_share: bool = False  # other importers bring the other shards
 
 
@@ -58,7 +59,10 @@ def open_source(
     options = options or ReadOptions()
     with Pool(_THREADS) as pool:
         layout = Layout(_many(paths), _many(options.metadata or []), options, pool)
-    source = Source(layout.shards, options, into)
+        source = Source(layout.shards, options, into)
+        if source.id_column is not None and not options.as_given:
+            for shards in repeats.by_path(layout.shards, layout.paths):
+                repeats.refuse_repeats(shards, source.ids_of, source.rows_of, pool)
     log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
     for note in layout.notes + source.notes:
         log.warning(note)
@@ -180,6 +184,16 @@ class Source:
                 yield self._check(file_index, start, piece)
                 start += piece.num_rows
 
+    def rows_of(self, shard: Shard) -> Iterator[pa.Table]:
+        return (batch.rows for batch in self.batches(self.files.index(shard)))
+
+    def ids_of(self, shard: Shard) -> Iterator[pa.Table]:
+        """Those that are sound, read without the vectors."""
+        reader = shard.columns[name := self.id_column or ID]
+        with reading(reader.file.name):
+            for table in reader.tables({name: "string"}, 1 << 18, alone=True):
+                yield pa.table({ID: usable_ids(table[name], self.schema.id_type).drop_null()})
+
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
         with Pool(_THREADS) as pool:
@@ -235,6 +249,8 @@ class Source:
                 )
             return None, "string"
         column = common_schema.common_id_column(shards, self.options.id_column)
+        if column is None and self.options.row_numbers and not self.options.as_given:
+            column = common_schema.index_of_ids(shards)
         if column is not None:
             return column, common_schema.common_id_type(shards, column)
         if not self.options.row_numbers:

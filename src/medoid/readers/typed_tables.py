@@ -1,7 +1,7 @@
 """Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
 
 from abc import abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,7 @@ from medoid.api.export import attributes_in, stamp_in
 from medoid.errors import BadRequest
 from medoid.readers.files import File, reading
 from medoid.readers.parquet_parts import refuse_joined
-from medoid.readers.reader import Reader
+from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import attribute_type
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
 from medoid.rows.ids import as_id_column
@@ -68,15 +68,16 @@ class _TypedReader(Reader):
         with reading(self.file.name):
             return all(table[name].null_count == len(table) for table in self._read([name], _SCAN_ROWS))
 
-    def tables(self, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-        for table in self._read([*columns, *(self._vectors.columns if self._vectors else ())], rows):
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
+        vectors = None if alone else self._vectors
+        for table in self._read([*columns, *(vectors.columns if vectors else ())], rows):
             own = {
                 name: as_id_column(table[name], as_text=self.kinds.get(name) == "string")
                 if kind == "string"
                 else table[name]
                 for name, kind in columns.items()
             }
-            yield pa.table(own | (self._vectors.read(table) if self._vectors else {}))
+            yield pa.table(own | (vectors.read(table) if vectors else {}))
 
     def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
         start = 0
@@ -148,12 +149,7 @@ class ArrowReader(_TypedReader):
             if not isinstance(reader, pa.RecordBatchReader):
                 yield from map(reader.get_batch, range(reader.num_record_batches))
                 return
-            end = source.tell()
-            for batch in reader:
-                end = source.tell()
-                yield batch
-            if source.tell() == end:
-                raise BadRequest("its stream has no end mark, so it is cut short or was never closed")
+            yield from reader
             if source.read(1):
                 raise BadRequest("more follows the end of its stream; save each table in a file of its own")
 

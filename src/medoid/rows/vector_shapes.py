@@ -55,17 +55,14 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
     # Each dimension of real embeddings has a mean of its own, and each point has about the same.
     # Centred vectors have none, so the rows' means must also differ by more than chance.
     usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim) if len(first) else np.inf
-    sign = None
-    if has_unit_columns and not _are_orthogonal(first.T[:32]):  # as eigenvectors would be
-        sign = "its columns have length 1 and its rows do not, so"
-    elif len(first) and (is_a_width or bare_rows < dim) and first.mean(1, np.float64).var() > 10 * usual:
-        sign = "its shape and its means say that"
-    # Features of tables, and those that are never negative, show both signs by nature.
-    is_usual = bare_rows > dim and (dim < 64 or dim % 32 == 0 if not has_unit_columns else first.min() >= 0)
-    is_usual &= not (bare_rows in _MODEL_WIDTHS and _are_alike_points(first.T))
-    if sign and is_a_width and not is_usual and not is_named:
-        raise BadRequest(f"{sign} it is transposed; {advice}, or {way_out}")
-    if sign or is_odd:
+    has_sign = has_unit_columns and not _are_orthogonal(first.T[:32])  # as eigenvectors would be
+    if len(first) and (is_a_width or bare_rows < dim):
+        has_sign |= first.mean(1, np.float64).var() > 10 * usual
+    # Scaled features show both signs by nature, so the shape must say the same.
+    has_shape = bare_rows in _MODEL_WIDTHS and dim not in _MODEL_WIDTHS
+    if has_sign and has_shape and not is_named and _are_alike_points(first.T):
+        raise BadRequest(f"its shape and its values say that it is transposed; {advice}, or {way_out}")
+    if has_sign or is_odd:
         yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
 
 

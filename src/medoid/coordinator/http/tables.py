@@ -21,6 +21,7 @@ from medoid.rows.ipc import decode_table
 from medoid.rows.schema import Schema
 
 _ROWS_AT_ONCE = 8_192
+_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"  # optional in Arrow, but 0.4.0's readers want it
 _STALLED = 120.0  # seconds for a reader to take one slice
 # Making JSON holds the GIL. With one thread and small pieces, the event loop never waits long for it.
 _ENCODER = ThreadPoolExecutor(1, "json")
@@ -61,6 +62,8 @@ async def stream_tables(
         else:
             await _send_json(request, response, check, map(json_lines, slices(table)))
         table = await anext(tables, None)
+    if as_arrow:
+        await _send(request, response, check, _END_OF_STREAM)
     return response
 
 

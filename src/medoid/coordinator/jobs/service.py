@@ -32,6 +32,7 @@ from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
+from medoid.jobs import id_lists
 from medoid.jobs.kinds import accept
 from medoid.jobs.parameter import with_number
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
@@ -46,6 +47,7 @@ from medoid.rows.schema import ID
 log = logging.getLogger(__name__)
 
 _SUBMITTED_AT_ONCE = 4
+_MOST_LISTS = 1000  # in one field; the nodes are asked about each
 
 
 class Watch(msgspec.Struct, frozen=True):
@@ -241,8 +243,13 @@ class Jobs:
         kind = asked.kind
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
-        lists = await asyncio.to_thread(_lists, asked, snapshot)
-        request = accept(Request(**fields), kind, snapshot.schema, lists)
+        several = await asyncio.to_thread(_several, asked, snapshot)
+        request = accept(Request(**fields), kind, snapshot.schema, several)
+        for ids, refusal in id_lists.that_must_match(request, several):
+            collection = (await self._data.collections.get(asked.collection, snapshot.uid)).record
+            if await self._data.search.count_at(collection, ids, [snapshot.epoch]) == [0]:
+                raise refusal
+        lists = await asyncio.to_thread(_joined, several)
         if request.group_parameters:  # release 0.4.0 could not read the job's record
             await require_finished(self._context, "a job with --group-parameters")
         outline, long_request = set_aside(request)
@@ -329,13 +336,25 @@ def _contents(lists: dict[str, tuple[pa.Array, str]]) -> dict[str, str]:
     return {name: json_digest(ids) for name, (ids, _) in lists.items()}
 
 
-def _lists(asked: Submit, snapshot: Snapshot) -> dict[str, tuple[pa.Array, str]]:
-    """The request's lists of IDs, each with its digest."""
-    lists = {}
+def _several(asked: Submit, snapshot: Snapshot) -> dict[str, list[pa.Array]]:
+    """The lists of IDs in each of the request's fields."""
+    several, sizes = {}, dict(asked.list_sizes or {})
     for name in "ids", *ID_LISTS:
         if (values := getattr(asked, name)) is None or values is msgspec.UNSET:
             continue
+        ends = [0, *itertools.accumulate(sizes.pop(name, [len(values)]))]
+        if ends[-1] != len(values) or not 1 < len(ends) <= _MOST_LISTS + 1:
+            raise BadRequest(
+                f"{name} must be 1 to {_MOST_LISTS:,} lists, whose list_sizes add up to its length"
+            )
         if len(values) or name not in ("given", "exclude"):
-            ids = cast_ids(values, snapshot.schema.id_type)
-            lists[name] = ids, list_digest(ids)
-    return lists
+            pieces = (values[start:end] for start, end in itertools.pairwise(ends))
+            several[name] = [cast_ids(piece, snapshot.schema.id_type) for piece in pieces]
+    if sizes:
+        raise BadRequest("list_sizes names a list that the request does not have")
+    return several
+
+
+def _joined(several: id_lists.Lists) -> dict[str, tuple[pa.Array, str]]:
+    """Each field's IDs, with their digest."""
+    return {name: (ids := id_lists.union(each), list_digest(ids)) for name, each in several.items()}

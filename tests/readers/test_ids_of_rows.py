@@ -1,0 +1,101 @@
+"""IDs must tell the rows of a path apart, and row numbers must not pass for a frame's index."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from medoid.errors import BadRequest
+from medoid.rows.schema import ID, VECTOR
+from tests.client.helpers import cli_json, refusal
+from tests.readers.saving import NAMES, NUMBERS, ROWS, X, arrow, jsonl, made, npy, parquet, read, table
+
+pytestmark = pytest.mark.usefixtures("in_own_folder")
+
+SAVERS = {
+    "parquet": lambda path, ids, rows: parquet(path, id=ids, emb=rows),
+    "arrow": lambda path, ids, rows: arrow(path, id=ids, emb=rows),
+    "csv": lambda path, ids, rows: table(path, [("id", "emb"), *zip(ids, rows, strict=True)]),
+    "jsonl": lambda path, ids, rows: jsonl(path, {"ids": ids, "emb": rows}),
+    "npz": lambda path, ids, rows: np.savez(made(path), id=ids, emb=rows),
+    "npy": lambda path, ids, rows: (npy(path, rows), parquet(path.replace(".npy", ".parquet"), id=ids)),
+}
+
+
+@pytest.mark.parametrize("ending", SAVERS)
+@pytest.mark.parametrize("ids", [NUMBERS[:6], NAMES[:6]], ids=["numbers", "texts"])
+def test_shards_that_each_count_from_the_start_are_refused(ending, ids):
+    paths = [f"d/part-{n}.{ending}" for n in range(2)]
+    SAVERS[ending](paths[0], ids, ROWS[:6])
+    SAVERS[ending](paths[1], ids[::-1], ROWS[6:])
+    for path in "d", f"d/*.{ending}", paths:
+        with pytest.raises(BadRequest, match=r"part-0.* would lose 100% .*--as-given"):
+            read(path)
+        assert read(path, as_given=True)[VECTOR] == ROWS
+
+
+@pytest.mark.parametrize("ending", SAVERS)
+def test_one_file_whose_rows_share_their_ids_is_refused(ending):
+    SAVERS[ending](f"d/a.{ending}", [n // 2 for n in NUMBERS], ROWS)
+    with pytest.raises(BadRequest, match="would lose 50%"):
+        read()
+
+
+def test_corrections_and_copies_are_read():
+    parquet("d/0.parquet", id=NUMBERS, emb=ROWS)
+    parquet("d/1.parquet", id=NUMBERS[:2], emb=ROWS[2:4])
+    assert len(read()[ID]) == 14
+    parquet("d/1.parquet", id=NUMBERS, emb=ROWS)
+    assert len(read()[ID]) == 24
+    parquet("d/1.parquet", id=NUMBERS, emb=(-X).tolist())
+    for paths in ["d/0.parquet", "d/1.parquet"], ["d", "d/1.parquet"]:
+        assert read(paths)[VECTOR][12:] == (-X).tolist()
+
+
+def test_a_sample_of_the_ids_is_enough(monkeypatch):
+    monkeypatch.setattr("medoid.readers.repeats._SAMPLE", 200)
+    vectors = np.random.default_rng(0).normal(size=(2, 1000, 6))
+    np.savez(made("d/0.npz"), id=np.arange(1000), emb=vectors[0])
+    np.savez("d/1.npz", id=np.arange(950, 1950), emb=vectors[1])
+    assert len(read()[ID]) == 2000
+    np.savez("d/1.npz", id=np.arange(1000), emb=vectors[1])
+    with pytest.raises(BadRequest, match="would lose 100%"):
+        read()
+
+
+def test_an_import_is_refused_before_it_writes(client, name):
+    for number in range(2):
+        parquet(f"d/{number}.parquet", id=NUMBERS[:6], emb=ROWS[number::2])
+    assert "would lose" in refusal("import", name, "d")
+    assert name not in [each.name for each in client.collections()]
+    assert cli_json("import", name, "d", "--as-given")["replaced"] == 6
+
+
+FRAME_SAVERS = {
+    "parquet": pd.DataFrame.to_parquet,
+    "feather": pd.DataFrame.to_feather,
+    "csv": pd.DataFrame.to_csv,
+}
+
+
+@pytest.mark.parametrize("ending", FRAME_SAVERS)
+@pytest.mark.parametrize("kept", [[0, 1, 5, 7], slice(3, None), NUMBERS[::-1]], ids=str)
+@pytest.mark.parametrize("is_metadata", [False, True])
+def test_a_filtered_frame_is_refused_as_in_python(ending, kept, is_metadata):
+    frame = pd.DataFrame({"name": NAMES} if is_metadata else {"emb": ROWS}).iloc[kept]
+    FRAME_SAVERS[ending](frame, made(f"d/a.{ending}"))
+    if is_metadata:
+        npy("d/a.npy", X[kept])
+    column = "Unnamed: 0" if ending == "csv" else "__index_level_0__"
+    with pytest.raises(BadRequest, match=f"not the row numbers.*--id-column '{column}'"):
+        read()
+    assert read(id_column=column)[ID] == frame.index.to_list()
+    assert read(as_given=True)[ID] == NUMBERS[: len(frame)]
+
+
+@pytest.mark.parametrize("ending", FRAME_SAVERS)
+@pytest.mark.parametrize(("index", "ids"), [(NUMBERS, NUMBERS), (NUMBERS[:6] * 2, NUMBERS), (NAMES, NAMES)])
+def test_an_index_of_row_numbers_or_texts_is_clear(ending, index, ids):
+    frame = pd.DataFrame({"emb": ROWS}, index)
+    for number, part in enumerate([frame[:6], frame[6:]]):
+        FRAME_SAVERS[ending](part, made(f"d/{number}.{ending}"))
+    assert read() == {ID: ids, VECTOR: ROWS}
